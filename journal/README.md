@@ -31,6 +31,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |
 | [simulator.md](simulator.md) | The seeded simulator |
 | [fault-campaign.md](fault-campaign.md) | Checking the promises on real processes |
+| [fault-test-changes.md](fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [bugs-found.md](bugs-found.md) | Each bug that the checks found, and its test |
 
 | Sharing a cluster | |
