@@ -1,12 +1,15 @@
 """Submissions: limits, quotas, retries, and that nobody waits for another's upload or circuit."""
 
+import io
 import socket
 import threading
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from typing import get_type_hints
 
 import msgspec
+import numpy as np
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
@@ -15,6 +18,7 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.errors import BadInput, NotSaved
 from bondchain.mps.gate import Truncation
+from bondchain.mps.program import write_program
 from bondchain.mps.request import Request
 from bondchain.protocol.ledger import Tuning
 from bondchain.runtime import local
@@ -73,6 +77,30 @@ def test_an_upload_can_name_no_file_of_the_server(cluster, tmp_path):
     files = {"submission": (f"{tmp_path}/written", asked), "circuit": ("../../written", circuit)}
     assert user.http.post("/runs", files=files).status_code == 422
     assert not [*tmp_path.rglob("written"), *cluster.folder.rglob("written")]
+
+
+def program_of(matrix: np.ndarray) -> bytes:
+    first = np.array([0])
+    write_program(file := io.BytesIO(), 2, first, first, first, matrix[None])
+    return file.getvalue()
+
+
+def test_an_operators_program_is_checked_like_anyones(cluster, tmp_path):
+    operator, path, sound = cluster.user(operator=True).client, tmp_path / "program", program_of(np.eye(4))
+    one_bit_flipped = sound[:21] + bytes([sound[21] ^ 1]) + sound[22:]
+    for data, words in [(program_of(np.ones((4, 4))), "not unitary"), (one_bit_flipped, "does not match")]:
+        path.write_bytes(data)
+        with pytest.raises(BadInput, match=words):
+            operator.submit(path, submission())
+
+
+def test_no_table_of_an_uploaded_program_reaches_the_coordinator(cluster, tmp_path):
+    operator, path, sound = cluster.user(operator=True).client, tmp_path / "program", program_of(np.eye(4))
+    start = int.from_bytes(sound[-8:], "little")
+    index = msgspec.msgpack.decode(zlib.decompress(sound[start:-8])) | {"census": b"not even compressed"}
+    path.write_bytes(sound[:start] + zlib.compress(msgspec.msgpack.encode(index)) + sound[-8:])
+    assert operator.status(operator.submit(path, submission()), wait_s=30).state == "done"
+    assert "Traceback" not in (cluster.folder / "log").read_text()
 
 
 def test_stalled_uploads_hold_up_only_their_own_sender(cluster, tmp_path):

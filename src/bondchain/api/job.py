@@ -1,7 +1,5 @@
 """What to run. Everything that can be wrong with a job is found here, before any gate is applied."""
 
-import os
-import tempfile
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
@@ -12,7 +10,7 @@ from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import MAGIC, Header, Program, is_program
+from bondchain.mps.program import Header, Program
 from bondchain.mps.readout import Reader
 from bondchain.mps.request import Request, check_truncation
 from bondchain.mps.state import check_destination, stream_state
@@ -85,15 +83,6 @@ def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
         if key not in known:
             known[key] = _compile(job, scratch / f"{len(known)}.program")
     return [known[key] for key in keys]
-
-
-def check_if_compiled(path: Path) -> None:
-    """A cluster takes an operator's programs on trust, and would try for ever to run a damaged one."""
-    if not (path.is_file() and os.access(path, os.R_OK)):
-        return  # A pipe can be read only once; and whoever reads it next will say what is wrong.
-    with path.open("rb") as file, tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-        if is_program(file.read(len(MAGIC))):
-            compile_file(path, Path(scratch, "program"), Options())
 
 
 def _compile(job: Job, path: Path) -> Compiled:

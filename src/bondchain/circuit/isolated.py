@@ -11,6 +11,7 @@ import socket
 import subprocess
 import sys
 import threading
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -18,10 +19,12 @@ from msgspec import Struct
 
 from bondchain.circuit.options import Limits, Options, partial_path
 from bondchain.errors import BadInput
-from bondchain.mps.program import Header
+from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.mps.request import Request as Readout
 
 START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
+# What a child is wanted for. The helper imports Qiskit at the second circuit; programs never need it.
+CIRCUIT, PROGRAM = b"c", b"p"
 
 
 class Request(Struct):
@@ -57,7 +60,7 @@ def compile_file(
         readout,
     )
     try:
-        reply = _ask(request)
+        reply = _ask(request, _kind_of(path))
     except TimeoutError:
         fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
         raise BadInput(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
@@ -77,14 +80,23 @@ def compile_file(
     )
 
 
-def warm_up() -> None:
-    """Pay now for the helper's imports. It makes the slow ones when it is asked for the second time."""
-    for _ in range(2):
-        _helper.fork().close()
+def warm_up(with_qiskit: bool) -> None:
+    """Start the helper now, so that the first file does not wait for its imports."""
+    for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [PROGRAM]:
+        _helper.fork(kind).close()
 
 
-def _ask(request: Request) -> Reply:
-    with _helper.fork() as child:
+def _kind_of(path: Path) -> bytes:
+    """Only a hint: the child reads the file itself, and says what is wrong with it."""
+    with suppress(OSError):
+        if path.is_file():  # A pipe can be read only once.
+            with path.open("rb") as file:
+                return PROGRAM if is_program(file.read(len(MAGIC))) else CIRCUIT
+    return CIRCUIT
+
+
+def _ask(request: Request, kind: bytes) -> Reply:
+    with _helper.fork(kind) as child:
         child.settimeout(request.limits.time_s)
         try:
             child.sendall(msgspec.json.encode(request) + b"\n")
@@ -99,14 +111,14 @@ class _Helper:
         self._lock = threading.Lock()
         self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
 
-    def fork(self) -> socket.socket:
+    def fork(self, kind: bytes) -> socket.socket:
         """A socket to a fresh child. A helper that has died is replaced: that is not the file's fault."""
         for _ in range(3):
             ours, theirs = socket.socketpair()
             with self._lock, theirs:
                 self._running = self._running or self._start()
                 try:
-                    socket.send_fds(self._running[1], [b"."], [theirs.fileno()])
+                    socket.send_fds(self._running[1], [kind], [theirs.fileno()])
                     theirs.close()
                     ours.settimeout(START_S)
                     if ours.recv(1):

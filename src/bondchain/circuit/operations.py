@@ -132,12 +132,16 @@ def first_equal(records: Array) -> Array:
 
 def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
     """The default leaves room for matrices that were printed with eight digits."""
-    for first in range(0, len(matrices), 2**14):
-        some = matrices[first : first + 2**14]
-        if not np.isfinite(some).all() or np.abs(some).max() > 2:
-            return False
-        if np.abs(some @ some.conj().swapaxes(1, 2) - np.eye(some.shape[1])).max() > tolerance:
-            return False
+    for first in range(0, len(matrices), 2**10):  # Few enough to stay in the cache.
+        # With the matrices along the last axis, NumPy's inner loops are long instead of 4 entries each.
+        rows = np.ascontiguousarray(matrices[first : first + 2**10].transpose(1, 2, 0))
+        conjugates = rows.conj()
+        for number, row in enumerate(rows):
+            with np.errstate(all="ignore"):
+                overlaps = (row * conjugates[number:]).sum(axis=1)  # With itself and with the later rows.
+                overlaps[0] -= 1
+                if not np.abs(overlaps).max() <= tolerance:  # Written so that NaN fails too.
+                    return False
     return True
 
 

@@ -2,7 +2,6 @@
 
 import fcntl
 import importlib
-import itertools
 import os
 import resource
 import select
@@ -15,7 +14,7 @@ import msgspec
 import psutil
 
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.isolated import Reply, Request
+from bondchain.circuit.isolated import CIRCUIT, Reply, Request
 from bondchain.errors import BadInput
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader
@@ -24,13 +23,14 @@ from bondchain.mps.readout import Reader
 def main() -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
     control = socket.socket(fileno=0)
-    for served in itertools.count():
-        _, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+    circuit_count = 0
+    while True:
+        kind, descriptors, _, _ = socket.recv_fds(control, 1, 1)
         if not descriptors:
             return
-        if (
-            served == 1
-        ):  # A caller that comes back is long-lived. One that does not need never wait for Qiskit.
+        circuit_count += kind == CIRCUIT
+        # A caller that comes back is long-lived. One that does not need never wait for Qiskit.
+        if circuit_count == 2:
             importlib.import_module("bondchain.circuit.from_qiskit")
             importlib.import_module("qiskit_qasm3_import")
         with socket.socket(fileno=descriptors[0]) as caller:

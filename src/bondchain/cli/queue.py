@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.api.execution import POINTS_TIME_SHARE
-from bondchain.api.job import Job, check_if_compiled, rung_key
+from bondchain.api.job import Job, rung_key
 from bondchain.api.progress import Display
 from bondchain.api.record import Record, check_writable
 from bondchain.cli import options
@@ -52,7 +52,6 @@ def submit(
         for at, job in enumerate(jobs)
     ]
     client = connect(folder, config_file)
-    check_if_compiled(Path(jobs[0].circuit))
     try:
         for job, submission in zip(jobs, submissions, strict=True):
             print(client.submit(Path(job.circuit), submission, job.start_state), flush=True)

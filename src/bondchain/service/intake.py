@@ -19,9 +19,8 @@ from starlette.requests import Request
 
 from bondchain.circuit import options
 from bondchain.circuit.isolated import compile_file, warm_up
-from bondchain.errors import BadInput, Corrupt
-from bondchain.mps.program import Header, Program
-from bondchain.mps.readout import Reader
+from bondchain.errors import BadInput
+from bondchain.mps.program import Header
 from bondchain.mps.request import MAX_TEXT, check_truncation
 from bondchain.mps.site import write_sites
 from bondchain.mps.state import ChainCheck, read_start_shard
@@ -81,8 +80,8 @@ class Intake:
         self._folder = "incoming_" + re.sub(r"\W", "_", process.settings.name)
         with suppress(OSError):
             process.disk.delete(self._folder)
-        if len(process.config.coordinators) > 1:  # One that takes over has a backlog waiting for it.
-            self._threads.submit(warm_up)
+        may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.
+        self._threads.submit(warm_up, with_qiskit=may_take_over)
 
     async def submit(self, caller: Caller, request: Request) -> str:
         """Return the run's id, once its inputs are durable."""
@@ -134,7 +133,7 @@ class Intake:
         disk, path = self._process.disk, upload.folder / "program"
         with self._turns.take(caller.user):
             began_s = time.monotonic()
-            header = self._compile(caller, upload.only("circuit"), path, submission)
+            header = self._compile(upload.only("circuit"), path, submission)
             with path.open("rb") as file:
                 program = disk.write(folder, ".program", partial(shutil.copyfileobj, file))
             start = self._check_state(upload.parts.get("state", []), header, folder)
@@ -167,12 +166,8 @@ class Intake:
                 "  To fix: fetch the results that you need, then `bondchain delete` some runs."
             )
 
-    def _compile(self, caller: Caller, circuit: Path, out: Path, submission: Submission) -> Header:
-        if caller.operator:  # As in `bondchain run`, where checking its program would double the compiling.
-            with suppress(Corrupt), circuit.open("rb") as file:
-                Reader(program := Program(file), submission.request)
-                circuit.rename(out)
-                return program.header
+    def _compile(self, circuit: Path, out: Path, submission: Submission) -> Header:
+        """Nobody is trusted, not even an operator: a program too is checked and written afresh."""
         chosen = options.Options(
             keep_barriers=submission.request.at_barriers,
             name=submission.name,
