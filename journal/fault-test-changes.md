@@ -6,3 +6,5 @@ as strict as before. New faults and new tests need no entry.
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
+| `test_planted_bugs.py` | `MOST_SEEDS` is 400 again, not 3,000, and only an `AssertionError` is passed over, not any exception | 9bbe178 loosened both. All 15 planted bugs are caught in the strict form, the last at seed 159 | Not yet |
+| The simulator's disks (`Process._disk_s`) | A job's typical time is no longer capped at 15 s | 0bf1fe5 added the cap and did not say so. The seeds of `make test` pass without it | Not yet |

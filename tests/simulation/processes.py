@@ -14,7 +14,6 @@ from tests.simulation.volume import Mount
 
 FETCH_TIMEOUT_S = 5.0
 STORE_TIMEOUT_S = 3.0
-SLOWEST_DISK_S = 15.0  # Two slownesses multiply, and a job begun under both must not outlast the simulation.
 
 
 class Killed(BaseException):
@@ -86,8 +85,7 @@ class Process:
         self._tick()
 
     def _disk_s(self):
-        typical_s = self.cluster.shape.disk_s * self.machine.volume.slowness
-        return min(typical_s, SLOWEST_DISK_S) * self.world.between(0.2, 5)
+        return self.cluster.shape.disk_s * self.machine.volume.slowness * self.world.between(0.2, 5)
 
     def _do_job(self, job):
         """It takes effect at one moment, and the state machine hears of it at a later one."""

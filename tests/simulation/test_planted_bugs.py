@@ -19,7 +19,7 @@ from tests.simulation.simulation import node_count_of, simulate
 from tests.simulation.store import Store
 from tests.simulation.world import Breach
 
-MOST_SEEDS = 3000
+MOST_SEEDS = 400
 
 # The promise that must be found broken, the function, and the text in it that is replaced.
 BUGS = {
@@ -121,6 +121,6 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
             print(f"seed {seed}: {breach}")
             if breach.promise == promise:
                 return
-        except Exception:
-            pass  # The code tripped over it first, but it is the observer that is on trial.
+        except AssertionError:
+            pass  # The code's own assertions noticed it first, but it is the observer that is on trial.
     pytest.fail(f"no seed found {promise!r} broken")
