@@ -1,11 +1,15 @@
-"""The scrub gets round to every file."""
+"""The scrub gets round to every file, and a keeper stops when its appointment ends."""
 
 from io import BytesIO
 
+import pytest
+
 from bondchain.errors import Corrupt
 from bondchain.protocol.effects import Clock, Done, Host, Job, Tick
-from bondchain.protocol.keeper import SCRUB_EVERY_S, Keeper
-from bondchain.protocol.messages import Chores
+from bondchain.protocol.files import Want
+from bondchain.protocol.keeper import SCRUB_EVERY_S, FetchError, Keeper
+from bondchain.protocol.messages import Chores, Identity, Orders
+from bondchain.protocol.node import Node
 
 TICK_S = 0.2
 
@@ -52,3 +56,25 @@ def test_every_file_is_read_though_no_leader_lasts_for_a_whole_pass() -> None:
     for term in range(1, 60):
         keep(shelf, term, for_s=5)
     assert shelf.read == shelf.names
+
+
+@pytest.mark.parametrize("next_chores", [None, Chores((2, 1), 0)], ids=["dismissed", "appointed anew"])
+def test_what_an_earlier_appointment_wanted_is_not_fetched_again(next_chores: Chores | None) -> None:
+    node = Node(Identity("n0", 1, "m0", "n0", "", 1, 2**30, ""), ["c0"])
+    fetches = list[Job]()
+
+    def feed(event: Orders | Tick | Done) -> None:
+        for job in (effect for effect in node.handle(event) if isinstance(effect, Job)):
+            if job.label == "obtain":
+                fetches.append(job)
+            else:
+                feed(Done(job, set()))
+
+    wants = tuple(Want(f"r1/checkpoint-1/{k:032x}-64.npz", "there", "a dead machine") for k in range(8))
+    feed(Orders((1, 1), "n0", "c0", 0.1, (), Chores((1, 1), 0, wants)))
+    under_way, fetches = fetches, []
+    feed(Orders((2, 1), "n0", "c1", 0.1, (), next_chores))
+    for second, job in enumerate(under_way):
+        feed(Tick(second))
+        feed(Done(job, FetchError("no answer")))
+    assert under_way and not fetches

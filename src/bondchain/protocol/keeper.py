@@ -35,6 +35,11 @@ class Keeper:
         self._not_before_s: dict[str, float] = {}
         self._obtained: set[str] = set()  # Since the scan under way began, so it may not list them.
         self._checked_s: dict[str, float] = {}
+        self._is_dismissed = False
+
+    def dismiss(self) -> None:
+        """Start no more jobs. Otherwise each job that is still under way would start the next, for ever."""
+        self._is_dismissed = True
 
     def inventory(self) -> Inventory | None:
         """What is on the disk, if the leader has not heard it yet."""
@@ -43,6 +48,8 @@ class Keeper:
         return Inventory(self.chores.appointment, self._serial, self._files if self._is_readable else None)
 
     def work(self) -> None:
+        if self._is_dismissed:
+            return
         now_s = self._clock.now_s
         self._not_before_s = {key: at_s for key, at_s in self._not_before_s.items() if at_s > now_s}
         if self._may("scan"):

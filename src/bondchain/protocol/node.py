@@ -15,7 +15,7 @@ from functools import partial
 
 from bondchain.protocol.effects import Clock, Done, Host, Job, Send, Task, Tick
 from bondchain.protocol.keeper import Keeper
-from bondchain.protocol.messages import Assignment, Envelope, Identity, Message, Orders, Report, Stamp
+from bondchain.protocol.messages import Assignment, Chores, Envelope, Identity, Message, Orders, Report, Stamp
 from bondchain.protocol.part import Part
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
@@ -129,14 +129,17 @@ class Node:
             if part := self.parts.get(assignment.run):
                 self._guarded(part, partial(part.follow, assignment))
         self._open_early()
+        self._keep_files(orders.chores)
 
-        if orders.chores is None:
+    def _keep_files(self, chores: Chores | None) -> None:
+        """Each appointment has a keeper of its own, which stops when the appointment ends."""
+        if self._keeper and (chores is None or chores.appointment != self._keeper.chores.appointment):
+            self._keeper.dismiss()
             self._keeper = None
-            return
-        if self._keeper is None or self._keeper.chores.appointment != orders.chores.appointment:
-            self._keeper = Keeper(orders.chores, self._host(self._emit))
-        self._keeper.chores = orders.chores
-        self._keeper.work()
+        if chores:
+            self._keeper = self._keeper or Keeper(chores, self._host(self._emit))
+            self._keeper.chores = chores
+            self._keeper.work()
 
     def _part_for(self, assignment: Assignment) -> Part | None:
         part, plan, name = self.parts.get(assignment.run), assignment.plan, self.identity.name
