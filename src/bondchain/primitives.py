@@ -6,16 +6,15 @@
 Each set of parameter values is one run, and runs go side by side. Bits are in Qiskit's order throughout.
 """
 
+import secrets
 import uuid
 import warnings
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from typing import Any
 
 import numpy as np
-from qiskit import QuantumCircuit
-from qiskit.circuit import Clbit
 from qiskit.primitives import (
     BaseEstimatorV2,
     BasePrimitiveJob,
@@ -30,7 +29,6 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
 
-from bondchain.api.arrays import sample_array
 from bondchain.api.execution import Execution
 from bondchain.api.front import Place, whole_number
 from bondchain.api.host import Host
@@ -40,8 +38,9 @@ from bondchain.api.progress import Display
 from bondchain.api.record import Record
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
-from bondchain.mps.request import Request, check_truncation
+from bondchain.mps.request import SEED_BYTES, Request, check_truncation
 from bondchain.mps.site import Array
+from bondchain.mps.wiring import classical_bits
 
 __all__ = ["Estimator", "Sampler"]
 
@@ -64,6 +63,9 @@ class _Primitive:
         self._truncation = Truncation(whole_number("the bond cap", max_bond), float(cutoff))
         check_truncation(self._truncation)
         self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress
+
+    def _job(self, circuit: Any, request: Request) -> Job:
+        return Job(circuit, self._truncation, request, warn_of_layout=False)
 
     def _start(self, tasks: Sequence[Task]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)
@@ -112,13 +114,14 @@ class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
             return PubResult(data, _metadata(pub, records) | {"target_precision": pub.precision})
 
         requests = (Request(observables=tuple(own)) for own in wanted)
-        return [Job(each, self._truncation, next(requests)) for each in circuits.flat], finish
+        return [self._job(each, next(requests)) for each in circuits.flat], finish
 
 
 class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
     """Samples of the truncated state, for circuits that measure only at the end.
 
-    With a `seed`, the same pubs always give the same samples. Those of a sweep are independent either way.
+    With a `seed`, the same pubs always give the same samples. With none, each call draws a new seed, which
+    is in each result's metadata. The samples of a sweep are independent either way.
     """
 
     def __init__(
@@ -128,25 +131,28 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
         self.default_shots, self.seed = default_shots, seed
 
     def run(self, pubs: Iterable[Any], *, shots: int | None = None) -> "PrimitiveJob":
-        shots, rng = self.default_shots if shots is None else shots, np.random.default_rng(self.seed)
-        return self._start([self._task(SamplerPub.coerce(pub, shots), rng) for pub in pubs])
+        seed = secrets.randbits(8 * SEED_BYTES) if self.seed is None else self.seed
+        shots, rng = self.default_shots if shots is None else shots, np.random.default_rng(seed)
+        return self._start([self._task(SamplerPub.coerce(pub, shots), seed, rng) for pub in pubs])
 
-    def _task(self, pub: SamplerPub, rng: np.random.Generator) -> Task:
-        measured = dict(_measurements(pub.circuit, range(pub.circuit.num_qubits), pub.circuit.clbits))
-        if not any(bit in measured for register in pub.circuit.cregs for bit in register):
+    def _task(self, pub: SamplerPub, seed: int, rng: np.random.Generator) -> Task:
+        circuit = pub.circuit
+        registers = {each.name: [circuit.find_bit(bit).index for bit in each] for each in circuit.cregs}
+        if not (any(registers.values()) and any(item.clbits for item in circuit.data)):
             raise BadInput(
                 f"{pub.circuit.name} measures nothing into a classical register, so it has no samples.",
                 "end it with circuit.measure_all().",
             )
 
         def finish(records: list[Record]) -> PubResult:
-            samples = np.reshape(list(map(sample_array, records)), (*pub.shape, pub.shots, -1))
-            registers = {register.name: _bits(samples, register, measured) for register in pub.circuit.cregs}
-            data = DataBin(**registers, shape=pub.shape)
-            return SamplerPubResult(data, _metadata(pub, records) | {"shots": pub.shots})
+            runs = [classical_bits(each.samples, each.qubit_count, each.measured_qubits) for each in records]
+            bits = np.reshape(runs, (*pub.shape, pub.shots, circuit.num_clbits))
+            arrays = {name: _packed(bits[..., columns]) for name, columns in registers.items()}
+            data = DataBin(**arrays, shape=pub.shape)
+            return SamplerPubResult(data, _metadata(pub, records) | {"shots": pub.shots, "seed": seed})
 
         jobs = [
-            Job(each, self._truncation, Request(("I",), shots=int(pub.shots), seed=int(rng.integers(2**63))))
+            self._job(each, Request(("I",), shots=int(pub.shots), seed=int(rng.integers(2**63))))
             for each in pub.parameter_values.bind_all(pub.circuit).flat
         ]
         return jobs, finish
@@ -193,28 +199,9 @@ class PrimitiveJob(BasePrimitiveJob):  # type: ignore[misc]
         return self._future.done()
 
 
-def _measurements(
-    circuit: QuantumCircuit, qubits: Sequence[int], clbits: Sequence[Clbit]
-) -> Iterator[tuple[Clbit, int]]:
-    """Each classical bit that is written, with its qubit. The compiler refuses a gate after a measurement."""
-    outer = dict(zip([*circuit.qubits, *circuit.clbits], [*qubits, *clbits], strict=True))
-    for item in circuit.data:
-        if not item.clbits:
-            continue
-        own_qubits, own_clbits = ([outer[bit] for bit in bits] for bits in (item.qubits, item.clbits))
-        if item.name == "measure":
-            yield own_clbits[0], own_qubits[0]
-        elif item.is_control_flow():
-            yield from _measurements(item.operation.blocks[0], own_qubits, own_clbits)
-        elif item.operation.definition is not None:
-            yield from _measurements(item.operation.definition, own_qubits, own_clbits)
-
-
-def _bits(samples: Array, register: Sequence[Clbit], measured: dict[Clbit, int]) -> BitArray:
-    """A bit that nothing was measured into stays 0."""
-    columns = samples[..., [measured.get(bit, 0) for bit in register]]
-    columns &= np.array([bit in measured for bit in register], bool)
-    return BitArray(np.packbits(columns, axis=-1, bitorder="little")[..., ::-1].copy(), len(register))
+def _packed(bits: Array) -> BitArray:
+    """From uint8[..., bit]."""
+    return BitArray(np.packbits(bits, axis=-1, bitorder="little")[..., ::-1].copy(), bits.shape[-1])
 
 
 def _metadata(pub: EstimatorPub | SamplerPub, records: list[Record]) -> dict[str, Any]:

@@ -12,6 +12,7 @@ from bondchain.api.tables import describe
 from bondchain.mps import result as plain
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.request import observable_name
+from bondchain.mps.wiring import sample_bits
 
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
@@ -64,6 +65,8 @@ class Result:
     amplitudes: NDArray[np.complex128]  # In the order given. On a long chain they underflow to 0,
     log_magnitudes: Floats  # but their natural logarithms do not.
     samples: NDArray[np.uint8]  # [shot, qubit]
+    outcomes: dict[str, int]  # The same shots in the circuit's classical bits, as Qiskit's `get_counts`.
+    seed: int | None  # Give it again to draw the same samples.
     series: Series | None
     bond_dimensions: Integers
     max_bond: int
@@ -87,7 +90,9 @@ class Result:
             spectra={bond: np.array(values) for bond, values in record.spectra.items()},
             amplitudes=_complex(amplitudes),
             log_magnitudes=np.array(logs),
-            samples=sample_array(record),
+            samples=sample_bits(record.samples, record.qubit_count),
+            outcomes=record.outcomes,
+            seed=record.settings.request.seed,
             series=Series.of(record) if record.series else None,
             bond_dimensions=np.array(record.bond_dimensions, np.int64),
             max_bond=record.settings.max_bond,
@@ -105,11 +110,6 @@ class Result:
 
     def __repr__(self) -> str:
         return describe(self.record, most_rows=12)
-
-
-def sample_array(result: plain.Result) -> NDArray[np.uint8]:
-    characters = np.frombuffer("".join(result.samples).encode(), np.uint8)
-    return characters.reshape(-1, result.qubit_count) - np.uint8(ord("0"))
 
 
 def _keys(result: plain.Result) -> list[str]:

@@ -15,7 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bondchain.api.host import RESULT_FILE, Host, HostCluster
-from bondchain.api.job import Compiled, Job, compile_jobs, rung_key
+from bondchain.api.job import Compiled, Job, compile_jobs, rung_key, seeded
 from bondchain.api.progress import Display
 from bondchain.api.record import Origin, Record, library_versions, write_json
 from bondchain.client import Client
@@ -97,7 +97,7 @@ class Execution:
         with ExitStack() as stack:
             # It starts as we compile.
             cluster = stack.enter_context(HostCluster(host, max_bond)) if is_certain else None
-            stack.enter_context(self._programs())
+            stack.enter_context(self._programs(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
                     for at in range(len(self._jobs)):
@@ -136,7 +136,9 @@ class Execution:
         return self._finished()
 
     @contextmanager
-    def _programs(self) -> Iterator[None]:
+    def _programs(self, identity: str | None = None) -> Iterator[None]:
+        """Jobs that can be resumed have an `identity`, so that they choose the same seed again."""
+        self._jobs = seeded(self._jobs, identity or secrets.token_hex())
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             self._compiled = compile_jobs(self._jobs, Path(scratch))
             yield

@@ -39,7 +39,7 @@ def run(
     spectra: int | Iterable[int] = (),
     amplitudes: str | Iterable[str] = (),
     shots: int = 0,
-    seed: int = 0,
+    seed: int | None = None,
     every_layers: int | None = None,
     at_barriers: bool = False,
     on_series: Callable[[Series], object] | None = None,
@@ -69,8 +69,10 @@ def run(
         entropies: Read the entanglement entropy of every bond.
         spectra: Bonds whose Schmidt values are wanted.
         amplitudes: Bit strings whose amplitudes are wanted.
-        shots: How many samples of all qubits to draw at the end.
-        seed: The same seed draws the same samples, wherever the run takes place.
+        shots: How many samples of all qubits to draw at the end. If the circuit has classical bits,
+            `Result.outcomes` counts what its measurements leave in them, in Qiskit's order.
+        seed: The same seed draws the same samples, wherever the run takes place. By default each run
+            gets a new one, which `Result.seed` reports.
         every_layers: Also read everything but samples every so many layers, into `Result.series`.
         at_barriers: The same, at each of the circuit's barriers.
         on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
@@ -98,7 +100,7 @@ def run(
         spectra=tuple(whole_number("a bond", bond) for bond in _several(spectra)),
         amplitudes=tuple(map(str, _several(amplitudes))),
         shots=whole_number("shots", shots),
-        seed=whole_number("the seed", seed),
+        seed=None if seed is None else whole_number("the seed", seed),
         every_layers=None if every_layers is None else whole_number("every_layers", every_layers),
         at_barriers=bool(at_barriers),
         stop_below_fidelity=None if stop_below_fidelity is None else float(stop_below_fidelity),

@@ -13,7 +13,7 @@ from typing import Self
 from bondchain.client import Client
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.mps.gate import fingerprint
-from bondchain.runtime import local
+from bondchain.runtime import keys, local
 
 NODES_START_S = 10.0
 MOST_THREADS = 8  # Threads share sites for free, but they also share one interpreter for deciding.
@@ -70,6 +70,11 @@ class HostCluster:
     @cached_property
     def client(self) -> Client:
         return self._stack.enter_context(closing(Client.as_operator(self._config, patience_s=2.0)))
+
+    @property
+    def identity(self) -> str:
+        """Random, but the same whenever this folder is used."""
+        return keys.load_curve(self._config).public.hex()
 
     def wait_for_nodes(self) -> None:
         """So that the first layout has them all. One that is slow to start can still join later."""

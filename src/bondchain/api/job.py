@@ -30,6 +30,7 @@ class Job:
     request: Request = field(default_factory=Request)
     start_state: Path | None = None
     save_state: Path | None = None
+    warn_of_layout: bool = True  # Qiskit's primitives expect operators on a transpiled circuit's own qubits.
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)
@@ -63,6 +64,11 @@ def rungs(job: Job, caps: Sequence[int]) -> list[Job]:
     ]
 
 
+def seeded(jobs: Sequence[Job], identity: str) -> list[Job]:
+    """Those that want samples and name no seed all get the same one, as the rungs of a ladder must."""
+    return [replace(job, request=job.request.seeded(identity)) for job in jobs]
+
+
 def rung_key(key: str, at: int) -> str:
     """A job's key does not depend on how many follow it, so a ladder can be extended later."""
     return f"{key}-{at + 1}" if at else key
@@ -87,7 +93,7 @@ def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
 
 def _compile(job: Job, path: Path) -> Compiled:
     began_s = time.monotonic()
-    options = Options(keep_barriers=job.request.at_barriers)
+    options = Options(keep_barriers=job.request.at_barriers, keep_layout=job.warn_of_layout)
     if isinstance(job.circuit, Path):
         header = compile_file(job.circuit, path, options)
     else:

@@ -29,7 +29,8 @@ def _text(operator: Any, qubit_count: int | None) -> str:
     if qubit_count not in (None, operator.num_qubits):
         raise BadInput(
             f"an observable is on {operator.num_qubits} qubits, but the circuit has {qubit_count}.",
-            "build it with SparsePauliOp.from_sparse_list(terms, circuit.num_qubits).",
+            "build it with SparsePauliOp.from_sparse_list(terms, circuit.num_qubits). "
+            "If the circuit was transpiled, use operator.apply_layout(circuit.layout).",
         )
     try:
         terms = SparseObservable(operator).as_paulis().simplify(0).to_sparse_list()

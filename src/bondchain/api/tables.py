@@ -1,5 +1,6 @@
 """A result as plain text."""
 
+from collections import Counter
 from collections.abc import Sequence
 from textwrap import shorten
 
@@ -90,9 +91,14 @@ def _extras(result: Result) -> list[list[str]]:
             f"{bits} {complex(value):.10e}  log|a| = {value.log_magnitude}"
             for bits, value in result.amplitudes.items()
         ],
-        "samples, qubit 0 first": result.samples,
+        f"samples with seed {result.settings.request.seed}, qubit 0 first": _counts(Counter(result.samples)),
+        "outcomes in the classical bits, bit 0 last as in Qiskit": _counts(Counter(result.outcomes)),
     }
     return sections + [[title, *lines] for title, lines in listed.items() if lines]
+
+
+def _counts(counts: Counter[str]) -> list[str]:
+    return [f"{bits}  {count:,}" for bits, count in counts.most_common()]
 
 
 def _cut(lines: list[str], most: int | None) -> list[str]:

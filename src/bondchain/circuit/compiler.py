@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import IO, TYPE_CHECKING
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.circuit import _loops
 from bondchain.circuit.operations import NONE, Operations, first_equal, fuse, join
@@ -47,9 +48,12 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     if data is None or data.startswith(b"QISKIT"):
         from bondchain.circuit.from_qiskit import load_qpy, read_circuit
 
-        qubit_count, pieces = read_circuit(source if data is None else load_qpy(data), options.keep_barriers)
+        circuit = source if data is None else load_qpy(data)
+        qubit_count, pieces, wiring = read_circuit(circuit, options.keep_barriers)
+        if not options.keep_layout:
+            wiring = replace(wiring, final_layout=())
     else:
-        qubit_count, pieces = read_qasm(
+        qubit_count, pieces, wiring = read_qasm(
             data, source.parent if options.allow_includes else None, options.keep_barriers
         )
     if qubit_count == 0:
@@ -70,7 +74,15 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     bonds, numbers = rows[:, 0][is_gate], first_equal(operations.matrices)[rows[:, 2][is_gate]]
     barrier_layers = tuple(layers[~is_gate].tolist())
     return write_program(
-        file, qubit_count, layers[is_gate], bonds, numbers, operations.matrices, swap_count, barrier_layers
+        file,
+        qubit_count,
+        layers[is_gate],
+        bonds,
+        numbers,
+        operations.matrices,
+        swap_count,
+        barrier_layers,
+        wiring,
     )
 
 

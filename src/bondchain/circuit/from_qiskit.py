@@ -22,6 +22,7 @@ from bondchain.circuit.operations import (
     NOTHING,
     Gate,
     Operations,
+    Parsed,
     are_unitary,
     composite_gate,
     fuse,
@@ -32,6 +33,7 @@ from bondchain.circuit.operations import (
     weave,
 )
 from bondchain.circuit.refusals import Refusal
+from bondchain.mps.wiring import Wiring
 
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
@@ -111,14 +113,18 @@ def legacy_gate(name: str) -> Gate:
     return _Gates(names_are_unique=False).of(operation)
 
 
-def read_circuit(
-    circuit: QuantumCircuit, keep_barriers: bool, names_are_unique: bool = False
-) -> tuple[int, list[Operations]]:
-    """The number of qubits, and the circuit in fused pieces."""
-    refusals.check_qubit_count(circuit.num_qubits)
+def read_circuit(circuit: QuantumCircuit, keep_barriers: bool, names_are_unique: bool = False) -> Parsed:
+    refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
     walk = _Walk(_Gates(names_are_unique), circuit.num_qubits, keep_barriers)
-    walk.add(circuit, range(circuit.num_qubits))
-    return circuit.num_qubits, walk.finish()
+    walk.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+    return circuit.num_qubits, walk.finish(), _wiring(circuit, walk.qubit_of_bit)
+
+
+def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int]) -> Wiring:
+    is_tiled = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
+    register_sizes = [register.size for register in circuit.cregs] if is_tiled else []
+    layout = circuit.layout and _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
+    return Wiring.of(qubit_of_bit, circuit.num_clbits, register_sizes, layout or ())
 
 
 class _Walk:
@@ -126,22 +132,28 @@ class _Walk:
 
     def __init__(self, gates: "_Gates", qubit_count: int, keep_barriers: bool) -> None:
         self.size = 0  # In standard gates.
+        self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
         self._gates, self._qubit_count, self._keep_barriers = gates, qubit_count, keep_barriers
         self._calls: dict[Gate, tuple[list[int], list[float], list[int]]] = defaultdict(lambda: ([], [], []))
         self._call_count = self._row_count = 0
         self._measured: set[int] = set()
         self._pieces = [NOTHING]
 
-    def add(self, circuit: QuantumCircuit, wires: Sequence[int], repeats: int = 1) -> None:
-        """`repeats` is how often the loops around this circuit run."""
+    def add(
+        self, circuit: QuantumCircuit, wires: Sequence[int], bits: Sequence[int] = (), repeats: int = 1
+    ) -> None:
+        """`wires` and `bits` number its qubits and bits. `repeats` is how often the loops around it run."""
         refusals.check_gate_count(repeats * max(1, len(circuit.data)))
         if circuit.global_phase and self._qubit_count:
             self._call(library.GLOBAL_PHASE, _angles("global phase", [circuit.global_phase]), [0])
         wire_of = dict(zip(circuit.qubits, wires, strict=True))
+        bit_of = dict(zip(circuit.clbits, bits, strict=False))
         for item in circuit.data:
             name, qubits = item.name, [wire_of[qubit] for qubit in item.qubits]
             gate = library.GATES.get(name) if item.is_standard_gate() else None
-            if gate is None and self._add_structure(item, qubits, repeats):
+            if gate is None and self._add_structure(
+                item, qubits, [bit_of[bit] for bit in item.clbits], repeats
+            ):
                 continue
             if self._measured and not self._measured.isdisjoint(qubits):
                 raise refusals.measured_early(name, min(self._measured.intersection(qubits)))
@@ -162,29 +174,40 @@ class _Walk:
         self._call_count = 0
         return self._pieces
 
-    def _add_structure(self, item: CircuitInstruction, qubits: list[int], repeats: int) -> bool:
+    def _add_structure(
+        self, item: CircuitInstruction, qubits: list[int], bits: list[int], repeats: int
+    ) -> bool:
         """Handle the instruction, unless it is a gate."""
         name, operation = item.name, item.operation
         if name == "barrier":
             if self._keep_barriers:
                 self._call(BARRIER, [], [])
         elif name == "measure":
-            self._measured.update(qubits)
+            self._measure(qubits, bits)
         elif name == "box":
-            self.add(operation.blocks[0], qubits, repeats)
+            self.add(operation.blocks[0], qubits, bits, repeats)
         elif name == "for_loop":
             values, variable, body = operation.params
             count = _guarded(lambda: len(values), "loop over a fixed range.")
             for value in values:
                 bound = body if variable is None else body.assign_parameters({variable: value}, strict=False)
-                self.add(bound, qubits, repeats * count)
+                self.add(bound, qubits, bits, repeats * count)
         elif name in ("reset", "store", "break_loop", "continue_loop") or item.is_control_flow():
             raise refusals.not_unitary(name)
         elif item.clbits or not qubits:
-            self.add(_definition(operation), qubits, repeats)
+            self.add(_definition(operation), qubits, bits, repeats)
         else:
             return type(operation).__name__ in ("Delay", "_U0Gate")
         return True
+
+    def _measure(self, qubits: list[int], bits: list[int]) -> None:
+        if len(qubits) != len(bits):
+            raise Refusal(
+                f"a measurement has {len(qubits)} qubits but {len(bits)} classical bits.",
+                "give it one bit for each qubit.",
+            )
+        self._measured.update(qubits)
+        self.qubit_of_bit.update(zip(bits, qubits, strict=True))
 
     def _call(self, gate: Gate, angles: list[float], qubits: list[int]) -> None:
         positions, all_angles, all_qubits = self._calls[gate]

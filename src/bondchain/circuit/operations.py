@@ -12,6 +12,7 @@ from msgspec import Struct
 from bondchain.circuit import _loops
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.site import Array
+from bondchain.mps.wiring import Wiring
 
 NONE = -1  # A one-qubit gate has no second qubit, and a barrier has neither.
 BATCH = 2**18  # Calls gathered at a time. It decides the order of products, so changing it changes digests.
@@ -20,6 +21,9 @@ BATCH = 2**18  # Calls gathered at a time. It decides the order of products, so 
 class Operations(Struct, frozen=True):
     rows: Array  # int32[..., 3]: first qubit, second qubit, number of the matrix.
     matrices: Array  # complex128[:, 4, 4], the first qubit most significant. One qubit: the top left corner.
+
+
+Parsed = tuple[int, list[Operations], Wiring]  # The number of qubits, and the circuit in fused pieces.
 
 
 class Gate(Struct, frozen=True, eq=False):

@@ -21,6 +21,7 @@ from bondchain.circuit.operations import (
     NOTHING,
     Gate,
     Operations,
+    Parsed,
     composite_gate,
     fuse,
     join,
@@ -29,6 +30,7 @@ from bondchain.circuit.operations import (
     weave,
 )
 from bondchain.mps.site import Array
+from bondchain.mps.wiring import Wiring
 
 _NAME = r"[^\W\d]\w*"
 _SIZE = rf" ?\[ ?{INTEGER} ?\] ?"
@@ -50,7 +52,7 @@ _BRAKET_NAMES = {  # Amazon Braket writes OpenQASM 3 with no include, and has it
     **{"cv": "csx", "cphaseshift": "cp", "xx": "rxx", "yy": "ryy", "zz": "rzz", "ccnot": "ccx"},
 }
 _KEYWORDS = {"barrier", "measure", "reset", "if", "while", "gphase", "gate", "qubit", "bit", "pi"}
-_MEASURED = -2  # In place of a row's second qubit.
+_MEASURED = -2  # A measurement into classical bit b has _MEASURED - b in place of a second qubit.
 _MEASURE = Gate(
     0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), np.zeros((1, 4, 4), complex))
 )
@@ -78,8 +80,7 @@ class _Step(NamedTuple):
     qubits: list[int]
 
 
-def read_plain(text: bytes, version: int, keep_barriers: bool) -> tuple[int, list[Operations]]:
-    """The number of qubits, and the circuit in fused pieces."""
+def read_plain(text: bytes, version: int, keep_barriers: bool) -> Parsed:
     reader, pieces, offset, row_count = _Reader(text, version, keep_barriers), [NOTHING], 0, 0
     while offset < len(text):
         shapes, table, numbers, offset = _loops.scan(text, offset, BATCH)
@@ -87,7 +88,7 @@ def read_plain(text: bytes, version: int, keep_barriers: bool) -> tuple[int, lis
         batch = reader.read(list(shapes), statements, np.frombuffer(numbers))
         pieces.append(tidy(fuse(batch, reader.qubit_count)))
         refusals.check_gate_count(row_count := row_count + len(batch.rows))
-    return reader.qubit_count, pieces
+    return reader.qubit_count, pieces, reader.wiring()
 
 
 class _Reader:
@@ -97,10 +98,15 @@ class _Reader:
         self._gates: dict[str, Gate] = {}  # Those defined, and the standard ones that were used.
         self._registers: dict[str, _Register] = {}
         self._bit_count = 0
+        self._bit_register_sizes: list[int] = []
+        self._qubit_of_bit: dict[int, int] = {}
         self._has_include = False
         self._is_physical = False  # Are qubits written $0, $1, ...?
         self._declarations: list[tuple[int, int]] = []  # Where they are in the text.
         self._measured = np.zeros(refusals.MAX_QUBITS + 1, bool)  # The last entry stands for NONE.
+
+    def wiring(self) -> Wiring:
+        return Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
 
     def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> Operations:
         """Read one batch. Shapes come in order of first appearance, so declarations precede their uses."""
@@ -127,9 +133,12 @@ class _Reader:
             raise self._stop_at(
                 statements[np.searchsorted(ends, is_finite[batch.rows[:, 2]].argmin(), "right")]
             )
-        is_measurement = batch.rows[:, 1] == _MEASURED
+        is_measurement = batch.rows[:, 1] <= _MEASURED
         if not (is_measurement.any() or self._measured.any()):
             return batch
+        qubits, marks = batch.rows[is_measurement, :2].T
+        self._qubit_of_bit.update(zip((_MEASURED - marks).tolist(), qubits.tolist(), strict=True))
+        batch.rows[is_measurement, 1] = NONE
         if late := self._first_after_measurement(batch.rows, is_measurement):
             statement = statements[np.searchsorted(ends, late[0], "right")]
             name = re.split(r"\W", shapes[statement[0]].decode())[0]
@@ -169,7 +178,7 @@ class _Reader:
         elif match := _OLD_REGISTER.fullmatch(shape):
             self._add_register(match[2], match[1] == "qreg", numbers[0, 0])
         elif self._version == 3 and (match := _NEW_REGISTER.fullmatch(shape)):
-            self._add_register(match[3], match[1] == "qubit", numbers[0, 0] if match[2] else 1)
+            self._add_register(match[3], match[1] == "qubit", numbers[0, 0] if match[2] else None)
         else:
             return False
         return True
@@ -178,8 +187,10 @@ class _Reader:
         if name in self._gates or name in self._registers or name in _KEYWORDS:
             raise Unusual
 
-    def _add_register(self, name: str, is_quantum: bool, size: float) -> None:
+    def _add_register(self, name: str, is_quantum: bool, size: float | None) -> None:
+        """With no size, it is a lone qubit or bit."""
         self._claim(name)
+        is_lone, size = size is None, 1 if size is None else size
         first = self.qubit_count if is_quantum else self._bit_count
         if first + size > refusals.MAX_QUBITS or (is_quantum and self._is_physical):
             raise Unusual
@@ -188,6 +199,7 @@ class _Reader:
             self.qubit_count += int(size)
         else:
             self._bit_count += int(size)
+            self._bit_register_sizes += [] if is_lone else [int(size)]
 
     def _define(self, parameters: list[str], wires: list[str], body: str, numbers: Array) -> Gate:
         *calls, rest = body.split(";")
@@ -264,7 +276,7 @@ class _Reader:
         if qubits.shape != bits.shape:
             raise Unusual
         group = _broadcast(_MEASURE, np.empty((len(qubits), 0)), [qubits])
-        group.rows[:, :, 1] = _MEASURED
+        group.rows[:, :, 1] = _MEASURED - bits
         return group
 
     def _operands(self, texts: list[str], are_quantum: list[bool], numbers: Array) -> list[Array]:

@@ -21,7 +21,7 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
 
 def _copy(program: Program, file: IO[bytes]) -> Header:
     claimed = program.header
-    refusals.check_qubit_count(claimed.site_count)
+    refusals.check_qubit_count(max(claimed.site_count, len(claimed.wiring.measured_qubits)))
     refusals.check_gate_count(int(program.step_counts.sum(dtype=float)) // 2)
     layers, bonds, numbers, matrices = program.as_arrays()
     if not are_unitary(matrices, tolerance=1e-4):  # A product gathers the errors of all its factors.
@@ -37,7 +37,15 @@ def _copy(program: Program, file: IO[bytes]) -> Header:
     if (np.diff(np.sort(layers * (claimed.site_count + 1) + bonds)) < 2).any():
         raise Corrupt("the program has two gates on one site in one layer")
     header = write_program(
-        file, claimed.qubit_count, layers, bonds, numbers, matrices, claimed.swap_count, barriers
+        file,
+        claimed.qubit_count,
+        layers,
+        bonds,
+        numbers,
+        matrices,
+        claimed.swap_count,
+        barriers,
+        claimed.wiring,
     )
     if header != claimed or not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:
         raise Corrupt("the program does not match its header")

@@ -4,7 +4,7 @@ import re
 from pathlib import Path
 
 from bondchain.circuit import refusals
-from bondchain.circuit.operations import Operations
+from bondchain.circuit.operations import Parsed
 from bondchain.circuit.plain import NotPlain, read_plain
 from bondchain.circuit.refusals import Refusal, line_at
 
@@ -25,8 +25,8 @@ _LONG_EXPRESSION = re.compile(rb"(?:^|;)(?:[^-+*/^~!(;]*+[^;]){%d}" % (MAX_OPERA
 _NOT_UNITARY = re.compile(rb"(?:^|[;{}])\s*+(reset|if|while|switch)\b")
 
 
-def read_qasm(text: bytes, folder: Path | None, keep_barriers: bool) -> tuple[int, list[Operations]]:
-    """The number of qubits, and the circuit in fused pieces. Includes may come from `folder` and below."""
+def read_qasm(text: bytes, folder: Path | None, keep_barriers: bool) -> Parsed:
+    """Includes may come from `folder` and below."""
     text = text.removeprefix("\N{BYTE ORDER MARK}".encode())
     if _ONLY_BLANKS.fullmatch(text):
         raise Refusal("the file holds no circuit.", "check that it was written completely.")
@@ -56,9 +56,7 @@ def read_qasm(text: bytes, folder: Path | None, keep_barriers: bool) -> tuple[in
     return _read_with_qiskit(text, version, keep_barriers, len(text))
 
 
-def _read_with_qiskit(
-    text: bytes, version: int, keep_barriers: bool, file_size: int
-) -> tuple[int, list[Operations]]:
+def _read_with_qiskit(text: bytes, version: int, keep_barriers: bool, file_size: int) -> Parsed:
     text = _without_comments(text)
     if match := _LONG_EXPRESSION.search(text):
         problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."

@@ -56,8 +56,10 @@ def make_jobs(
     amplitude: Annotated[
         list[str] | None, _read(help="Of this bit string, qubit 0 first. May be repeated.")
     ] = None,
-    shots: Annotated[int, _read(help="Draw so many samples of all qubits at the end.")] = 0,
-    seed: Annotated[int, _read(help="For the samples. Default: 0.")] = 0,
+    shots: Annotated[
+        int, _read(help="Draw so many samples at the end, and count the circuit's outcomes.")
+    ] = 0,
+    seed: Annotated[int | None, _read(help="For the samples. Default: a new one, which is reported.")] = None,
     start_bits: Annotated[str, _when(help="Start from this bit string, qubit 0 first.")] = "",
     start_state: Annotated[Path | None, _when(help="Start from the state saved in this folder.")] = None,
     every_layers: Annotated[int | None, _when(help="Read a time series, every so many layers.")] = None,

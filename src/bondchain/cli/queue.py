@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.api.execution import POINTS_TIME_SHARE
-from bondchain.api.job import Job, rung_key
+from bondchain.api.job import Job, rung_key, seeded
 from bondchain.api.progress import Display
 from bondchain.api.record import Record, check_writable
 from bondchain.cli import options
@@ -40,6 +40,7 @@ def submit(
 ) -> None:
     """Queue a circuit, and print the run's id once the submission is durable: one id for each bond cap."""
     key = secrets.token_hex(12) if key is None else key
+    jobs = seeded(jobs, key)
     submissions = [
         Submission(
             key=rung_key(key, at),

@@ -19,6 +19,7 @@ from msgspec import Struct
 
 from bondchain.errors import Corrupt
 from bondchain.mps.site import Array, Site
+from bondchain.mps.wiring import Wiring
 
 MAGIC = b"bondchain program 1\n"
 PAGE_MATRICES = 80  # 20 KiB. A page has about this many at most,
@@ -57,7 +58,8 @@ class Header(Struct, frozen=True):
     depth: int  # The number of layers.
     swap_count: int  # Swaps added to route distant gates.
     barrier_layers: tuple[int, ...]  # For each barrier that was kept, the first layer after it.
-    digest: str
+    digest: str  # Of the gates and the barriers.
+    wiring: Wiring = Wiring()
 
 
 class Page(Struct, frozen=True, gc=False):
@@ -97,6 +99,7 @@ class Program:
             and self.step_counts.min() >= 0
             and self.step_counts.max() <= self.depth == len(self.layer_starts) - 1
             and len(self._page_offsets) == self._first_pages[-1] + 1
+            and self.header.wiring.fits(self.header.qubit_count)
         ):
             raise Corrupt("the program's index contradicts itself")
 
@@ -227,6 +230,7 @@ def write_program(
     matrices: Array,
     swap_count: int = 0,
     barrier_layers: tuple[int, ...] = (),
+    wiring: Wiring | None = None,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
     site_count = max(2, qubit_count)
@@ -253,9 +257,8 @@ def write_program(
             offsets.append(offsets[-1] + file.write(_deflate(raw)))
             history = _history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
-    header = Header(
-        qubit_count, site_count, len(bonds), depth, swap_count, barrier_layers, digest.hexdigest()
-    )
+    counts = qubit_count, site_count, len(bonds), depth, swap_count
+    header = Header(*counts, barrier_layers, digest.hexdigest(), wiring or Wiring())
     layer_starts = np.concatenate([[0], np.cumsum(np.bincount(layers, minlength=depth))])
     tables = [np.asarray(table, "<i8").tobytes() for table in (layer_starts, edges[2:] - edges[:-2], offsets)]
     tables.append(_take_census(site_count, depth, layers, bonds))

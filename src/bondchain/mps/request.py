@@ -3,11 +3,13 @@
 Nothing here touches a tensor, so a bad request is refused before the run starts.
 """
 
+import hashlib
 import math
 import re
 from collections.abc import Sequence
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -19,6 +21,7 @@ MAX_TERMS = 2**17  # In all observables together.
 MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
+SEED_BYTES = 6  # Of a seed that we choose. Readers of JSON that have only doubles keep it exactly.
 
 Factor = tuple[int, str]  # A qubit, and "X", "Y" or "Z".
 PauliString = tuple[Factor, ...]  # In order of qubit. The identity is ().
@@ -34,7 +37,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     spectra: tuple[int, ...] = ()  # Bonds whose Schmidt values are wanted.
     amplitudes: tuple[str, ...] = ()  # Bit strings.
     shots: int = 0  # Samples of all qubits. They alone are not read at every point of a time series.
-    seed: int = 0
+    seed: int | None = None  # For the samples. If there is none, `seeded` chooses one before the run.
     every_layers: int | None = None  # Also read at layer 0 and at each multiple of this.
     at_barriers: bool = False  # Also read at each barrier.
     stop_below_fidelity: float | None = None  # End the run once the fidelity estimate is seen below this.
@@ -43,6 +46,16 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     @property
     def wants_series(self) -> bool:
         return self.every_layers is not None or self.at_barriers
+
+    def seeded(self, identity: str) -> "Request":
+        """Give a request that wants samples, but names no seed, one that follows from the run's identity.
+
+        A new run has a new identity, and so new samples. One that is resumed or sent again keeps its own.
+        """
+        if self.seed is not None or not self.shots:
+            return self
+        digest = hashlib.blake2b(identity.encode(errors="replace"), digest_size=SEED_BYTES).digest()
+        return replace(self, seed=int.from_bytes(digest))
 
 
 class Table(Struct, frozen=True):
@@ -69,6 +82,7 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     if sum(1 + text.count("+") + text.count("-") for text in request.observables) > MAX_TERMS:
         raise BadInput(f"the observables have more than {MAX_TERMS:,} terms.", "ask for a correlation table.")
+    _check_shots(request, max(qubit_count, len(header.wiring.measured_qubits)))
     _check_settings(request, qubit_count)
     if request.every_layers and header.swap_count:
         raise BadInput(
@@ -96,7 +110,7 @@ def parse_request(request: Request, header: Header) -> Quantities:
         tuple(sorted(set(request.spectra))),
         tuple(dict.fromkeys(request.amplitudes)),
         request.shots,
-        request.seed,
+        request.seed or 0,
     )
 
 
@@ -198,15 +212,18 @@ def check_truncation(truncation: Truncation) -> None:
         )
 
 
-def _check_settings(request: Request, qubit_count: int) -> None:
-    most_shots = min(MAX_SHOTS, MAX_SAMPLED_BITS // max(1, qubit_count))
+def _check_shots(request: Request, bit_count: int) -> None:
+    most_shots = min(MAX_SHOTS, MAX_SAMPLED_BITS // max(1, bit_count))
     if not 0 <= request.shots <= most_shots:
         raise BadInput(
-            f"cannot take {request.shots:,} samples of {qubit_count} qubits.",
+            f"cannot take {request.shots:,} samples of {bit_count} qubits or bits.",
             f"ask for between 0 and {most_shots:,}.",
         )
-    if not 0 <= request.seed < 2**64:
+    if not 0 <= (request.seed or 0) < 2**64:
         raise BadInput(f"the seed {request.seed} is out of range.", "choose one from 0 to 2**64 - 1.")
+
+
+def _check_settings(request: Request, qubit_count: int) -> None:
     if request.every_layers is not None and not 0 < request.every_layers < 2**63:
         raise BadInput(f"cannot read every {request.every_layers} layers.", "choose a number of 1 or more.")
     if request.stop_below_fidelity is not None and not 0 < request.stop_below_fidelity < 1:

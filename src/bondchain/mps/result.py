@@ -11,6 +11,7 @@ from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
 from bondchain.mps.program import Header
 from bondchain.mps.request import Request
+from bondchain.mps.wiring import count_outcomes, wiring_warnings
 
 DOUBTFUL_FIDELITY = 0.5
 
@@ -71,6 +72,8 @@ class Result(Struct, frozen=True, kw_only=True):
     spectra: dict[int, list[float]]  # Schmidt values, not their squares.
     amplitudes: dict[str, Amplitude]
     samples: list[str]
+    outcomes: dict[str, int] = {}  # The samples, counted as Qiskit counts the circuit's classical bits.
+    measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
     series: Series | None
     state_digest: str  # Empty while the run goes on.
     arithmetic: str
@@ -109,7 +112,7 @@ def assemble(
         observables=last.observables,
         truncation_error=last.truncation_error,
         log_fidelity_estimate=last.log_fidelity_estimate,
-        warnings=_warnings(header, request, last),
+        warnings=_warnings(header, request, last) + wiring_warnings(header.wiring, request.shots),
         qubit_count=header.qubit_count,
         gate_count=header.gate_count,
         swap_count=header.swap_count,
@@ -121,6 +124,8 @@ def assemble(
         spectra=last.spectra,
         amplitudes=last.amplitudes,
         samples=last.samples,
+        outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
+        measured_qubits=header.wiring.measured_qubits,
         series=_series(read, last) if request.wants_series else None,
         state_digest=last.state_digest,
         arithmetic=arithmetic,

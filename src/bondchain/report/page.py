@@ -62,7 +62,7 @@ def command(record: Record) -> list[str]:
     }
     single = {
         "shots": request.shots,
-        "seed": request.seed,
+        "seed": None if request.seed is None else str(request.seed),  # A seed of 0 must be given too.
         "every-layers": request.every_layers,
         "stop-below-fidelity": request.stop_below_fidelity,
         "start-bits": request.start_bits,
@@ -126,10 +126,14 @@ def _values(record: Record) -> str:
 
 
 def _samples(record: Record) -> str:
+    def table(counts: Counter[str], heading: str, name: str) -> str:
+        rows = [[bits, f"{count:,}"] for bits, count in counts.most_common(OPEN_ROWS // 2)]
+        return _table([heading, "count"], rows, name)
+
     counts = Counter(record.samples)
-    rows = [[bits, f"{count:,}"] for bits, count in counts.most_common(OPEN_ROWS // 2)]
+    body = table(Counter(record.outcomes), "classical bits, bit 0 last as in Qiskit", "outcomes")
     caption = f"The commonest of {len(counts):,} different strings in {len(record.samples):,} shots."
-    return _section("Samples", caption, _table(["bit string, qubit 0 first", "count"], rows, "samples"))
+    return _section("Samples", caption, body + table(counts, "bit string, qubit 0 first", "samples"))
 
 
 def _speed(record: Record) -> str:

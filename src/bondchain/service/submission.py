@@ -3,6 +3,7 @@
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -24,6 +25,7 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     keep_state: bool = False
 
     def __post_init__(self) -> None:
+        force_setattr(self, "request", self.request.seeded(self.key))
         if self.keep_state:
             check_can_keep_state(self.request)
 

@@ -1,0 +1,88 @@
+"""How a circuit's qubits relate to what its author sees: classical bits, and a transpiler's layout.
+
+None of this changes a gate. It is kept in the program's header, so that whoever assembles a result can turn
+samples of all qubits into the outcomes that Qiskit would count, wherever the circuit was compiled.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from itertools import accumulate
+
+import numpy as np
+from msgspec import Struct
+
+from bondchain.mps.site import Array
+
+UNMEASURED = -1
+SHOWN_QUBITS = 8
+
+
+class Wiring(Struct, frozen=True):
+    measured_qubits: tuple[int, ...] = ()  # For each classical bit, the last qubit measured into it.
+    register_sizes: tuple[int, ...] = ()  # How those bits are grouped, in order of declaration.
+    final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
+
+    @classmethod
+    def of(
+        cls,
+        qubit_of_bit: Mapping[int, int],
+        bit_count: int,
+        register_sizes: Sequence[int],
+        final_layout: Sequence[int] = (),
+    ) -> "Wiring":
+        """If some bits belong to no register, all of them form one group, as in Qiskit's counts."""
+        groups = register_sizes if sum(register_sizes) == bit_count else [bit_count]
+        has_moved = any(place != qubit for qubit, place in enumerate(final_layout))
+        return cls(
+            tuple(qubit_of_bit.get(bit, UNMEASURED) for bit in range(bit_count)),
+            tuple(size for size in groups if size),
+            tuple(final_layout) if has_moved else (),
+        )
+
+    def fits(self, qubit_count: int) -> bool:
+        return (
+            all(UNMEASURED <= qubit < qubit_count for qubit in self.measured_qubits)
+            and all(size > 0 for size in self.register_sizes)
+            and sum(self.register_sizes) == len(self.measured_qubits)
+            and len(self.final_layout) <= qubit_count
+            and all(0 <= qubit < qubit_count for qubit in self.final_layout)
+        )
+
+
+def sample_bits(samples: Sequence[str], qubit_count: int) -> Array:
+    """Bit strings as uint8[shot, qubit]."""
+    characters = np.frombuffer("".join(samples).encode(), np.uint8)
+    return characters.reshape(-1, qubit_count) - np.uint8(ord("0"))
+
+
+def classical_bits(samples: Sequence[str], qubit_count: int, measured_qubits: Sequence[int]) -> Array:
+    """What each shot leaves in the classical bits, as uint8[shot, bit]. A bit that is not written stays 0."""
+    qubits = np.array(measured_qubits, np.int64)
+    return np.asarray(sample_bits(samples, qubit_count)[:, qubits] & (qubits != UNMEASURED))
+
+
+def count_outcomes(samples: Sequence[str], qubit_count: int, wiring: Wiring) -> dict[str, int]:
+    """As Qiskit's `get_counts`: bit 0 is the last character, and a space stands between two registers."""
+    if not (samples and wiring.measured_qubits):
+        return {}
+    characters = classical_bits(samples, qubit_count, wiring.measured_qubits) + np.uint8(ord("0"))
+    register_starts = list(accumulate(wiring.register_sizes[:-1]))
+    characters = np.insert(characters, register_starts, ord(" "), axis=1)[:, ::-1]
+    return dict(sorted(Counter(shot.tobytes().decode() for shot in characters).items()))
+
+
+def wiring_warnings(wiring: Wiring, shots: int) -> list[str]:
+    warnings = []
+    if shots and set(wiring.measured_qubits) == {UNMEASURED}:
+        warnings.append(
+            "The circuit has classical bits but measures nothing into them, so every outcome is 0. "
+            "The samples hold all the qubits."
+        )
+    if layout := wiring.final_layout:
+        places = ", ".join(map(str, layout[:SHOWN_QUBITS])) + ", ..." * (len(layout) > SHOWN_QUBITS)
+        warnings.append(
+            f"The circuit was transpiled, and its original qubits, from 0 on, end on qubits {places}. "
+            "Observables, samples and amplitudes use the transpiled circuit's numbers: move an operator with "
+            "operator.apply_layout(circuit.layout). Outcomes follow the measurements, and need no change."
+        )
+    return warnings
