@@ -8,3 +8,4 @@ as strict as before. New faults and new tests need no entry.
 |---|---|---|---|
 | `test_planted_bugs.py` | `MOST_SEEDS` is 400 again, not 3,000, and only an `AssertionError` is passed over, not any exception | 9bbe178 loosened both. All 15 planted bugs are caught in the strict form, the last at seed 159 | Not yet |
 | The simulator's disks (`Process._disk_s`) | A job's typical time is no longer capped at 15 s | 0bf1fe5 added the cap and did not say so. The seeds of `make test` pass without it | Not yet |
+| `tests/faults/jobs.py` | The reference is compiled with the job's `every_layers`, as the cluster's program is | That option now puts barriers in the program, which changes how one-qubit gates are fused. The comparison is still to the bit; no limit, timing, workload or seed changed | Not yet |

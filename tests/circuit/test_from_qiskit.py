@@ -8,7 +8,7 @@ from qiskit.circuit import Gate, Parameter
 from qiskit.circuit import library as gates
 from qiskit.quantum_info import SparsePauliOp, random_clifford, random_unitary
 
-from tests.circuit.programs import QASM3, assert_same_state, compiled, refusal, state_of
+from tests.circuit.programs import QASM2, QASM3, assert_same_state, compiled, refusal, state_of
 
 
 def circuit_with(operation, qubits=None):
@@ -103,3 +103,71 @@ def test_qpy_that_is_cut_short_or_holds_several_circuits():
     qpy.dump(circuit_with(gates.CXGate()), one := io.BytesIO())
     for size in range(6, len(one.getvalue()) - 30, 23):
         refusal(one.getvalue()[:size])
+
+
+def named(name, angle=0.7, qubit_count=1):
+    block = QuantumCircuit(qubit_count, name=name)
+    block.ry(angle, 0)
+    return block.to_gate()
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "barrier",
+        "measure",
+        "box",
+        "for_loop",
+        "if_else",
+        "reset",
+        "delay",
+        "break_loop",
+        "x",
+        "cx",
+        "mcx",
+        "qft",
+        "unitary",
+    ],
+)
+def test_a_users_gate_is_what_it_does_whatever_it_is_called(name):
+    expected = circuit_with(gates.RYGate(0.7))
+    assert_same_state(compiled(circuit_with(named(name)), keep_barriers=True), expected)
+    assert_same_state(compiled(circuit_with(gates.RYGate(0.7).copy(name))), expected)
+    controlled = circuit_with(named(name).control(2, annotated=True))
+    assert_same_state(compiled(controlled), circuit_with(gates.RYGate(0.7).control(2, annotated=False)))
+    assert "no definition" in refusal(circuit_with(Gate(name, 3, [])))
+    assert "no definition" in refusal(circuit_with(Gate(name, 1, []).control(1, annotated=True)))
+
+
+@pytest.mark.parametrize(
+    "pair",
+    [
+        (gates.iSwapGate(), gates.DCXGate()),
+        (gates.CRXGate(1, ctrl_state=0), gates.CRYGate(1, ctrl_state=0)),
+        (gates.CCXGate(ctrl_state=1), gates.CCZGate(ctrl_state=1)),
+    ],
+)
+def test_standard_gates_that_were_given_one_name_are_not_confused(pair):
+    renamed, expected = (circuit_with(gates.IGate()) for _ in range(2))
+    for gate in pair:
+        renamed.append(gate.to_mutable().copy("kick"), range(gate.num_qubits))
+        expected.append(gate, range(gate.num_qubits))
+    assert_same_state(compiled(renamed), expected)
+
+
+def test_a_subclass_of_a_standard_gate_has_its_own_matrix():
+    class Tilted(gates.RXGate):
+        def __array__(self, dtype=None, copy=None):
+            return gates.RYGate(*self.params).to_matrix()
+
+    assert_same_state(compiled(circuit_with(Tilted(0.7))), circuit_with(gates.RYGate(0.7)))
+
+
+def test_a_files_own_gate_is_not_qiskits_gate_of_that_name():
+    for_qiskit = "rz(asin(0)) q[0];"  # The bulk reader knows no `asin`.
+    own_mcx = "gate mcx a,b,c,d { z d; } x q; mcx q[0],q[1],q[2],q[3]; c3x q[0],q[1],q[2],q[3];"
+    assert state_of(compiled(QASM2 + for_qiskit + own_mcx))[0b1110] == pytest.approx(-1)
+    own_while = "gate while a { x a; } while q[0];"
+    assert state_of(compiled(QASM2 + for_qiskit + own_while))[0b1000] == pytest.approx(1)
+    own_z = "OPENQASM 3; qubit[2] q; gate z a { U(pi, 0, 0) a; } z q[0]; ctrl @ z q[0], q[1];"
+    assert state_of(compiled(own_z))[0b11] == pytest.approx(1)

@@ -120,3 +120,24 @@ def test_includes_stay_beside_or_below_the_circuit(tmp_path):
     assert "again" in refusal(including("lib/loop.inc"))
     for name in ("../secret.inc", "lib/link.inc", "lib/relay.inc", tmp_path / "secret.inc"):
         assert refusal(including(name)).startswith("job:4: ") and "outside" in refusal(including(name))
+
+
+@pytest.mark.parametrize("ending", ["\n", "\r\n", "\r"], ids=repr)
+@pytest.mark.parametrize(
+    "head", [QASM2, QASM2 + "rz(asin(0)) q[0];", QASM3, QASM3 + "let a = q;"], ids=["2", "2+", "3", "3+"]
+)
+def test_every_line_ending_ends_a_comment_and_counts_as_a_line(head, ending, tmp_path):
+    (tmp_path / "flip.inc").write_bytes(
+        f"\N{BYTE ORDER MARK}// Flips.{ending}gate flip w {{ x w; }}".encode()
+    )
+    for flip in ("x", 'include "flip.inc"; flip'):
+        text = f"// First.\n{head}x q[0]; // x q[1];\n{flip} q[2];\n".replace("\n", ending)
+        (source := tmp_path / "job.qasm").write_bytes(text.encode())
+        assert state_of(compiled(source))[0b1010] == 1
+    assert refusal(f"{head}//\nreset q;".replace("\n", ending)).startswith("job:5: ")
+
+
+def test_a_comment_that_tools_end_at_different_places_is_refused():
+    assert state_of(compiled(QASM3 + "// Flip.\rx q[0];\n"))[0b1000] == 1
+    assert refusal(QASM2 + "// Flip.\rx q[0];\n").startswith("job:4: this comment ends with a lone")
+    assert state_of(compiled(QASM2 + "// Flip.\r\r\nx q[0];\r"))[0b1000] == 1

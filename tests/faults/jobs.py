@@ -68,7 +68,7 @@ def reference(job: Job) -> Reference:
     with tempfile.TemporaryDirectory() as scratch:
         source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
         source.write_text(job.qasm())
-        compile_file(source, compiled, Options())
+        compile_file(source, compiled, Options(every_layers=job.every_layers))
         with compiled.open("rb") as file:
             program, request = Program(file), Request(every_layers=job.every_layers)
             starts = set(program.layer_starts.tolist())
@@ -83,5 +83,6 @@ def digest_until(job: Job, gate_index: int) -> str:
         source, out = Path(scratch) / "circuit.qasm", Path(scratch) / "result.json"
         source.write_text(job.qasm())
         options = [f"--max-bond={job.max_bond}", f"--until={gate_index}", f"--out={out}"]
+        options += [f"--every-layers={job.every_layers}"] * (job.every_layers is not None)
         subprocess.run([*BONDCHAIN, "reference", source, *options], check=True, capture_output=True)
         return str(json.loads(out.read_text())["state_digest"])

@@ -10,6 +10,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.request import (
+    MAX_TERMS,
     Request,
     Table,
     check_truncation,
@@ -125,3 +126,10 @@ def test_a_bad_truncation_is_refused(settings):
     check_truncation(Truncation(1, 0.0))
     with pytest.raises(BadInput):
         check_truncation(Truncation(*settings))
+
+
+def test_the_limit_on_terms_counts_terms_and_not_signs():
+    half = "H = " + " + ".join(["-1e-05 Z0"] * (MAX_TERMS // 2))
+    assert len(parse_request(Request((half, "G" + half)), HEADER).observables["H"]) == MAX_TERMS // 2
+    with pytest.raises(BadInput, match="more than 131,072 terms"):
+        parse_request(Request((half, "G" + half, "Z0")), HEADER)

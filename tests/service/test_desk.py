@@ -26,7 +26,7 @@ def cluster(tmp_path_factory):
 
 
 def reference(circuit, max_bond, request=Request(), **options):  # noqa: B008
-    compile_file(circuit, path := circuit.with_suffix(".program"), Options())
+    compile_file(circuit, path := circuit.with_suffix(".program"), Options(every_layers=request.every_layers))
     with path.open("rb") as file:
         return run_reference(Program(file), Truncation(max_bond), request, **options)
 

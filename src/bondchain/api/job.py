@@ -93,7 +93,11 @@ def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
 
 def _compile(job: Job, path: Path) -> Compiled:
     began_s = time.monotonic()
-    options = Options(keep_barriers=job.request.at_barriers, keep_layout=job.warn_of_layout)
+    options = Options(
+        keep_barriers=job.request.at_barriers,
+        every_layers=job.request.every_layers,
+        keep_layout=job.warn_of_layout,
+    )
     if isinstance(job.circuit, Path):
         header = compile_file(job.circuit, path, options)
     else:

@@ -1,4 +1,4 @@
-/* The compiler's four loops that NumPy cannot express, as each step needs the one before.
+/* The compiler's loops that NumPy cannot express, as each step needs the one before.
  *
  * They know nothing of gate names or of OpenQASM's grammar. _loops.pyi says what each returns.
  * Build with -ffp-contract=off: a program's bytes must not depend on whether the CPU has FMA.
@@ -308,11 +308,46 @@ static PyObject *earliest_layers(PyObject *self, PyObject *args) {
     return result;
 }
 
+/* ---- layer_ends: the layers of a circuit in written order, as cuts.py defines them. ---- */
+
+static PyObject *layer_ends(PyObject *self, PyObject *args) {
+    Py_buffer input;
+    Py_ssize_t qubit_count, layer = 0; /* Counted from 1. */
+    if (!PyArg_ParseTuple(args, "y*n", &input, &qubit_count)) return NULL;
+    struct { Py_ssize_t layer; int32_t partner; } *last = PyMem_Calloc(qubit_count, sizeof *last);
+    PyObject *result = NULL;
+    if (!last)
+        PyErr_NoMemory();
+    else if (check_rows(&input, qubit_count, INT32_MAX))
+        result = new_array(0);
+    int64_t *end = NULL;
+    for (Py_ssize_t k = 0; result && k < input.len / (Py_ssize_t)sizeof(Row); k++) {
+        Row row = ((const Row *)input.buf)[k];
+        if (row.first == NONE || row.second == NONE) continue;
+        int overlaps = last[row.first].layer == layer || last[row.second].layer == layer;
+        int is_same_pair = end && last[row.first].layer == layer && last[row.first].partner == row.second;
+        if (overlaps && !is_same_pair) {
+            layer++;
+            if (!(end = grow(result, sizeof *end))) {
+                Py_CLEAR(result);
+                break;
+            }
+        }
+        *end = k + 1;
+        last[row.first].layer = last[row.second].layer = layer;
+        last[row.first].partner = row.second, last[row.second].partner = row.first;
+    }
+    PyMem_Free(last);
+    PyBuffer_Release(&input);
+    return result;
+}
+
 static PyMethodDef methods[] = {
     {"scan", scan, METH_VARARGS},
     {"first_equal", first_equal, METH_VARARGS},
     {"fuse", fuse, METH_VARARGS},
     {"earliest_layers", earliest_layers, METH_VARARGS},
+    {"layer_ends", layer_ends, METH_VARARGS},
     {NULL},
 };
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, "_loops", NULL, -1, methods};

@@ -15,3 +15,6 @@ def fuse(rows: Array, matrices: Array, qubit_count: int, /) -> tuple[bytearray, 
 
 def earliest_layers(rows: Array, qubit_count: int, /) -> bytearray:
     """For each gate its lowest possible layer, and for each barrier the first layer after it, as int32."""
+
+def layer_ends(rows: Array, qubit_count: int, /) -> bytearray:
+    """int64: for each layer of the circuit as written, the index of the row after its last two-qubit gate."""

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.circuit import _loops
+from bondchain.circuit.cuts import cut_every
 from bondchain.circuit.operations import NONE, Operations, first_equal, fuse, join
 from bondchain.circuit.options import Options, partial_path
 from bondchain.circuit.precompiled import copy_program
@@ -44,17 +45,17 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Options
 def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options) -> Header:
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
-        return copy_program(data, file)
+        return _with_cuts_as_asked(copy_program(data, file), options)
     if data is None or data.startswith(b"QISKIT"):
         from bondchain.circuit.from_qiskit import load_qpy, read_circuit
 
         circuit = source if data is None else load_qpy(data)
-        qubit_count, pieces, wiring = read_circuit(circuit, options.keep_barriers)
+        qubit_count, pieces, wiring = read_circuit(circuit, options)
         if not options.keep_layout:
             wiring = replace(wiring, final_layout=())
     else:
         qubit_count, pieces, wiring = read_qasm(
-            data, source.parent if options.allow_includes else None, options.keep_barriers
+            data, source.parent if options.allow_includes else None, options
         )
     if qubit_count == 0:
         raise Refusal(
@@ -64,6 +65,8 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     del data, pieces  # With millions of different gates, each copy is a gigabyte.
 
     site_count = max(2, qubit_count)
+    if options.every_layers and options.every_layers > 0:  # Whoever reads the program refuses the others.
+        operations = cut_every(options.every_layers, operations, site_count)
     operations = fuse(operations, site_count)
     operations, swap_count = route(operations, site_count)
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
@@ -73,17 +76,18 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     is_gate = rows[:, 0] != NONE
     bonds, numbers = rows[:, 0][is_gate], first_equal(operations.matrices)[rows[:, 2][is_gate]]
     barrier_layers = tuple(layers[~is_gate].tolist())
-    return write_program(
-        file,
-        qubit_count,
-        layers[is_gate],
-        bonds,
-        numbers,
-        operations.matrices,
-        swap_count,
-        barrier_layers,
-        wiring,
-    )
+    gates = layers[is_gate], bonds, numbers, operations.matrices
+    return write_program(file, qubit_count, *gates, swap_count, barrier_layers, wiring, options.every_layers)
+
+
+def _with_cuts_as_asked(header: Header, options: Options) -> Header:
+    """A program no longer knows the order in which its circuit was written, so it cannot be cut anew."""
+    if options.every_layers not in (None, header.every_layers):
+        raise Refusal(
+            f"this program was not compiled to be read every {options.every_layers} layers.",
+            f"give the circuit itself, or compile it with Options(every_layers={options.every_layers}).",
+        )
+    return header
 
 
 def _read_file(path: Path) -> bytes:

@@ -1,4 +1,8 @@
-"""Qiskit's loaders, and the walk that turns any unitary QuantumCircuit into operations."""
+"""Qiskit's loaders, and the walk that turns any unitary QuantumCircuit into operations.
+
+An operation is known by its type, its matrix or its definition. Its name is for messages only: a user may
+call anything `h` or `barrier`, and give one name to many gates.
+"""
 
 import functools
 import io
@@ -12,7 +16,24 @@ from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm2, qpy
-from qiskit.circuit import CircuitInstruction
+from qiskit.circuit import (
+    AnnotatedOperation,
+    Barrier,
+    BoxOp,
+    BreakLoopOp,
+    CircuitInstruction,
+    ContinueLoopOp,
+    ControlFlowOp,
+    Delay,
+    ForLoopOp,
+    Instruction,
+    Measure,
+    Reset,
+    Store,
+)
+from qiskit.circuit import Gate as QiskitGate
+from qiskit.circuit.library import PermutationGate, UnitaryGate, get_standard_gate_name_mapping
+from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 from qiskit.transpiler.passes import HighLevelSynthesis
 
 from bondchain.circuit import library, refusals
@@ -25,17 +46,24 @@ from bondchain.circuit.operations import (
     Parsed,
     are_unitary,
     composite_gate,
-    fuse,
     join,
     matrix_gate,
     place,
-    tidy,
+    shrink,
     weave,
 )
+from bondchain.circuit.options import Options
 from bondchain.circuit.refusals import Refusal
+from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
 
+_STANDARD_NAMES = {
+    gate.base_class: name
+    for name, gate in get_standard_gate_name_mapping().items()
+    if isinstance(gate, QiskitGate)
+}
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
+_OWN = " (as defined)"  # Follows the name of each gate that an OpenQASM 3 file defines.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
     "is not supported|index must be int": (
@@ -76,11 +104,21 @@ def _load_qasm3(text: str) -> QuantumCircuit:
         def visit_Identifier(self, node: openqasm3.ast.Identifier, context: dict[str, str]) -> None:
             node.name = context.get(node.name, node.name)
 
+    class RenameCalls(openqasm3.visitor.QASMVisitor[None]):
+        def visit_QuantumGate(self, node: openqasm3.ast.QuantumGate) -> None:
+            node.name.name = own.get(node.name.name, node.name.name)
+
     # The importer binds a gate's parameters in alphabetical order, so `gate g(z, a)` would get them swapped.
     for node in tree.statements:
         if isinstance(node, openqasm3.ast.QuantumGateDefinition) and len(node.arguments) > 1:
             names = {argument.name: f"_{at:06}_{argument.name}" for at, argument in enumerate(node.arguments)}
             Rename().visit(node, names)
+    # For `ctrl @`, Qiskit takes any gate called `x` for its own. So the file's gates are renamed.
+    own: dict[str, str] = {}
+    for node in tree.statements:
+        RenameCalls().visit(node)
+        if isinstance(node, openqasm3.ast.QuantumGateDefinition):
+            node.name.name = own.setdefault(node.name.name, node.name.name + _OWN)
     return qiskit_qasm3_import.convert(tree)
 
 
@@ -110,12 +148,13 @@ def _guarded(call: Callable[[], Any], fix: str) -> Any:
 def legacy_gate(name: str) -> Gate:
     """One of the gates of qelib1.inc on three or more qubits."""
     (operation,) = (gate.constructor() for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name == name)
-    return _Gates(names_are_unique=False).of(operation)
+    return _Gates(Options()).of(operation)
 
 
-def read_circuit(circuit: QuantumCircuit, keep_barriers: bool, names_are_unique: bool = False) -> Parsed:
+def read_circuit(circuit: QuantumCircuit, options: Options, is_one_file: bool = False) -> Parsed:
+    """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    walk = _Walk(_Gates(names_are_unique), circuit.num_qubits, keep_barriers)
+    walk = _Walk(_Gates(options, is_one_file), circuit.num_qubits)
     walk.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
     return circuit.num_qubits, walk.finish(), _wiring(circuit, walk.qubit_of_bit)
 
@@ -130,10 +169,10 @@ def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int]) -> Wiring:
 class _Walk:
     """Gathers the calls of each gate, a batch at a time."""
 
-    def __init__(self, gates: "_Gates", qubit_count: int, keep_barriers: bool) -> None:
+    def __init__(self, gates: "_Gates", qubit_count: int) -> None:
         self.size = 0  # In standard gates.
         self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
-        self._gates, self._qubit_count, self._keep_barriers = gates, qubit_count, keep_barriers
+        self._gates, self._qubit_count = gates, qubit_count
         self._calls: dict[Gate, tuple[list[int], list[float], list[int]]] = defaultdict(lambda: ([], [], []))
         self._call_count = self._row_count = 0
         self._measured: set[int] = set()
@@ -150,7 +189,7 @@ class _Walk:
         bit_of = dict(zip(circuit.clbits, bits, strict=False))
         for item in circuit.data:
             name, qubits = item.name, [wire_of[qubit] for qubit in item.qubits]
-            gate = library.GATES.get(name) if item.is_standard_gate() else None
+            gate = self._gates.from_library(item)
             if gate is None and self._add_structure(
                 item, qubits, [bit_of[bit] for bit in item.clbits], repeats
             ):
@@ -169,7 +208,9 @@ class _Walk:
             groups.append((np.array(positions), place(gate, *columns)))
             self._row_count += groups[-1][1].rows.size // 3
             refusals.check_gate_count(self._row_count)
-        self._pieces.append(tidy(fuse(weave(groups, self._call_count)[0], self._qubit_count)))
+        self._pieces.append(
+            shrink(weave(groups, self._call_count)[0], self._qubit_count, self._gates.options)
+        )
         self._calls.clear()
         self._call_count = 0
         return self._pieces
@@ -178,27 +219,36 @@ class _Walk:
         self, item: CircuitInstruction, qubits: list[int], bits: list[int], repeats: int
     ) -> bool:
         """Handle the instruction, unless it is a gate."""
-        name, operation = item.name, item.operation
-        if name == "barrier":
-            if self._keep_barriers:
-                self._call(BARRIER, [], [])
-        elif name == "measure":
-            self._measure(qubits, bits)
-        elif name == "box":
-            self.add(operation.blocks[0], qubits, bits, repeats)
-        elif name == "for_loop":
-            values, variable, body = operation.params
-            count = _guarded(lambda: len(values), "loop over a fixed range.")
-            for value in values:
-                bound = body if variable is None else body.assign_parameters({variable: value}, strict=False)
-                self.add(bound, qubits, bits, repeats * count)
-        elif name in ("reset", "store", "break_loop", "continue_loop") or item.is_control_flow():
-            raise refusals.not_unitary(name)
-        elif item.clbits or not qubits:
-            self.add(_definition(operation), qubits, bits, repeats)
-        else:
-            return type(operation).__name__ in ("Delay", "_U0Gate")
+        match operation := item.operation:
+            case Barrier():
+                if self._gates.options.keep_barriers:
+                    self._call(BARRIER, [], [])
+            case Measure():
+                self._measure(qubits, bits)
+            case Instruction(name="measure", definition=None) if bits:
+                self._measure(qubits, bits)  # Aer's way to measure many qubits. The name is all that it has.
+            case Delay() | _U0Gate():
+                pass
+            case BoxOp():
+                self.add(operation.blocks[0], qubits, bits, repeats)
+            case ForLoopOp():
+                self._add_loop(operation, qubits, bits, repeats)
+            case Reset():
+                raise refusals.not_unitary("reset")
+            case ControlFlowOp() | BreakLoopOp() | ContinueLoopOp() | Store():
+                raise refusals.not_unitary(operation.name)
+            case _ if item.clbits or not qubits:
+                self.add(_definition(operation), qubits, bits, repeats)
+            case _:
+                return False
         return True
+
+    def _add_loop(self, loop: ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
+        values, variable, body = loop.params
+        count = _guarded(lambda: len(values), "loop over a fixed range.")
+        for value in values:
+            bound = body if variable is None else body.assign_parameters({variable: value}, strict=False)
+            self.add(bound, qubits, bits, repeats * count)
 
     def _measure(self, qubits: list[int], bits: list[int]) -> None:
         if len(qubits) != len(bits):
@@ -223,44 +273,76 @@ class _Walk:
 class _Gates:
     """Turns Qiskit's operations into gates, each once."""
 
-    def __init__(self, names_are_unique: bool) -> None:
-        self._names_are_unique = names_are_unique  # In a file they are; in Python, anything may be "layer".
+    def __init__(self, options: Options, is_one_file: bool = False) -> None:
+        self.options, self._is_one_file = options, is_one_file
+        # Qiskit calls a user's subclass of a standard gate standard too, though it may have another matrix.
+        self._subclassed = {name for kind, name in _STANDARD_NAMES.items() if _has_foreign_subclass(kind)}
         self._known: dict[Hashable, tuple[Gate, object]] = {}  # The operation is kept so that its id is too.
 
+    def from_library(self, item: CircuitInstruction) -> Gate | None:
+        """The name of a standard item comes from its type, and costs far less than its operation."""
+        if not item.is_standard_gate() or (
+            item.name in self._subclassed and not _is_standard(item.operation)
+        ):
+            return None
+        return library.GATES.get(item.name)
+
     def of(self, operation: Any) -> Gate:
-        key: Hashable = id(operation)
-        if self._names_are_unique or getattr(operation, "_standard_gate", None) is not None:
-            key = (operation.name, operation.num_qubits, *_angles(operation.name, operation.params))
+        key = self._identity(operation)
         if key not in self._known:
             if len(self._known) == BATCH:
                 self._known.clear()
             self._known[key] = self._convert(operation), operation
         return self._known[key][0]
 
+    def _identity(self, operation: Any) -> Hashable:
+        """Equal only for operations that are surely the same gate."""
+        if _is_standard(operation):
+            kind = operation.base_class, getattr(operation, "ctrl_state", None)
+        elif self._is_one_file and isinstance(operation, _DefinedGate):
+            kind = _DefinedGate, operation.name  # It stands for the definition: a file has one of each name.
+        else:
+            return id(operation)
+        return (*kind, *_angles(operation.name, operation.params))
+
     def _convert(self, operation: Any) -> Gate:
-        name, qubit_count = operation.name, operation.num_qubits
-        _check_bound(name, getattr(operation, "params", []))
-        # A gate that a file defines also has a matrix, but Qiskit unfolds it anew for each call inside it.
-        if (
-            qubit_count <= 2
-            and hasattr(operation, "__array__")
-            and type(operation).__name__ != "_DefinedGate"
-        ):
-            matrix = np.asarray(_guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
-            if matrix.shape != (2**qubit_count,) * 2 or not are_unitary(matrix[None]):
-                raise Refusal(
-                    f"the matrix of `{name}` is not unitary.", "correct it, or give it more digits."
-                )
+        qubit_count = operation.num_qubits
+        _check_bound(operation.name, getattr(operation, "params", []))
+        if (matrix := _small_matrix(operation)) is not None:
             order = [0, 2, 1, 3] if qubit_count == 2 else [0, 1]  # Qiskit's first qubit is least significant.
             return matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
-        walk = _Walk(self, qubit_count, keep_barriers=False)
+        walk = _Walk(self, qubit_count)
         walk.add(_definition(operation), range(qubit_count))
         if walk.size > refusals.MAX_GATES:
-            raise refusals.oversized_definition(name)
+            raise refusals.oversized_definition(operation.name)
         body = join(walk.finish())
         return composite_gate(
-            0, qubit_count, lambda _: Operations(body.rows[None], body.matrices), walk.size or 1
+            0, qubit_count, lambda _: Operations(body.rows[None], body.matrices), walk.size or 1, self.options
         )
+
+
+def _is_standard(operation: Any) -> bool:
+    """Is it exactly one of Qiskit's standard gates, under whatever name? A subclass could be anything."""
+    return getattr(operation, "base_class", None) in _STANDARD_NAMES
+
+
+def _has_foreign_subclass(kind: type) -> bool:
+    """The subclasses that Qiskit makes for its singletons belong to no module."""
+    children: list[type] = kind.__subclasses__()
+    packages = {child.__module__.partition(".")[0] for child in children if child.__module__}
+    return bool(packages - {"qiskit"}) or any(map(_has_foreign_subclass, children))
+
+
+def _small_matrix(operation: Any) -> Array | None:
+    """The operation's own matrix, if it has one and acts on one or two qubits."""
+    # A gate that a file defines also has a matrix, but Qiskit unfolds it anew for each call inside it.
+    if operation.num_qubits > 2 or not hasattr(operation, "__array__") or isinstance(operation, _DefinedGate):
+        return None
+    name = operation.name
+    matrix = np.asarray(_guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
+    if matrix.shape != (2**operation.num_qubits,) * 2 or not are_unitary(matrix[None]):
+        raise Refusal(f"the matrix of `{name}` is not unitary.", "correct it, or give it more digits.")
+    return matrix
 
 
 def _definition(operation: Any) -> QuantumCircuit:
@@ -268,15 +350,42 @@ def _definition(operation: Any) -> QuantumCircuit:
         instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
         if (definition := getattr(instruction, "definition", None)) is not None:
             return definition
-        circuit = QuantumCircuit(operation.num_qubits, operation.num_clbits)
-        circuit.append(operation, circuit.qubits, circuit.clbits)
-        circuit = HighLevelSynthesis(qubits_initially_zero=False)(circuit)  # Permutations, modifiers, ...
-        return None if operation.name in circuit.count_ops() else circuit
+        if isinstance(operation, PermutationGate):
+            return _synthesise(PermutationGate(operation.pattern))
+        if isinstance(operation, AnnotatedOperation):
+            return _synthesise(_nameless(operation))
+        return None
 
     definition = _guarded(build, f"check the parameters of `{operation.name}`.")
     if definition is None:
         raise Refusal(f"`{operation.name}` has no definition.", "define it in terms of other gates.")
     return definition
+
+
+def _synthesise(operation: Any) -> QuantumCircuit:
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits)
+    return HighLevelSynthesis(qubits_initially_zero=False)(circuit)
+
+
+def _nameless(operation: Any) -> Any:
+    """The same operation with none of the user's names in it, for Qiskit's synthesis, which goes by names."""
+    if isinstance(operation, AnnotatedOperation):
+        return AnnotatedOperation(_nameless(operation.base_op), operation.modifiers)
+    if _is_standard(operation) and operation.name == _STANDARD_NAMES[operation.base_class]:
+        return operation
+    if isinstance(operation, Reset):
+        raise refusals.not_unitary("reset")
+    if operation.num_qubits and (matrix := _small_matrix(operation)) is not None:
+        return UnitaryGate(matrix, check_input=False)
+    definition = _definition(operation)
+    body = QuantumCircuit(definition.qubits, global_phase=definition.global_phase)
+    for item in definition.data:
+        if not isinstance(item.operation, Barrier | Delay):  # A modifier makes one gate of the whole block.
+            body.append(_nameless(item.operation), item.qubits, copy=False)
+    block = QiskitGate("block", operation.num_qubits, [])
+    block.definition = body
+    return block
 
 
 def _angles(name: str, parameters: Sequence[Any]) -> list[float]:

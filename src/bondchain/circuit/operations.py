@@ -10,6 +10,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.circuit import _loops
+from bondchain.circuit.options import Options
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
@@ -56,10 +57,14 @@ def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array])
 
 
 def composite_gate(
-    angle_count: int, qubit_count: int, unfold: Callable[[Array], Operations], size: int
+    angle_count: int, qubit_count: int, unfold: Callable[[Array], Operations], size: int, options: Options
 ) -> Gate:
-    """A gate whose steps are fused before they are placed; just once, if it takes no angles."""
+    """A gate whose steps are fused before they are placed; just once, if it takes no angles.
+
+    A gate on more than two qubits may hold many layers. If those are to be counted, its steps stay apart.
+    """
     remembered: list[Operations] = []
+    keeps_steps = options.every_layers is not None and qubit_count > 2
 
     def unfold_and_fuse(angles: Array) -> Operations:
         if remembered:
@@ -67,7 +72,8 @@ def composite_gate(
         steps = unfold(angles)
         calls = len(steps.rows)
         apart = _relabel(steps.rows, np.arange(calls * qubit_count).reshape(calls, qubit_count))
-        fused = tidy(fuse(Operations(apart.reshape(-1, 3), steps.matrices), calls * qubit_count))
+        flat = Operations(apart.reshape(-1, 3), steps.matrices)
+        fused = tidy(flat if keeps_steps else fuse(flat, calls * qubit_count))
         rows = fused.rows.reshape(calls, len(fused.rows) // calls, 3)
         rows[:, :, :2] = rows[:1, :, :2]
         if angle_count == 0:
@@ -116,6 +122,11 @@ def fuse(operations: Operations, qubit_count: int) -> Operations:
     if products:
         matrices = np.concatenate([matrices, np.frombuffer(products, complex).reshape(-1, 4, 4)])
     return Operations(np.frombuffer(rows, np.int32).reshape(-1, 3), matrices)
+
+
+def shrink(batch: Operations, qubit_count: int, options: Options) -> Operations:
+    """Make a batch as small as it may be. Fusing reorders gates, so it waits if layers are to be counted."""
+    return tidy(fuse(batch, qubit_count) if options.every_layers is None else batch)
 
 
 def tidy(operations: Operations) -> Operations:

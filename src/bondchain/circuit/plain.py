@@ -23,12 +23,12 @@ from bondchain.circuit.operations import (
     Operations,
     Parsed,
     composite_gate,
-    fuse,
     join,
     place,
-    tidy,
+    shrink,
     weave,
 )
+from bondchain.circuit.options import Options
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
 
@@ -80,22 +80,23 @@ class _Step(NamedTuple):
     qubits: list[int]
 
 
-def read_plain(text: bytes, version: int, keep_barriers: bool) -> Parsed:
-    reader, pieces, offset, row_count = _Reader(text, version, keep_barriers), [NOTHING], 0, 0
+def read_plain(text: bytes, version: int, options: Options) -> Parsed:
+    reader, pieces, offset, row_count = _Reader(text, version, options), [NOTHING], 0, 0
     while offset < len(text):
         shapes, table, numbers, offset = _loops.scan(text, offset, BATCH)
         statements = np.frombuffer(table, np.int64).reshape(-1, 4)
         batch = reader.read(list(shapes), statements, np.frombuffer(numbers))
-        pieces.append(tidy(fuse(batch, reader.qubit_count)))
+        pieces.append(shrink(batch, reader.qubit_count, options))
         refusals.check_gate_count(row_count := row_count + len(batch.rows))
     return reader.qubit_count, pieces, reader.wiring()
 
 
 class _Reader:
-    def __init__(self, text: bytes, version: int, keep_barriers: bool) -> None:
+    def __init__(self, text: bytes, version: int, options: Options) -> None:
         self.qubit_count = 0
-        self._text, self._version, self._keep_barriers = text, version, keep_barriers
+        self._text, self._version, self._options = text, version, options
         self._gates: dict[str, Gate] = {}  # Those defined, and the standard ones that were used.
+        self._delays: set[str] = set()  # The names that have been taken for delays.
         self._registers: dict[str, _Register] = {}
         self._bit_count = 0
         self._bit_register_sizes: list[int] = []
@@ -184,7 +185,7 @@ class _Reader:
         return True
 
     def _claim(self, name: str) -> None:
-        if name in self._gates or name in self._registers or name in _KEYWORDS:
+        if any(name in taken for taken in (self._gates, self._delays, self._registers, _KEYWORDS)):
             raise Unusual
 
     def _add_register(self, name: str, is_quantum: bool, size: float | None) -> None:
@@ -213,16 +214,18 @@ class _Reader:
                 raise Unusual
             if gate is library.GLOBAL_PHASE and not qubits:
                 qubits = [0]
-            if gate is not BARRIER:
-                if not len(qubits) == len(set(qubits)) == gate.qubit_count:
-                    raise Unusual
+            if gate is BARRIER:
+                qubits = []  # It cuts the whole chain, whichever qubits it names.
+            if not len(qubits) == len(set(qubits)) == gate.qubit_count:
+                raise Unusual
+            if gate is not BARRIER or self._options.keep_barriers:
                 steps.append(_Step(gate, angles, numbers[:1, : angles.number_count], qubits))
             numbers = numbers[:, angles.number_count :]
         size = sum(step.gate.size for step in steps) or 1
         if size > refusals.MAX_GROWTH + len(self._text):
             raise Unusual
         return composite_gate(
-            len(parameters), len(wires), functools.partial(_unfold, parameters, steps), size
+            len(parameters), len(wires), functools.partial(_unfold, parameters, steps), size, self._options
         )
 
     def _parse_call(self, shape: str) -> tuple[Gate, Angles, str]:
@@ -258,13 +261,14 @@ class _Reader:
             return self._measure(self._operands([match[1], match[2]], [False, True], numbers)[::-1])
         if (match := _DELAY.fullmatch(shape)) and match[1] not in self._gates:
             self._operands([match[2]], [True], numbers[:, 1:])
+            self._delays.add(match[1])
             return None
         gate, angles, rest = self._parse_call(shape)
         texts = rest.split(",") if rest.strip() else []
         operands = self._operands(texts, [True] * len(texts), numbers[:, angles.number_count :])
         values = angles.evaluate(numbers, {}, len(numbers))
         if gate is BARRIER:
-            return place(gate, values, np.empty((len(numbers), 0))) if self._keep_barriers else None
+            return place(gate, values, np.empty((len(numbers), 0))) if self._options.keep_barriers else None
         if gate is library.GLOBAL_PHASE and not operands and self.qubit_count:
             operands = [np.zeros((len(numbers), 1), np.int32)]
         if len(operands) != gate.qubit_count:

@@ -46,6 +46,7 @@ def _copy(program: Program, file: IO[bytes]) -> Header:
         claimed.swap_count,
         barriers,
         claimed.wiring,
+        claimed.every_layers,
     )
     if header != claimed or not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:
         raise Corrupt("the program does not match its header")

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import Parsed
+from bondchain.circuit.options import Options
 from bondchain.circuit.plain import NotPlain, read_plain
 from bondchain.circuit.refusals import Refusal, line_at
 
@@ -13,6 +14,7 @@ MAX_OPERATORS = 500  # In a statement for Qiskit, whose parsers recurse and slow
 MAX_UNUSUAL_3 = 200_000  # Statements for Qiskit's OpenQASM 3 loader, which takes 2 to 4 ms for each.
 
 _BLANKS = rb"(?:\s++|//[^\n]*+|/\*.*?\*/)*+"
+_LONE_RETURN = re.compile(rb"\r(?!\n)")
 _VERSION = re.compile(_BLANKS + rb"OPENQASM\s+(\d)", re.DOTALL)
 _ONLY_BLANKS = re.compile(_BLANKS, re.DOTALL)
 _ONLY_IN_3 = re.compile(rb"^\s*(?:include\s*.stdgates\.inc|qubit\b)", re.MULTILINE)
@@ -22,12 +24,15 @@ _REGISTER = re.compile(rb"\b(?:(q)reg\s+\w+|creg\s+\w+|(qu)?bit)\s*\[\s*(\d+)\s*
 _DEFINITION = re.compile(rb"\bgate\s+([^\s({]++)[^{};]*+\{([^{}]*+)\}")
 _INPUT = re.compile(rb"\binput\s+\w+(?:\s*\[\s*\d+\s*\]\s*|\s+)([^\s;]+)\s*;")
 _LONG_EXPRESSION = re.compile(rb"(?:^|;)(?:[^-+*/^~!(;]*+[^;]){%d}" % (MAX_OPERATORS + 1))
-_NOT_UNITARY = re.compile(rb"(?:^|[;{}])\s*+(reset|if|while|switch)\b")
+_NOT_UNITARY = {  # By version: what is a keyword in one may be a gate's name in the other.
+    version: re.compile(rb"(?:^|[;{}])\s*+(%b)(?![\w\x80-\xff])" % keywords)
+    for version, keywords in [(2, b"reset|if"), (3, b"reset|if|while|switch")]
+}
 
 
-def read_qasm(text: bytes, folder: Path | None, keep_barriers: bool) -> Parsed:
+def read_qasm(text: bytes, folder: Path | None, options: Options) -> Parsed:
     """Includes may come from `folder` and below."""
-    text = text.removeprefix("\N{BYTE ORDER MARK}".encode())
+    as_written, text = text, _with_plain_lines(text)
     if _ONLY_BLANKS.fullmatch(text):
         raise Refusal("the file holds no circuit.", "check that it was written completely.")
     if b"\0" in text[:4096]:
@@ -39,12 +44,14 @@ def read_qasm(text: bytes, folder: Path | None, keep_barriers: bool) -> Parsed:
         text = _with_includes(text, folder, [])
     header = _VERSION.match(text)
     version = 3 if (header[1] == b"3" if header else _ONLY_IN_3.search(text[:65536])) else 2
+    if version == 2:
+        _check_comment_ends(as_written)
     try:
-        return read_plain(text, version, keep_barriers)
+        return read_plain(text, version, options)
     except NotPlain as stop:
         excerpt, line = stop.excerpt, stop.line
     try:  # Most often the statement is simply wrong, and Qiskit can say why without reading a million others.
-        _read_with_qiskit(excerpt, version, keep_barriers, len(text))
+        _read_with_qiskit(excerpt, version, options, len(text))
     except Refusal as refusal:
         raise Refusal(refusal.problem, refusal.fix, refusal.line or line) from None
     if version == 3 and text.count(b";") > MAX_UNUSUAL_3:
@@ -53,17 +60,40 @@ def read_qasm(text: bytes, folder: Path | None, keep_barriers: bool) -> Parsed:
             "rewrite it with plain calls of gates, or save the circuit as QPY or OpenQASM 2.",
             line,
         )
-    return _read_with_qiskit(text, version, keep_barriers, len(text))
+    return _read_with_qiskit(text, version, options, len(text))
 
 
-def _read_with_qiskit(text: bytes, version: int, keep_barriers: bool, file_size: int) -> Parsed:
+def _with_plain_lines(text: bytes) -> bytes:
+    """Drop a byte order mark, and end every line with a line feed, which is all that the readers look for."""
+    text = text.removeprefix("\N{BYTE ORDER MARK}".encode())
+    return _LONE_RETURN.sub(b"\n", text) if b"\r" in text else text
+
+
+def _check_comment_ends(text: bytes) -> None:
+    """Qiskit's OpenQASM 2 loader does not end a comment at a carriage return, though editors show a new line.
+
+    So a file that ends its lines both ways may have two meanings, and we do not guess.
+    """
+    if not (b"\r" in text and b"\n" in text and _LONE_RETURN.search(text)):
+        return
+    for comment in _COMMENT.finditer(text):
+        _, *later_lines = comment[0].split(b"\r")
+        if comment[0].startswith(b"//") and not _ONLY_BLANKS.fullmatch(b"\n".join(later_lines)):
+            raise Refusal(
+                "this comment ends with a lone carriage return, which only some tools take for a line's end.",
+                "save the file with one kind of line ending.",
+                line_at(_with_plain_lines(text[: comment.start()]), len(text)),
+            )
+
+
+def _read_with_qiskit(text: bytes, version: int, options: Options, file_size: int) -> Parsed:
     text = _without_comments(text)
     if match := _LONG_EXPRESSION.search(text):
         problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."
         raise Refusal(problem, "work out its angles beforehand.", line_at(text, match.end()))
     _check_registers(text)
     defined = _check_definitions(text, refusals.MAX_GROWTH + file_size)
-    if match := _NOT_UNITARY.search(text):
+    if match := _NOT_UNITARY[version].search(text):
         raise refusals.not_unitary(match[1].decode(), line_at(text, match.start(1)))
     if version == 3 and (match := _INPUT.search(text)):
         raise refusals.unbound("input", match[1].decode(errors="replace"), line_at(text, match.start(1)))
@@ -77,7 +107,7 @@ def _read_with_qiskit(text: bytes, version: int, keep_barriers: bool, file_size:
     from bondchain.circuit import from_qiskit  # Importing Qiskit takes longer than most plain files.
 
     circuit = from_qiskit.load_qasm(source, version, defined)
-    return from_qiskit.read_circuit(circuit, keep_barriers, names_are_unique=version == 2)
+    return from_qiskit.read_circuit(circuit, options, is_one_file=True)
 
 
 def _check_registers(text: bytes) -> None:
@@ -143,7 +173,7 @@ def _read_include(name: str, folder: Path | None, seen: list[Path]) -> bytes:
             )
         seen.append(path)
         if path.is_file():
-            return path.read_bytes()
+            return _with_plain_lines(path.read_bytes())
     except (OSError, ValueError, RuntimeError):
         pass
     raise Refusal(f"cannot include {name!r}: there is no such readable file.", fix)

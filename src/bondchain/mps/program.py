@@ -51,7 +51,7 @@ def _history_after(history: int, layers: Array, bonds: Array) -> int:
     return (history * int(powers[-1]) + int(terms[::-1] @ powers)) % 2**64
 
 
-class Header(Struct, frozen=True):
+class Header(Struct, frozen=True, omit_defaults=True):
     qubit_count: int
     site_count: int  # At least 2: a lone qubit gets a spare neighbour.
     gate_count: int
@@ -60,6 +60,7 @@ class Header(Struct, frozen=True):
     barrier_layers: tuple[int, ...]  # For each barrier that was kept, the first layer after it.
     digest: str  # Of the gates and the barriers.
     wiring: Wiring = Wiring()
+    every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
 
 
 class Page(Struct, frozen=True, gc=False):
@@ -231,6 +232,7 @@ def write_program(
     swap_count: int = 0,
     barrier_layers: tuple[int, ...] = (),
     wiring: Wiring | None = None,
+    every_layers: int | None = None,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
     site_count = max(2, qubit_count)
@@ -258,7 +260,7 @@ def write_program(
             history = _history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
     counts = qubit_count, site_count, len(bonds), depth, swap_count
-    header = Header(*counts, barrier_layers, digest.hexdigest(), wiring or Wiring())
+    header = Header(*counts, barrier_layers, digest.hexdigest(), wiring or Wiring(), every_layers)
     layer_starts = np.concatenate([[0], np.cumsum(np.bincount(layers, minlength=depth))])
     tables = [np.asarray(table, "<i8").tobytes() for table in (layer_starts, edges[2:] - edges[:-2], offsets)]
     tables.append(_take_census(site_count, depth, layers, bonds))

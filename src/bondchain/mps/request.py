@@ -38,7 +38,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     amplitudes: tuple[str, ...] = ()  # Bit strings.
     shots: int = 0  # Samples of all qubits. They alone are not read at every point of a time series.
     seed: int | None = None  # For the samples. If there is none, `seeded` chooses one before the run.
-    every_layers: int | None = None  # Also read at layer 0 and at each multiple of this.
+    every_layers: int | None = None  # Also read at the start, and after every so many layers of the circuit.
     at_barriers: bool = False  # Also read at each barrier.
     stop_below_fidelity: float | None = None  # End the run once the fidelity estimate is seen below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
@@ -80,8 +80,6 @@ def parse_request(request: Request, header: Header) -> Quantities:
     length = sum(len(text) + 1 for text in request.observables + request.correlations + request.amplitudes)
     if length > MAX_TEXT:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
-    if sum(1 + text.count("+") + text.count("-") for text in request.observables) > MAX_TERMS:
-        raise BadInput(f"the observables have more than {MAX_TERMS:,} terms.", "ask for a correlation table.")
     _check_shots(request, max(qubit_count, len(header.wiring.measured_qubits)))
     _check_settings(request, qubit_count)
     if request.every_layers and header.swap_count:
@@ -116,9 +114,12 @@ def parse_request(request: Request, header: Header) -> Quantities:
 
 def series_layers(request: Request, header: Header) -> set[int]:
     """The layers before the last at which the time series is read."""
-    layers = set(range(0, header.depth, request.every_layers)) if request.every_layers else set()
-    if request.at_barriers:
-        layers |= {layer for layer in header.barrier_layers if layer < header.depth}
+    layers = set(header.barrier_layers) if request.at_barriers else set()
+    if request.every_layers and header.every_layers:  # The compiler has marked the points with barriers.
+        layers |= {0, *header.barrier_layers}
+    elif request.every_layers:  # A program that was written gate by gate is its own circuit.
+        layers |= set(range(0, header.depth, request.every_layers))
+    layers = {layer for layer in layers if layer < header.depth}
     if len(layers) >= MAX_POINTS:
         raise BadInput(
             f"the time series would have {len(layers) + 1:,} points, and the most is {MAX_POINTS:,}.",
@@ -146,20 +147,26 @@ def observable_name(text: str) -> str:
 
 def _parse_observables(texts: Sequence[str], qubit_count: int) -> dict[str, PauliSum]:
     parsed: dict[str, PauliSum] = {}
+    room = MAX_TERMS
     for text in texts:
-        name, terms = observable_name(text), parse_observable(text.rpartition("=")[2], qubit_count)
+        name, terms = observable_name(text), parse_observable(text.rpartition("=")[2], qubit_count, room)
+        room -= len(terms)
         if parsed.setdefault(name, terms) != terms:
             raise BadInput(f"two different observables are named {_quote(name)}.", "rename one of them.")
     return parsed
 
 
-def parse_observable(text: str, qubit_count: int) -> PauliSum:
+def parse_observable(text: str, qubit_count: int, most_terms: int = MAX_TERMS) -> PauliSum:
     """Parse a real weighted sum of Pauli strings."""
     name, terms, at = f"observable {_quote(text)}", PauliSum(), 0
     while at < len(text):
         term = _TERM.match(text, at)
         if not term or not (term["weight"] or term["factors"]) or (terms and not term["sign"]):
             raise BadInput(f"{name} makes no sense from {_quote(text[at:])} on.", _OBSERVABLE_FIX)
+        if len(terms) == most_terms:
+            raise BadInput(
+                f"the observables have more than {MAX_TERMS:,} terms.", "ask for a correlation table."
+            )
         factors = [(int(qubit), letter) for letter, qubit in _FACTOR.findall(term["factors"])]
         _check_qubits(name, [qubit for qubit, _ in factors], qubit_count)
         weight = float(term["weight"] or 1) * (-1 if term["sign"] == "-" else 1)

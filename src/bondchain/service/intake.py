@@ -170,6 +170,7 @@ class Intake:
         """Nobody is trusted, not even an operator: a program too is checked and written afresh."""
         chosen = options.Options(
             keep_barriers=submission.request.at_barriers,
+            every_layers=submission.request.every_layers,
             name=submission.name,
             allow_includes=False,
         )

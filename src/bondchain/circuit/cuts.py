@@ -1,0 +1,41 @@
+"""Where a circuit is cut, so that it can be read every so many layers.
+
+A reading must be of a state that the circuit passes through: some beginning of it, as it was written. The
+layers of an ordinary program are no such states, because the compiler folds one-qubit gates into their
+neighbours and moves every gate as early as it can go. So the layers are counted here, before anything is
+fused, and a barrier is put at each point. Nothing crosses a barrier.
+
+A *layer* of a circuit is a run of two-qubit gates, in written order, on pairs that do not overlap. Further
+gates on one of those pairs belong to it too. See journal/front-end.md.
+"""
+
+import numpy as np
+
+from bondchain.circuit import _loops
+from bondchain.circuit.operations import NONE, Operations
+from bondchain.mps.site import Array
+
+
+def cut_every(layer_count: int, operations: Operations, qubit_count: int) -> Operations:
+    """Put a barrier after every `layer_count` layers, but none after the last layer.
+
+    One-qubit gates between two layers may end one step of a periodic circuit or begin the next. The end of
+    the circuit shows which: if the gates that follow its last layer also follow this one, the cut comes after
+    them. Otherwise it comes straight after the layer.
+    """
+    ends = np.frombuffer(_loops.layer_ends(operations.rows, qubit_count), np.int64)
+    if len(ends) <= layer_count:
+        return operations
+    cuts, closing = ends[layer_count - 1 : -1 : layer_count], operations.rows[ends[-1] :]
+    if len(closing):
+        cuts = cuts + len(closing) * np.array([_comes_at(cut, closing, operations) for cut in cuts])
+    return Operations(np.insert(operations.rows, cuts, (NONE, NONE, 0), axis=0), operations.matrices)
+
+
+def _comes_at(start: int, wanted: Array, operations: Operations) -> bool:
+    """Do the rows from `start` on begin with the same gates as `wanted`?"""
+    found, matrices = operations.rows[start : start + len(wanted)], operations.matrices
+    is_gate = wanted[:, 0] != NONE
+    return np.array_equal(found[:, :2], wanted[:, :2]) and np.array_equal(
+        matrices[found[is_gate, 2]], matrices[wanted[is_gate, 2]]
+    )
