@@ -2,6 +2,7 @@
 
 import copy
 import platform
+import runpy
 from pathlib import Path
 
 import numpy
@@ -14,6 +15,10 @@ KERNEL_FLAGS = ["-O3", "-g0", "-fno-math-errno", "-fno-wrapv", "-fvisibility=hid
 KERNEL_BUILDS = {"portable": []}  # One for each instruction set; bondchain.mps.native chooses among them.
 if platform.machine() == "x86_64":
     KERNEL_BUILDS |= {"avx2": ["-mavx2", "-mfma"], "avx512": ["-mavx512f", "-mfma"]}
+
+# The package cannot be imported before it is built, so this one file of it is run by itself.
+code_digest = runpy.run_path(str(KERNEL.parent / "code_digest.py"))["code_digest"]
+KERNEL_DIGEST = code_digest(KERNEL.glob("*.[ch]"), KERNEL_FLAGS + SAME_BITS_EVERYWHERE)
 
 
 class BuildSideBySide(build_ext):
@@ -38,9 +43,9 @@ kernels = [
     Extension(
         f"bondchain.mps._kernel_{build}",
         sources=sorted(map(str, KERNEL.glob("*.c"))),
-        depends=sorted(map(str, KERNEL.glob("*.h"))),
+        depends=["setup.py", *sorted(map(str, KERNEL.glob("*.h")))],
         include_dirs=[numpy.get_include()],
-        define_macros=[("MODULE_INIT", f"PyInit__kernel_{build}")],
+        define_macros=[("MODULE_INIT", f"PyInit__kernel_{build}"), ("SOURCE_DIGEST", f'"{KERNEL_DIGEST}"')],
         extra_compile_args=KERNEL_FLAGS + SAME_BITS_EVERYWHERE + flags,
         extra_link_args=["-pthread"],
     )

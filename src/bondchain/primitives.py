@@ -75,7 +75,7 @@ class _Primitive:
             with display:
                 records = self._place.run(execution, keep=False)  # A long search would fill the quota.
             if doubtful := [record for record in records if record.warnings]:
-                worst = min(doubtful, key=lambda record: record.log_fidelity_estimate)
+                worst = min(doubtful, key=lambda record: (not record.wiped_out, record.fidelity_pessimistic))
                 warnings.warn(worst.warnings[0], stacklevel=1)
             each = iter(records)
             results = [finish(list(islice(each, len(jobs)))) for jobs, finish in tasks]
@@ -87,7 +87,8 @@ class _Primitive:
 class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
     """Expectation values of the truncated state. They have no shot noise, whatever precision is asked for.
 
-    A result's metadata has `truncation_error` and `fidelity_estimate`, shaped like the parameter values.
+    A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
+    like the parameter values.
     """
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> "PrimitiveJob":
@@ -210,4 +211,5 @@ def _metadata(pub: EstimatorPub | SamplerPub, records: list[Record]) -> dict[str
         "circuit_metadata": pub.circuit.metadata,
         "truncation_error": np.reshape([record.truncation_error for record in records], shape),
         "fidelity_estimate": np.reshape([record.fidelity_estimate for record in records], shape),
+        "fidelity_pessimistic": np.reshape([record.fidelity_pessimistic for record in records], shape),
     }

@@ -14,9 +14,11 @@ from bondchain.api import execution
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.mps.export import to_quimb
+from bondchain.mps.state import save_state
 from bondchain.runtime import local
 from tests.circuits import brickwork, ghz
 from tests.command import shared_cluster
+from tests.mps.pairs import branching_state
 
 ENERGY = SparsePauliOp(["IIIIXY", "ZIIIIZ", "IIIIII", "IYIIII"], [0.5, -1.25, 2.0, 1e-7])
 
@@ -100,6 +102,8 @@ def test_the_bits_are_the_same_wherever_it_runs(where):
     with pytest.warns(UserWarning, match="fidelity estimate"):
         here, there = (bondchain.run(circuit, 4, **settings, **place) for place in ({}, where))
     assert here.state_digest == there.state_digest
+    assert here.record.discarded_amplitudes == there.record.discarded_amplitudes
+    assert here.record.series.log_fidelity_pessimistic == there.record.series.log_fidelity_pessimistic
     assert np.array_equal(here.samples, there.samples) and np.array_equal(
         here.series.values, there.series.values
     )
@@ -153,7 +157,17 @@ def test_it_stops_once_the_fidelity_has_fallen(where):
         result = bondchain.run(brickwork(12, 200), [4, 32], stop_below_fidelity=0.5, **where)
     assert any("stopped after" in str(each.message) for each in caught)
     assert result.ladder[0].record.gate_index < result.record.gate_index < result.record.gate_count
-    assert result.fidelity_estimate < 0.5 and np.isnan(result.drift).all()
+    assert result.fidelity_pessimistic < 0.5 and np.isnan(result.drift).all()
+
+
+def test_a_state_that_is_wiped_out_is_told_of_wherever_it_runs(where, tmp_path):
+    save_state(tmp_path / "start", branching_state(0.7))
+    circuit = QuantumCircuit(6)
+    for bond in (1, 3, 2):
+        circuit.rzz(1e-20, bond, bond + 1)
+    with pytest.warns(UserWarning, match="Truncation has wiped out the state"):
+        result = bondchain.run(circuit, 1, start_state=tmp_path / "start", **where)
+    assert result.record.wiped_out and result.fidelity_estimate == result.fidelity_pessimistic == 0
 
 
 def test_an_early_stop_warns_that_routed_qubits_may_be_away():

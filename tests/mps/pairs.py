@@ -1,9 +1,12 @@
 """Pairs of sites to apply a gate to."""
 
+from functools import reduce
+from operator import attrgetter
+
 import numpy as np
 from scipy.stats import unitary_group
 
-from bondchain.mps.site import Site
+from bondchain.mps.site import SCALARS, TIMINGS, Site
 
 
 def noise(rng, *shape):
@@ -41,7 +44,27 @@ def sites_of(pair):
 
 
 def bits(sites):
-    return [
-        (s.tensor.tobytes(), s.schmidt.tobytes(), s.clock, s.layer, s.history, s.discarded, s.log_fidelity)
-        for s in sites
-    ]
+    scalars = attrgetter(*(name for name in SCALARS.names if name not in TIMINGS))
+    return [(site.tensor.tobytes(), site.schmidt.tobytes(), *scalars(site)) for site in sites]
+
+
+def canonical_sites(vector):
+    """A state vector in right-canonical form."""
+    rest, sites = vector.reshape(-1, 1).astype(complex), []
+    for index in reversed(range(len(vector).bit_length() - 1)):
+        u, values, v = np.linalg.svd(rest.reshape(2**index, -1), full_matrices=False)
+        kept = int((values > 1e-12).sum())
+        sites.insert(0, Site(index, v[:kept].reshape(kept, 2, -1).copy(), values[:kept].copy()))
+        rest = u[:, :kept] * values[:kept]
+    return sites
+
+
+def branching_state(angle):
+    """Six qubits. At a cap of 1, bond 1 keeps the first two branches and bond 3 the last two: none is left.
+
+    Turning every qubit by an angle leaves rounding in place of an exact zero.
+    """
+    vector = np.zeros(64)
+    vector[[0b000001, 0b000110, 0b011000, 0b101100]] = np.sqrt([0.2, 0.2, 0.3, 0.3])
+    turn = np.array([[np.cos(angle), -np.sin(angle)], [np.sin(angle), np.cos(angle)]])
+    return canonical_sites(reduce(np.kron, [turn] * 6) @ vector)

@@ -6,7 +6,8 @@ import pytest
 from scipy.linalg import cython_lapack
 
 from bondchain.mps import gate
-from bondchain.mps.gate import Truncation, apply_gate, fingerprint
+from bondchain.mps.fingerprint import fingerprint
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import kernel, load
 from tests.mps.pairs import bits, random_gate
 
@@ -36,6 +37,7 @@ def test_register_width_changes_no_bit(monkeypatch):
     )
     assert list(map(bits, wide)) == list(map(bits, narrow))
     assert wide_print == narrow_print
+    assert load("avx512").source_digest() == load("avx2").source_digest()
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64" or len(kernel.builds()) < 2, reason="there is one build")

@@ -149,7 +149,7 @@ def test_empty_bond_states_and_a_vanished_state_give_finite_numbers():
             reader, 0, [Site(i, tensor.copy(), np.ones(len(tensor))) for i, tensor in enumerate(tensors)]
         )
         assert (point.observables["Z1"], point.spectra[0], point.entropies) == (z, spectrum, [0, 0])
-        assert point.amplitudes["111"].log_magnitude is None
+        assert point.amplitudes["111"].log_magnitude is None and point.wiped_out == (z == 0)
         assert msgspec.json.decode(msgspec.json.encode(point), type=Point) == point
 
 
@@ -244,7 +244,7 @@ def test_too_much_walking_is_refused():
         Reader(program_of(3000, []), Request(strings))
 
 
-def test_the_digest_covers_everything_but_timings():
+def test_the_digest_covers_arrays_history_and_error_but_not_timings():
     program, sites = evolved(5, 4, 2)
     reader = Reader(program, Request())
 

@@ -61,7 +61,7 @@ def test_a_series_that_ends_early_has_each_point_once(until, gate_indices):
 
 def test_a_run_stops_at_the_first_check_below_the_fidelity_and_is_read_there():
     whole, _ = run_reference(PROGRAM, CAP, Request(every_layers=8))
-    threshold = math.exp(whole.series.log_fidelity_estimate[2]) * 1.01
+    threshold = math.exp(whole.series.log_fidelity_pessimistic[2]) * 1.01
     stopped, sites = run_reference(PROGRAM, CAP, Request(stop_below_fidelity=threshold, shots=5))
     expected, _ = run_reference(PROGRAM, CAP, Request(shots=5), until=whole.series.gate_indices[2])
     assert max(site.layer for site in sites) == 16

@@ -5,7 +5,7 @@ from bondchain.mps.point import Point
 from bondchain.mps.program import Header
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
-from bondchain.mps.result import Result, assemble, fidelity_warning
+from bondchain.mps.result import Result, assemble
 from tests.mps.oracles import brickwork, program_of
 
 
@@ -36,9 +36,3 @@ def test_a_series_skips_watches_and_ends_at_the_first_final_point():
     assert (live.series.observables, live.gate_index, live.state_digest) == ({"Z0": [0, 0.1]}, 10, "")
     stopped = of(point(32, True), point(30), point(24, True), point(0))
     assert (stopped.series.layers, stopped.observables) == ([0, 24], {"Z0": 0.24})
-
-
-def test_the_warning():
-    assert fidelity_warning(-0.1) is None
-    assert "is 0.37: the state no longer describes the circuit" in fidelity_warning(-1)
-    assert "is 1e-4343:" in fidelity_warning(-10_000)

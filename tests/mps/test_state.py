@@ -1,16 +1,18 @@
 import io
 import random
 import zipfile
+from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import bondchain
 from bondchain.errors import BadInput
 from bondchain.mps import state
 from bondchain.mps.gate import Truncation
 from bondchain.mps.reference import run_reference
-from bondchain.mps.site import write_sites, zero_site
+from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.state import check_destination, load_state, read_start_shard, save_state, stream_state
 from tests.mps.oracles import brickwork, program_of
 
@@ -37,6 +39,20 @@ def test_a_continued_run_is_the_unbroken_run(tmp_path, monkeypatch):
     assert continued.observables == unbroken.observables
     assert continued.truncation_error == unbroken.truncation_error > 0
     assert continued.log_fidelity_estimate == unbroken.log_fidelity_estimate
+    assert continued.log_fidelity_pessimistic == unbroken.log_fidelity_pessimistic
+
+
+def test_states_and_results_of_the_first_release_still_load():
+    folder = Path(__file__).parent / "data/release_0.1"
+    with next((folder / "state").iterdir()).open("rb") as file:
+        as_checkpoint = read_sites(file)
+    true_amplitudes = np.array([0, np.sin(0.1) + np.sin(0.2), np.sin(0.15)])
+    for sites in (load_state(folder / "state"), as_checkpoint):
+        amplitudes = np.array([site.discarded_amplitude for site in sites])
+        assert np.all(true_amplitudes - 1e-12 <= amplitudes) and np.all(amplitudes <= 2 * true_amplitudes)
+    result = bondchain.load(folder / "result.json")
+    assert np.isnan([result.fidelity_pessimistic, *result.series.fidelity_pessimistic]).all()
+    assert result.fidelity_estimate > 0.9 and "unknown" in repr(result)
 
 
 def test_saving_overwrites_nothing_and_leaves_no_half(tmp_path):

@@ -32,6 +32,7 @@ class Series:
     bond_dimensions: Integers  # [point, bond]
     truncation_error: Floats
     fidelity_estimate: Floats
+    fidelity_pessimistic: Floats
 
     @classmethod
     def of(cls, result: plain.Result) -> "Series":
@@ -39,6 +40,7 @@ class Series:
         assert series is not None
         observables = {key: np.array(values) for key, values in series.observables.items()}
         amplitudes = [_complex(series.amplitudes[bits]) for bits in result.settings.request.amplitudes]
+        unknown = [None] * len(series.layers)
         return cls(
             layers=np.array(series.layers, np.int64),
             values=np.array([observables[key] for key in _keys(result)]).T,
@@ -50,6 +52,7 @@ class Series:
             bond_dimensions=np.array(series.bond_dimensions, np.int64),
             truncation_error=np.array(series.truncation_error),
             fidelity_estimate=np.exp(series.log_fidelity_estimate),
+            fidelity_pessimistic=np.exp(np.array(series.log_fidelity_pessimistic or unknown, float)),
         )
 
 
@@ -72,6 +75,7 @@ class Result:
     max_bond: int
     truncation_error: float
     fidelity_estimate: float  # An estimate, not a bound: see docs/accuracy.md.
+    fidelity_pessimistic: float  # The same, if the errors of each bond's gates all point one way.
     state_digest: str
     ladder: "tuple[Result, ...]"  # Smallest cap first. Empty if there was only one.
     drift: Floats  # How far `values` moved between the two largest caps. NaN if that is not known.
@@ -98,6 +102,7 @@ class Result:
             max_bond=record.settings.max_bond,
             truncation_error=record.truncation_error,
             fidelity_estimate=record.fidelity_estimate,
+            fidelity_pessimistic=record.fidelity_pessimistic,
             state_digest=record.state_digest,
             ladder=tuple(map(cls.of, record.ladder)),
             drift=np.array([drift.get(key, np.nan) for key in keys]),

@@ -20,6 +20,7 @@ from bondchain.api.progress import Display
 from bondchain.api.record import Origin, Record, library_versions, write_json
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
+from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.point import Point
 from bondchain.mps.program import Program
 from bondchain.mps.reference import own_arithmetic, run_reference
@@ -159,6 +160,7 @@ class Execution:
                 before, others = self._gates_apart_from([at])
                 error = sum(site.discarded for site in sites)
                 self._display.update(before + done, others + gate_count, bond, error)
+                self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
 
         def on_point(point: Point) -> None:
             points.append(point)

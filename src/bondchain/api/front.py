@@ -76,7 +76,7 @@ def run(
         every_layers: Also read everything but samples every so many layers, into `Result.series`.
         at_barriers: The same, at each of the circuit's barriers.
         on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
-        stop_below_fidelity: End the run, and read the state there, once the estimate is seen below this.
+        stop_below_fidelity: End the run and read the state once the pessimistic fidelity is seen below this.
         start_bits: Start from this bit string, rather than from all zeros.
         start_state: Start from a folder that `save_state` wrote.
         save_state: Write the final state to this new folder.

@@ -12,7 +12,7 @@ from typing import Self
 
 from bondchain.client import Client
 from bondchain.errors import BadInput, NotSaved, Unreachable
-from bondchain.mps.gate import fingerprint
+from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime import keys, local
 
 NODES_START_S = 10.0

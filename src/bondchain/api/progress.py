@@ -14,7 +14,7 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from bondchain.mps.result import fidelity_warning
+from bondchain.mps.fidelity import is_doubtful
 from bondchain.protocol.status import Status
 
 DRAW_EVERY_S = 0.1
@@ -73,6 +73,14 @@ class Display:
         total = others[1] + sum(status.gate_count for status in statuses)
         picture = draw_bonds(main.bonds, main.cuts, main.site_count, main.max_bond, self._width)
         self.update(done, total, main.largest_bond, main.truncation_error, note, picture)
+        if done < total:
+            self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
+
+    def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
+        """Once, and while there is still time to be saved by starting again."""
+        if not self._warned and is_doubtful(log_fidelity_pessimistic):
+            self._warned = True
+            self.say("warning: truncation may have taken most of the state; a larger bond cap may be needed")
 
     def update(
         self, done: int, total: int, bond: int, error: float, note: str = "", picture: str = ""
@@ -88,9 +96,6 @@ class Display:
         if rate and done < total:
             line += f", {rate:,.0f}/s, {timedelta(seconds=round(min((total - done) / rate, 1e9)))} left"
         line += f", bond {bond}, truncation error {error:.2e}" + (f", {note}" if note else "")
-        if not self._warned and done < total and fidelity_warning(-error):
-            self._warned = True
-            self.say("warning: truncation has taken most of the state; a larger bond cap may be needed")
         is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._quiet
         if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:
             self._drawn_s = now_s

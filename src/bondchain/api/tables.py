@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from textwrap import shorten
 
 from bondchain.api.record import Record
+from bondchain.mps.fidelity import format_fidelity
 from bondchain.mps.result import Result, Series
 
 NAME_WIDTH = 24
@@ -40,6 +41,7 @@ def _totals(result: Result) -> list[str]:
     totals = {
         "truncation error": f"{result.truncation_error: .3e}",
         "fidelity estimate": f"{result.fidelity_estimate: .6g}",
+        "pessimistic fidelity": f" {format_fidelity(result.log_fidelity_pessimistic)}",
         "largest bond": f" {max(result.bond_dimensions, default=1)}",
         "gates": f" {result.gate_count:,}, with {result.swap_count:,} swaps for routing",
         "state digest": f" {result.state_digest}",
@@ -63,6 +65,7 @@ def _ladder(record: Record) -> tuple[list[str], list[str], list[str]]:
     foot = [
         row("truncation error", [rung.truncation_error for rung in rungs], ".3e"),
         row("fidelity estimate", [rung.fidelity_estimate for rung in rungs], ".6g"),
+        row("pessimistic fidelity", [format_fidelity(rung.log_fidelity_pessimistic) for rung in rungs], ""),
         row("largest bond", [max(rung.bond_dimensions, default=1) for rung in rungs], ""),
         row("gates applied", [rung.gate_index for rung in rungs], ","),
     ]

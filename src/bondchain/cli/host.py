@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from bondchain.mps.gate import fingerprint
+from bondchain.mps.fingerprint import fingerprint
 from bondchain.protocol.status import Process, Role
 from bondchain.runtime import local
 from bondchain.runtime.config import Config, Coordinator, Machine

@@ -12,6 +12,7 @@ from typer import Argument, Exit, Option
 
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput, Unreachable
+from bondchain.mps.fidelity import format_fidelity
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
@@ -128,6 +129,7 @@ def _show(found: Status) -> None:
         "saved": saved,
         "largest bond": f"{found.largest_bond} of at most {found.max_bond}",
         "truncation error": f"{found.truncation_error:.3e}",
+        "fidelity": f"{format_fidelity(found.log_fidelity_pessimistic)} (pessimistic)",
         "nodes": " ".join(found.nodes),
         "unreachable": " ".join(found.unreachable),
     }

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from typer import Option
 
 from bondchain.cli.host import coordinator_child, node_children
-from bondchain.mps.gate import fingerprint
+from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime.config import Config
 from bondchain.runtime.keys import generate, load_curve
 from bondchain.runtime.supervisor import Notice, log_as_json, supervise

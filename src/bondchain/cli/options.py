@@ -65,7 +65,7 @@ def make_jobs(
     every_layers: Annotated[int | None, _when(help="Read a time series, every so many layers.")] = None,
     at_barriers: Annotated[bool, _when("--at-barriers", help="Read a time series, at each barrier.")] = False,
     stop_below_fidelity: Annotated[
-        float | None, _when(help="End the run once the fidelity estimate is seen below this.")
+        float | None, _when(help="End the run once the pessimistic fidelity is seen below this.")
     ] = None,
 ) -> list[Job]:
     try:

@@ -15,6 +15,9 @@ import numpy as np
 from bondchain.mps.gate import matmul, single_threaded
 from bondchain.mps.site import Array
 
+# Environments have trace 1 and rounding errors near 1e-16. Dividing by less than this would magnify those.
+LEAST_WEIGHT = 1e-12
+
 
 def left_half(left: Array, tensor: Array, threads: int) -> Array:
     """Rows of vectors or an environment, times a site."""
@@ -52,7 +55,7 @@ def rescaled(environment: Array) -> tuple[Array, float]:
 
 def inverse(weight: float) -> float:
     """1 / weight. Hard truncation on two bonds at once can leave no state at all; then everything reads 0."""
-    return 1 / float(weight) if weight > 1e-290 else 0.0
+    return 1 / float(weight) if weight > LEAST_WEIGHT else 0.0
 
 
 def schmidt_values(left: Array, right: Array) -> Array:
@@ -62,7 +65,7 @@ def schmidt_values(left: Array, right: Array) -> Array:
     """
     with single_threaded():
         values = np.linalg.svd(_factor(left).conj().T @ _factor(right), compute_uv=False)
-    return np.asarray(values * inverse(np.sqrt(np.sum(values**2))))
+    return np.asarray(values * np.sqrt(inverse(np.sum(values**2))))
 
 
 def entropy_bits(schmidt: Array) -> float:

@@ -1,14 +1,13 @@
 """The gate: a pure function of two neighbouring sites, reproducible to the bit.
 
 The arithmetic is in kernel/, starting at gate.c. Its bits depend on nothing but its inputs and the
-`fingerprint`: not on threads, on where arrays lie in memory, or on how gates are grouped into calls.
+arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how gates are grouped into calls.
 """
 
 from collections.abc import Sequence
 from typing import TypeVar
 
 import numpy as np
-import xxhash
 from msgspec import Struct
 from msgspec.structs import astuple
 
@@ -20,14 +19,12 @@ __all__ = [
     "Truncation",
     "advance",
     "apply_gate",
-    "fingerprint",
     "gate_cost_s",
     "matmul",
     "single_threaded",
     "workspace_bytes",
 ]
 
-KERNEL_VERSION = 4  # Raise it with every change that can alter a bit.
 GRAM_RESOLUTION = 1e-14  # A lower cutoff can call for a true SVD. See kernel/gate.c.
 COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. `benchmarks/kernel.py gates` checks them.
 
@@ -106,35 +103,3 @@ def workspace_bytes(left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLU
     """The most memory that one gate needs beyond its two sites: scratch, and the two new sites."""
     side = 2 * max(left_bond, right_bond)
     return 16 * side * (side * (6 if cutoff >= GRAM_RESOLUTION else 11) + 1024)
-
-
-def fingerprint() -> str:
-    """A hash of this machine's arithmetic. Machines with equal fingerprints give equal bits."""
-    from scipy.linalg import blas
-
-    digest = xxhash.xxh3_64(f"kernel {KERNEL_VERSION}".encode())
-    for a, b, cutoff in (
-        (1, 1, 1e-14),
-        (5, 9, 1e-14),
-        (33, 33, 1e-14),
-        (101, 101, 1e-14),
-        (3, 3, 0),
-        (40, 20, 0),
-    ):
-        left = Site(0, _noise(a, 2, b), np.cumprod(np.full(a, 0.9 if cutoff else 1e-3)))
-        right = Site(1, _noise(b, 2, b), np.ones(b))
-        for site in apply_gate(left, right, _noise(4, 4), 0, Truncation(b, cutoff)):
-            digest.update(site.tensor.tobytes() + site.schmidt.tobytes())
-
-    # SciPy's BLAS serves the true SVD and NumPy's the readout. Each cuts long sums by the processor's caches.
-    wide, tall = _noise(40, 600), _noise(600, 40)
-    with single_threaded():
-        for result in (blas.zgemm(1, wide, tall), wide @ tall, np.linalg.svd(tall, compute_uv=False)):
-            digest.update(result.tobytes())
-    return digest.hexdigest()
-
-
-def _noise(*shape: int) -> Array:
-    """The same numbers on every machine and NumPy version."""
-    bits = np.random.PCG64(0).random_raw((*shape, 2)) >> np.uint64(11)
-    return np.asarray(bits / 2**53 - 0.5).view(complex).reshape(shape)

@@ -134,7 +134,8 @@ class PauliLane:
                 leaving.append(close_left(half, frame.tensor, threads) * frame.factor)
         if values:
             norm = overlap(frame.left_half, frame.right_half)
-            found = np.concatenate([found, np.array(values) * inverse(norm)])
+            factor = inverse(norm) or math.nan  # With no state there is no value: see `found_no_state`.
+            found = np.concatenate([found, np.array(values) * factor])
         return found, *leaving
 
     def finish(self, cargo: Cargo) -> bytes:
@@ -147,7 +148,11 @@ class PauliLane:
     def values(self, found: bytes) -> list[Array]:
         """For each strand, the values of its probes."""
         stops = accumulate(len(strand.probe_sites) for _, _, strand in self._strands)
-        return np.split(np.frombuffer(found), list(stops)[:-1])
+        return np.split(np.nan_to_num(np.frombuffer(found)), list(stops)[:-1])
+
+    @staticmethod
+    def found_no_state(found: bytes) -> bool:
+        return bool(np.isnan(np.frombuffer(found)).any())
 
     def cost_s(self, index: int, tensor: Array) -> float:
         products = sum((first < index <= last) + (first <= index < last) for first, last, _ in self._strands)

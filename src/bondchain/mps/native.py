@@ -24,7 +24,7 @@ class Kernel(Protocol):
         budget_s: float,
         cost_terms_s: tuple[float, float, float],
         /,
-    ) -> list[Fields | None]:
+    ) -> list[list[Any] | None]:
         """The new fields of each site, or None where it had no gate."""
 
     def matmul(self, a: Array, b: Array, threads: int, /) -> Array: ...
@@ -36,6 +36,9 @@ class Kernel(Protocol):
 
     def builds(self) -> tuple[str, ...]:
         """The builds that this processor can run, fastest first."""
+
+    def source_digest(self) -> str:
+        """Of the code and the flags that it was compiled from. All builds of one kernel have the same."""
 
 
 def load(build: str) -> Kernel:
@@ -61,6 +64,16 @@ def _blas_libraries() -> ThreadpoolController:
     """SciPy is a third of a command's start, so it waits for the first gate, which takes the limit."""
     _with_lapack(kernel)
     return ThreadpoolController().select(user_api="blas")
+
+
+def blas_versions() -> list[str]:
+    """Of the libraries that NumPy and SciPy were built with, whatever else this process has loaded."""
+    import numpy
+    import scipy
+
+    configs: list[Any] = [numpy.show_config("dicts"), scipy.show_config("dicts")]
+    libraries = (config["Build Dependencies"][kind] for config in configs for kind in ("blas", "lapack"))
+    return [f"{library.get('name')} {library.get('version')}" for library in libraries]
 
 
 class _ThreadLimit:

@@ -14,7 +14,7 @@ from bondchain.mps import lanes
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.program import Header
 from bondchain.mps.request import Quantities
-from bondchain.mps.site import Array, Site
+from bondchain.mps.site import TALLIES, Array, Site
 
 MAX_LANE_STEPS = 2**20  # Each has two pieces waiting for it. A full table of 1,500 qubits takes 142,000.
 
@@ -32,7 +32,11 @@ class Point(Struct, frozen=True):
     gate_index: int = 0
     truncation_error: float = 0.0
     log_fidelity_estimate: float = 0.0
+    log_fidelity_pessimistic: float | None = None  # None if release 0.1 read the point.
+    wiped_out: bool = False  # Truncation has left nothing of the state, so the values below mean nothing.
     bond_dimensions: list[int] = []  # Bond i joins qubits i and i+1.
+    discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
+    discarded_amplitudes: list[float] = []  # and the sum of their square roots.
     observables: dict[str, float] = {}  # Empty if the point was read only to watch the fidelity.
     correlations: dict[str, Correlations] = {}
     entropies: list[float] = []
@@ -48,19 +52,20 @@ class Summary(Struct, frozen=True, array_like=True, gc=False):
     """What every point needs to know of one site."""
 
     left_bond: int
-    discarded: float
-    log_fidelity: float
-    cpu_s: float
-    path_s: float
+    tallies: tuple[float, ...]  # In the order of site.TALLIES.
 
     @classmethod
     def of(cls, site: Site) -> "Summary":
-        numbers = site.discarded, site.log_fidelity, site.cpu_s, site.path_s
-        return cls(len(site.tensor), *map(float, numbers))
+        return cls(len(site.tensor), tuple(float(getattr(site, name)) for name in TALLIES))
+
+
+def tally_columns(summaries: Sequence[Summary]) -> dict[str, list[float]]:
+    """Each tally along the chain, by its name."""
+    return {name: [site.tallies[at] for site in summaries] for at, name in enumerate(TALLIES)}
 
 
 def site_digest(site: Site) -> bytes:
-    """A hash of everything in the site but its timings."""
+    """A hash of the site's arrays, its history and its truncation error, as docs/formats.md lays down."""
     counts = site.index, site.clock, site.layer, site.history, *site.tensor.shape
     digest = xxhash.xxh3_128(struct.pack("<7Q2d", *counts, site.discarded, site.log_fidelity))
     digest.update(np.ascontiguousarray(site.tensor, "<c16").data)
@@ -104,6 +109,10 @@ class Plan:
                 "the request has too many Pauli strings that span many qubits.",
                 "ask for fewer or shorter ones, or save the state and read it in several runs.",
             )
+
+    def found_no_state(self, findings: Sequence[bytes]) -> bool:
+        """Did the state's norm vanish where an observable was to be divided by it?"""
+        return any(map(lanes.PauliLane.found_no_state, findings[: len(self._pauli_lanes)]))
 
     def answers(
         self, findings: Sequence[bytes]

@@ -25,8 +25,9 @@ from msgspec import Struct, msgpack
 from msgspec.structs import astuple, replace
 
 from bondchain.mps import environment
+from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log, pessimistic_log_of
 from bondchain.mps.lanes import Frame
-from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, total
+from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Quantities, Request, parse_request, series_layers
 from bondchain.mps.site import Array, Site
@@ -81,7 +82,7 @@ class Reader:
         """The first pieces, from a site that has had exactly its gates below `layer`. Takes no time."""
         if layer == self._depth or self._threshold is None:
             return self._readings["final" if layer == self._depth else "series"].begin(layer, site)
-        finding = {site.index: msgpack.encode(float(site.log_fidelity))}
+        finding = {site.index: msgpack.encode(pessimistic_log_of(site))}
         return [
             self._tree.report(layer, site.index, "verdict gather", finding),
             _site_piece(layer, site, "verdict hold"),
@@ -291,17 +292,25 @@ class _Reading:
 
         plan, indices = self._plan, range(self._program.site_count)
         summaries = list(map(_decode_summary, each(_Finding.SUMMARY, indices)))
-        observables, correlations, amplitudes, samples = plan.answers(
-            each(_Finding.LANE, range(len(plan.lanes)))
-        )
+        lane_findings = each(_Finding.LANE, range(len(plan.lanes)))
+        observables, correlations, amplitudes, samples = plan.answers(lane_findings)
+        tallies, inner_bonds = tally_columns(summaries), slice(1, self._program.header.qubit_count)
+        # If no gate has met the loss yet, only this reading has seen it.
+        wiped_out = any(tallies["wipeouts"]) or plan.found_no_state(lane_findings)
+        ceiling = LOG_OF_NOTHING if wiped_out else 0.0
+        pessimistic_logs = map(pessimistic_log, tallies["discarded_amplitude"], tallies["log_fidelity"])
         bonds = sorted(plan.spectrum_bonds)
         return Point(
             layer,
             self._final,
             gate_index=int(self._program.layer_starts[layer]),
-            truncation_error=total(site.discarded for site in summaries),
-            log_fidelity_estimate=total(site.log_fidelity for site in summaries),
-            bond_dimensions=[site.left_bond for site in summaries[1 : self._program.header.qubit_count]],
+            truncation_error=total(tallies["discarded"]),
+            log_fidelity_estimate=min(ceiling, total(tallies["log_fidelity"])),
+            log_fidelity_pessimistic=min(ceiling, total(pessimistic_logs)),
+            wiped_out=wiped_out,
+            bond_dimensions=[site.left_bond for site in summaries[inner_bonds]],
+            discarded_weights=tallies["discarded"][inner_bonds],
+            discarded_amplitudes=tallies["discarded_amplitude"][inner_bonds],
             observables=observables,
             correlations=correlations,
             entropies=list(map(msgpack.decode, each(_Finding.ENTROPY, plan.entropy_bonds))),
@@ -309,8 +318,8 @@ class _Reading:
             amplitudes=amplitudes,
             samples=samples,
             state_digest=state_digest(each(_Finding.DIGEST, indices)) if self._final else "",
-            kernel_cpu_s=total(site.cpu_s for site in summaries) if self._final else 0.0,
-            critical_path_s=max(site.path_s for site in summaries) if self._final else 0.0,
+            kernel_cpu_s=total(tallies["cpu_s"]) if self._final else 0.0,
+            critical_path_s=max(tallies["path_s"]) if self._final else 0.0,
         )
 
 

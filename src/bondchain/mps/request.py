@@ -40,7 +40,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     seed: int | None = None  # For the samples. If there is none, `seeded` chooses one before the run.
     every_layers: int | None = None  # Also read at the start, and after every so many layers of the circuit.
     at_barriers: bool = False  # Also read at each barrier.
-    stop_below_fidelity: float | None = None  # End the run once the fidelity estimate is seen below this.
+    stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
 
     @property

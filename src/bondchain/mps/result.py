@@ -6,14 +6,13 @@ from collections.abc import Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
 from bondchain.mps.program import Header
 from bondchain.mps.request import Request
 from bondchain.mps.wiring import count_outcomes, wiring_warnings
-
-DOUBTFUL_FIDELITY = 0.5
 
 
 class Timing(Struct, frozen=True):
@@ -52,6 +51,7 @@ class Series(Struct, frozen=True):
     entropies: list[list[float]]
     spectra: dict[int, list[list[float]]]
     amplitudes: dict[str, list[Amplitude]]
+    log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
 
 
 class Result(Struct, frozen=True, kw_only=True):
@@ -60,6 +60,8 @@ class Result(Struct, frozen=True, kw_only=True):
     observables: dict[str, float]
     truncation_error: float  # The sum over gates of the discarded share.
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
+    log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
+    wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
     warnings: list[str]
     qubit_count: int
     gate_count: int
@@ -67,6 +69,8 @@ class Result(Struct, frozen=True, kw_only=True):
     depth: int
     gate_index: int  # How many gates the state has had: fewer than gate_count if the run ended early.
     bond_dimensions: list[int]
+    discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
+    discarded_amplitudes: list[float] = []  # and the sum of their square roots.
     correlations: dict[str, Correlations]
     entropies: list[float]  # In bits.
     spectra: dict[int, list[float]]  # Schmidt values, not their squares.
@@ -85,6 +89,11 @@ class Result(Struct, frozen=True, kw_only=True):
     @property
     def fidelity_estimate(self) -> float:
         return math.exp(self.log_fidelity_estimate)
+
+    @property
+    def fidelity_pessimistic(self) -> float:
+        """NaN for a result of release 0.1."""
+        return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
 
 
 def assemble(
@@ -106,19 +115,23 @@ def assemble(
             read.append(point)
         if point.final:
             break
-    last = read[-1] if read else Point(layer=0, final=False)
+    last = read[-1] if read else Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
     timing = timing or Timing()
     return Result(
         observables=last.observables,
         truncation_error=last.truncation_error,
         log_fidelity_estimate=last.log_fidelity_estimate,
         warnings=_warnings(header, request, last) + wiring_warnings(header.wiring, request.shots),
+        log_fidelity_pessimistic=last.log_fidelity_pessimistic,
+        wiped_out=last.wiped_out,
         qubit_count=header.qubit_count,
         gate_count=header.gate_count,
         swap_count=header.swap_count,
         depth=header.depth,
         gate_index=last.gate_index,
         bond_dimensions=last.bond_dimensions,
+        discarded_weights=last.discarded_weights,
+        discarded_amplitudes=last.discarded_amplitudes,
         correlations=last.correlations,
         entropies=last.entropies,
         spectra=last.spectra,
@@ -136,25 +149,16 @@ def assemble(
     )
 
 
-def fidelity_warning(log_fidelity_estimate: float) -> str | None:
-    """What to tell the researcher once truncation has taken most of the state."""
-    if log_fidelity_estimate >= math.log(DOUBTFUL_FIDELITY):
-        return None
-    return (
-        f"The fidelity estimate is {_format_fidelity(log_fidelity_estimate)}: the state no longer describes "
-        "the circuit as a whole. Local observables may still be close; trust only those that stay put "
-        "when the bond cap is doubled."
-    )
-
-
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
-    warnings = [fidelity_warning(last.log_fidelity_estimate)]
+    estimate, pessimistic = last.log_fidelity_estimate, last.log_fidelity_pessimistic
+    pessimistic = estimate if pessimistic is None else pessimistic
+    warnings = [WIPED_OUT_WARNING if last.wiped_out else fidelity_warning(estimate, pessimistic)]
     threshold = request.stop_below_fidelity
     ended_early = last.final and last.gate_index < header.gate_count
-    if threshold and ended_early and last.log_fidelity_estimate < math.log(threshold):
+    if threshold and ended_early and pessimistic < math.log(threshold):
         warnings.append(
-            f"The run stopped after {last.layer:,} of {header.depth:,} layers, because the fidelity estimate "
-            f"had fallen below {threshold:g}. Everything was read there."
+            f"The run stopped after {last.layer:,} of {header.depth:,} layers, because the pessimistic "
+            f"fidelity had fallen below {threshold:g}. Everything was read there."
         )
     if ended_early and header.swap_count and last.layer not in header.barrier_layers:
         warnings.append(
@@ -164,16 +168,13 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
     return [warning for warning in warnings if warning]
 
 
-def _format_fidelity(log: float) -> str:
-    return f"{math.exp(log):.2g}" if log > -700 else f"1e{log / math.log(10):.0f}"
-
-
 def _series(points: Sequence[Point], last: Point) -> Series:
     return Series(
         layers=[point.layer for point in points],
         gate_indices=[point.gate_index for point in points],
         truncation_error=[point.truncation_error for point in points],
         log_fidelity_estimate=[point.log_fidelity_estimate for point in points],
+        log_fidelity_pessimistic=[point.log_fidelity_pessimistic for point in points],
         bond_dimensions=[point.bond_dimensions for point in points],
         observables={key: [point.observables[key] for point in points] for key in last.observables},
         correlations={key: [point.correlations[key].values for point in points] for key in last.correlations},

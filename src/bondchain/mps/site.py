@@ -1,10 +1,14 @@
 """A site: everything that the simulation knows about one qubit, as one immutable value.
 
 Error and history travel inside the site, so they migrate and roll back with it for free.
+
+The floats at the end of a site are its *tallies*: what the gates on its left bond have added up to.
+To add one, list it here and in kernel/module.c: shards, readings and saved states follow this class.
 """
 
+import math
 from collections.abc import Sequence
-from typing import IO
+from typing import IO, Any
 
 import numpy as np
 from msgspec import Struct
@@ -23,6 +27,8 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     log_fidelity: float = 0.0  # Sum of log(1 - share) on the left bond.
     cpu_s: float = 0.0  # Time inside the gates of the left bond. Timings are no part of any digest.
     path_s: float = 0.0  # The longest dependent chain of gate times that ends here.
+    discarded_amplitude: float = 0.0  # Sum of the square roots of the shares: see fidelity.py.
+    wipeouts: float = 0.0  # How many gates found that truncation had left nothing of their pair.
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:
@@ -31,16 +37,27 @@ def zero_site(index: int, start_bits: str = "") -> Site:
     return Site(index, np.array(amplitudes, complex).reshape(1, 2, 1), np.ones(1))
 
 
-SCALARS = np.dtype(
-    [(name, "<u8") for name in ("index", "clock", "layer", "history")]
-    + [(name, "<f8") for name in ("discarded", "log_fidelity", "cpu_s", "path_s")]
-)
-_SCALAR_NAMES = SCALARS.names or ()
+_STORED_AS = {int: "<u8", float: "<f8"}
+_SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if kind in _STORED_AS}
+SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
+TALLIES = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
+TIMINGS = ("cpu_s", "path_s")
+# Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
+SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
+
+
+def scalar_fields(table: Array) -> list[dict[str, Any]]:
+    """The fields of each site in a shard's table, which any release may have written."""
+    rows = [dict(zip(table.dtype.names or (), row, strict=True)) for row in table.tolist()]
+    for row in rows:
+        # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
+        row.setdefault("discarded_amplitude", math.sqrt(max(1, row["clock"]) * abs(row["discarded"])))
+    return rows
 
 
 def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
     """Write a shard: a NumPy .npz archive, described in docs/formats.md."""
-    table = np.array([tuple(getattr(site, name) for name in _SCALAR_NAMES) for site in sites], SCALARS)
+    table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
     arrays = {f"tensor_{site.index}": site.tensor for site in sites}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
@@ -49,9 +66,8 @@ def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
 def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
     """Read a shard, or only those of its sites that are wanted."""
     with np.load(file) as shard:
-        rows = [dict(zip(_SCALAR_NAMES, row, strict=True)) for row in shard["sites"].tolist()]
         return [
             Site(tensor=shard[f"tensor_{row['index']}"], schmidt=shard[f"schmidt_{row['index']}"], **row)
-            for row in rows
+            for row in scalar_fields(shard["sites"])
             if wanted is None or row["index"] in wanted
         ]

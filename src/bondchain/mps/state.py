@@ -8,16 +8,25 @@ import shutil
 import tempfile
 import tokenize
 import zipfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, Any
 
 import numpy as np
 
 from bondchain.errors import BadInput
+from bondchain.mps.canonical import CANONICAL_FIX, FormCheck
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Header
-from bondchain.mps.site import SCALARS, Array, Site, write_sites
+from bondchain.mps.site import (
+    SCALARS_OF_ANY_RELEASE,
+    TALLIES,
+    TIMINGS,
+    Array,
+    Site,
+    scalar_fields,
+    write_sites,
+)
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
@@ -68,7 +77,7 @@ def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Si
     paths = sorted(path for path in folder.glob("*.npz") if path.is_file())
     if not paths:
         raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
-    chain = ChainCheck(str(folder), header)
+    chain = StartCheck(str(folder), header)
     for path in paths:
         try:
             with path.open("rb") as file:
@@ -89,10 +98,12 @@ def read_start_shard(file: IO[bytes], name: str) -> list[Site]:
             members = archive.infolist()
             if any(m.compress_type for m in members) or sum(m.file_size for m in members) > size:
                 raise ValueError("it is compressed, and so could unpack to any size")
-            table = _read_array(archive, "sites", SCALARS, 1)
+            table = _read_array(archive, "sites", SCALARS_OF_ANY_RELEASE, 1)
             if len(np.unique(table["index"])) != len(table):
                 raise ValueError("it lists a site twice")
-            return [_read_site(archive, row) for row in table]
+            return [_read_site(archive, row) for row in scalar_fields(table)]
+    except BadInput as error:
+        raise BadInput(f"in {name}, {error}") from None
     except _DAMAGE as error:
         raise BadInput(f"{name} is not a sound shard: {str(error)[:200]}.", _FIX) from error
 
@@ -130,30 +141,48 @@ class ChainCheck:
             )
 
 
-def _read_array(archive: zipfile.ZipFile, name: str, dtype: np.dtype[Any], dimensions: int) -> Array:
+class StartCheck(ChainCheck):
+    """And is the chain a state that gates can work on? A checkpoint need not be: see canonical.py."""
+
+    def __init__(self, name: str, header: Header | None = None) -> None:
+        super().__init__(name, header)
+        self._form = FormCheck(name)
+
+    def add(self, sites: Iterable[Site]) -> None:
+        for site in sites:
+            super().add([site])
+            self._form.add(site)
+
+    def finish(self) -> None:
+        super().finish()
+        self._form.finish()
+
+
+def _read_array(archive: zipfile.ZipFile, name: str, dtypes: Sequence[Any], dimensions: int) -> Array:
     with archive.open(f"{name}.npy") as member:
         array = np.lib.format.read_array(member, allow_pickle=False)
         if member.read(1):  # Reaching the end also has zipfile compare the checksum.
             raise ValueError(f"{name} is longer than it says")
-    if array.dtype != dtype or array.ndim != dimensions or not array.size:
+    if array.dtype not in dtypes or array.ndim != dimensions or not array.size:
         raise ValueError(f"{name} has the wrong type or shape")
     return np.ascontiguousarray(array)
 
 
-def _read_site(archive: zipfile.ZipFile, row: np.void) -> Site:
-    index, discarded, log_fidelity = int(row["index"]), float(row["discarded"]), float(row["log_fidelity"])
-    tensor = _read_array(archive, f"tensor_{index}", np.dtype("<c16"), 3)
-    schmidt = _read_array(archive, f"schmidt_{index}", np.dtype("<f8"), 1)
+def _read_site(archive: zipfile.ZipFile, row: dict[str, Any]) -> Site:
+    index = row["index"]
+    tallies = {name: row[name] for name in TALLIES if name in row and name not in TIMINGS}
+    tensor = _read_array(archive, f"tensor_{index}", ["<c16"], 3)
+    schmidt = _read_array(archive, f"schmidt_{index}", ["<f8"], 1)
     if tensor.shape[:2] != (len(schmidt), 2):
         raise ValueError(f"site {index} has shape {tensor.shape} and {len(schmidt)} Schmidt values")
-    errors = np.array([discarded, -log_fidelity])
+    errors = np.array([-value if name == "log_fidelity" else value for name, value in tallies.items()])
     if not all(np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor), schmidt, errors)):
         raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
     # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
     norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor) ** 2, axis=(1, 2)))
     if not np.allclose(norms, 1, rtol=0, atol=1e-6):
-        raise ValueError(f"site {index} is not normalised as the right-canonical form has it")
-    return Site(index, tensor, schmidt, discarded=discarded, log_fidelity=log_fidelity)
+        raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", CANONICAL_FIX)
+    return Site(index, tensor, schmidt, **tallies)
 
 
 def _in_shards(sites: Iterable[Site]) -> Iterator[list[Site]]:

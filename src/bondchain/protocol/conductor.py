@@ -109,6 +109,7 @@ class Conductor:
             error,
             profile(progress.bonds),
             cuts_of(plan.layout),
+            progress.log_fidelity_pessimistic,
         )
 
     def decide(self, draft: Draft, workers: list[Worker]) -> None:

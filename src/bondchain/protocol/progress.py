@@ -23,6 +23,7 @@ class Progress:
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.bonds = np.ones(site_count + 1, np.int64)
         self.discarded = np.zeros(site_count)
+        self._pessimistic_logs = np.zeros(site_count)
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
             self.bonds[list(shard.sites)] = max(1, int((size_of(shard.file) / len(shard.sites) / 32) ** 0.5))
         self.horizon = start_layer
@@ -43,6 +44,10 @@ class Progress:
         return int(self.clocks.sum()) // 2
 
     @property
+    def log_fidelity_pessimistic(self) -> float:
+        return float(self._pessimistic_logs.sum())
+
+    @property
     def state_bytes(self) -> int:
         return 32 * int(self.bonds[:-1] @ self.bonds[1:])
 
@@ -60,6 +65,7 @@ class Progress:
             sites, *columns = rows[order].T
             self.clocks[sites], self.reached[sites], self.layers[sites], self.bonds[sites] = columns
             self.discarded[sites] = np.concatenate([report.discarded for report in fresh])[order]
+            self._pessimistic_logs[sites] = np.concatenate([each.pessimistic_logs for each in fresh])[order]
             self.horizon = max(self.horizon, *(report.horizon for report in fresh))
         then_s, then_layer = self._sample
         if now_s - then_s >= RATE_WINDOW_S:

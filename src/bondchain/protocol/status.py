@@ -46,6 +46,7 @@ class Status(Struct, frozen=True, kw_only=True):
     max_bond: int
     largest_bond: int
     truncation_error: float
+    log_fidelity_pessimistic: float | None = None  # None for a run that ended under release 0.1.
     bonds: tuple[int, ...]  # As in a timeline's frames.
     cuts: tuple[int, ...]
     nodes: tuple[str, ...]
@@ -114,6 +115,7 @@ def run_status(
         max_bond=run.spec.inputs.truncation.max_bond,
         largest_bond=int(progress.bonds.max()),
         truncation_error=float(progress.discarded.sum()),
+        log_fidelity_pessimistic=progress.log_fidelity_pessimistic,
         bonds=profile(progress.bonds) if plan and detail else (),
         cuts=cuts_of(plan.layout) if plan and detail else (),
         nodes=tuple(plan.layout.by_node) if plan else (),
@@ -148,7 +150,13 @@ def with_last_frame(status: Status, frames: Sequence[Frame]) -> Status:
         return status
     last = frames[-1]
     largest = max(last.bonds, default=1)
-    return replace(status, largest_bond=largest, truncation_error=last.truncation_error, bonds=last.bonds)
+    return replace(
+        status,
+        largest_bond=largest,
+        truncation_error=last.truncation_error,
+        log_fidelity_pessimistic=last.log_fidelity_pessimistic,
+        bonds=last.bonds,
+    )
 
 
 def on_one_file_system(status: Status) -> Status:

@@ -16,6 +16,7 @@ class Frame(Struct, frozen=True):
     truncation_error: float
     bonds: tuple[int, ...]  # Along the chain; of a long chain, the largest in each of COLUMNS stretches.
     cuts: tuple[int, ...]  # The first site of every range but the first.
+    log_fidelity_pessimistic: float | None = None  # None in a frame of release 0.1.
 
 
 def profile(bonds: Array) -> tuple[int, ...]:

@@ -10,6 +10,7 @@ from html import escape
 from importlib.resources import files
 
 from bondchain.api.record import Record
+from bondchain.mps.fidelity import format_fidelity
 from bondchain.report.figures import Plate, families
 
 OPEN_ROWS = 16  # A longer table is folded away.
@@ -85,6 +86,7 @@ def _headline(record: Record) -> str:
         "largest bond": f"{max(record.bond_dimensions, default=1):,} of {record.settings.max_bond:,}",
         "truncation error": f"{record.truncation_error:.2e}",
         "fidelity estimate": f"{record.fidelity_estimate:.6g}",
+        "pessimistic fidelity": format_fidelity(record.log_fidelity_pessimistic),
         "wall time": _duration(record.timing.wall_s),
     }
     if drift := record.drift():

@@ -23,7 +23,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.program import Header
 from bondchain.mps.request import MAX_TEXT, check_truncation
 from bondchain.mps.site import write_sites
-from bondchain.mps.state import ChainCheck, read_start_shard
+from bondchain.mps.state import StartCheck, read_start_shard
 from bondchain.protocol.commands import NotLeader, Refused, Submit
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S
 from bondchain.protocol.files import content_of, size_of
@@ -179,7 +179,7 @@ class Intake:
 
     def _check_state(self, paths: list[Path], header: Header, folder: str) -> tuple[Shard, ...]:
         """Nodes only ever see what we wrote ourselves, from sites that passed the checks."""
-        chain, shards = ChainCheck("the saved state", header), []
+        chain, shards = StartCheck("the saved state", header), []
         for number, path in enumerate(paths):
             with path.open("rb") as file:
                 sites = read_start_shard(file, f"shard {number} of the saved state")

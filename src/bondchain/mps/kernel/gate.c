@@ -9,8 +9,11 @@
  */
 #include "kernel.h"
 
-#define LEAST_WEIGHT 1e-60 /* Of a pair. It is 1, but for what truncation nearby has taken. */
-#define THREADS_FROM 192   /* Below this bond, waking a thread takes longer than its task. */
+/* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
+ * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
+#define LEAST_WEIGHT 1e-6
+#define LOG_OF_NOTHING -800 /* As in fidelity.py. */
+#define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
 
 static void merge(Work work, Matrix pair, Tensor left, Tensor right, const Complex *matrix) {
     Size b = right.right;
@@ -81,18 +84,19 @@ static Outcome try_route(Work work, Route route, Tensor left, Tensor right, cons
     for (Size i = m - 1; i >= 0; i--) p.weight += row_weights[i] * squared_norm(n, at(pair, i, 0));
     if (!isfinite(p.weight)) return (Outcome){NO_ROUTE_PASSED};
 
-    /* Hard truncation on both sides of a bond can leave nothing of the state. Say so, and go on from |00>. */
-    bool is_lost = p.weight < LEAST_WEIGHT;
-    if (is_lost) {
+    /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
+    bool is_wiped_out = p.weight < LEAST_WEIGHT;
+    if (is_wiped_out) {
+        for (Size i = 0; i < m; i++) row_weights[i] = 1;
         for (Size i = 0; i < m; i++) clear(n, at(pair, i, 0));
-        *pair.first.re = 1, p.weight = row_weights[0];
+        *pair.first.re = 1, p.weight = 1;
     }
 
     Split split = {.weights = take(&work, n)};
     split.vectors = take_matrix(&work, n, MIN(MIN(m, n), settings.max_bond));
     if (!find_split(work, p, route, &split)) return (Outcome){NO_ROUTE_PASSED};
     Outcome out = make_sites(work, p, route, split);
-    if (is_lost) out.discarded = 1, out.log_fidelity = log(LEAST_WEIGHT);
+    if (is_wiped_out) out.is_wiped_out = true, out.discarded = 1, out.log_fidelity = LOG_OF_NOTHING;
     return out;
 }
 

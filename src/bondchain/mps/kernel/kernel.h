@@ -139,6 +139,7 @@ typedef struct {
     Size kept;
     double *left, *right, *schmidt; /* The caller's to free. */
     double discarded, log_fidelity, helper_cpu_s;
+    bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
 } Outcome;
 
 Outcome apply_gate(Tensor left, Tensor right, const Complex *matrix, Settings settings);

@@ -10,6 +10,10 @@
 
 enum { TENSOR, SCHMIDT, LAYERS, BONDS, SLOTS, MATRICES, ARRAY_COUNT };
 
+/* The fields of site.Site: six that say what the site is, and then its tallies, in this order. */
+#define FIRST_TALLY 6
+enum { DISCARDED, LOG_FIDELITY, CPU_S, PATH_S, DISCARDED_AMPLITUDE, WIPEOUTS, TALLY_COUNT };
+
 /* A site, with its page of the program. Its tensor and Schmidt values are borrowed until a gate replaces
  * them. */
 typedef struct {
@@ -17,7 +21,7 @@ typedef struct {
     Tensor now;
     Size index, step;
     unsigned long long clock, layer, history;
-    double discarded, log_fidelity, cpu_s, path_s;
+    double tallies[TALLY_COUNT];
     bool owns_tensor, owns_schmidt;
 } Slot;
 
@@ -29,6 +33,29 @@ typedef struct {
 
 static Size route_counts[OUT_OF_MEMORY + 1];
 
+static bool read_site(Slot *s, PyObject *site, PyObject **arrays) {
+    if (!PyTuple_Check(site) || PyTuple_GET_SIZE(site) != FIRST_TALLY + TALLY_COUNT)
+        return PyErr_Format(PyExc_TypeError, "the kernel was built for other sites: run `make setup`");
+    for (int i = 0; i < TALLY_COUNT; i++)
+        if (!PyArg_Parse(PyTuple_GET_ITEM(site, FIRST_TALLY + i), "d", s->tallies + i)) return false;
+    PyObject *head = PyTuple_GetSlice(site, 0, FIRST_TALLY);
+    bool is_read = head && PyArg_ParseTuple(head, "nOOKKK", &s->index, arrays + TENSOR, arrays + SCHMIDT,
+                                            &s->clock, &s->layer, &s->history);
+    Py_XDECREF(head);
+    return is_read;
+}
+
+static PyObject *site_fields(const Slot *s) {
+    PyObject *fields = Py_BuildValue("[nOOKKK]", s->index, s->arrays[TENSOR], s->arrays[SCHMIDT], s->clock,
+                                     s->layer, s->history);
+    for (int i = 0; fields && i < TALLY_COUNT; i++) {
+        PyObject *tally = PyFloat_FromDouble(s->tallies[i]);
+        if (!tally || PyList_Append(fields, tally) < 0) Py_CLEAR(fields);
+        Py_XDECREF(tally);
+    }
+    return fields;
+}
+
 /* Read a site and a page, each given as the tuple of its fields. */
 static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
     static const int types[] = {NPY_COMPLEX128, NPY_FLOAT64, NPY_UINT32,
@@ -36,8 +63,7 @@ static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
     static const int ranks[] = {3, 1, 1, 1, 1, 3};
     PyObject *given[ARRAY_COUNT], *unused;
     Size first_clock;
-    if (!PyArg_Parse(site, "(nOOKKKdddd)", &s->index, given + TENSOR, given + SCHMIDT, &s->clock, &s->layer,
-                     &s->history, &s->discarded, &s->log_fidelity, &s->cpu_s, &s->path_s) ||
+    if (!read_site(s, site, given) ||
         !PyArg_Parse(page, "(nOOOOO)", &first_clock, &unused, given + LAYERS, given + BONDS, given + SLOTS,
                      given + MATRICES))
         return false;
@@ -76,8 +102,7 @@ static PyObject *write_slot(Slot *s) {
     if (!adopt(s->arrays + TENSOR, s->now.tensor, &s->owns_tensor, 3, shape) ||
         !adopt(s->arrays + SCHMIDT, s->now.schmidt, &s->owns_schmidt, 1, shape))
         return NULL;
-    return Py_BuildValue("nOOKKKdddd", s->index, s->arrays[TENSOR], s->arrays[SCHMIDT], s->clock, s->layer,
-                         s->history, s->discarded, s->log_fidelity, s->cpu_s, s->path_s);
+    return site_fields(s);
 }
 
 static void replace(double **data, bool *is_owned, double *fresh) {
@@ -87,6 +112,16 @@ static void replace(double **data, bool *is_owned, double *fresh) {
 
 static Size step_field(const Slot *s, int array) {
     return s->step < DIM(LAYERS, 0) ? (Size)((uint32_t *)PyArray_DATA(s->arrays[array]))[s->step] : -1;
+}
+
+/* A bond's tallies are kept by the site on its right. */
+static void tally_gate(double *left, double *right, Outcome out, double took_s) {
+    right[DISCARDED] += out.discarded;
+    right[DISCARDED_AMPLITUDE] += sqrt(out.discarded);
+    right[LOG_FIDELITY] += out.log_fidelity;
+    right[WIPEOUTS] += out.is_wiped_out;
+    right[CPU_S] += took_s + out.helper_cpu_s;
+    left[PATH_S] = right[PATH_S] = MAX(left[PATH_S], right[PATH_S]) + took_s;
 }
 
 /* Sweep over the row until no gate is ready or the budget is spent. Returns the left site of a gate that
@@ -112,9 +147,7 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
             replace(&right->now.schmidt, &right->owns_schmidt, out.schmidt);
             s->now.right = right->now.left = out.kept;
             double began_s = now_s, took_s = (now_s = thread_cpu_s()) - began_s;
-            right->discarded += out.discarded, right->cpu_s += took_s + out.helper_cpu_s;
-            right->log_fidelity += out.log_fidelity;
-            s->path_s = right->path_s = MAX(s->path_s, right->path_s) + took_s;
+            tally_gate(s->tallies, right->tallies, out, took_s);
             for (Slot *each = s; each <= right; each++) {
                 each->clock++, each->step++, each->layer = layer + 1;
                 each->history = (each->history + ((uint64_t)layer << 32) + bond + 1) * HISTORY_FACTOR;
@@ -234,10 +267,15 @@ static PyObject *builds(PyObject *module, PyObject *unused) {
     return Py_BuildValue("(s)", "portable");
 }
 
+static PyObject *source_digest(PyObject *module, PyObject *unused) {
+    return PyUnicode_FromString(SOURCE_DIGEST); /* From setup.py. */
+}
+
 static PyMethodDef methods[] = {
     {"advance", advance, METH_VARARGS},       {"matmul", matmul, METH_VARARGS},
     {"use_lapack", use_lapack, METH_VARARGS}, {"count_routes", count_routes, METH_NOARGS},
-    {"builds", builds, METH_NOARGS},          {NULL},
+    {"builds", builds, METH_NOARGS},          {"source_digest", source_digest, METH_NOARGS},
+    {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernel", NULL, -1, methods};
 

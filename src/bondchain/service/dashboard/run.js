@@ -28,6 +28,12 @@ const EVENT_PAGES_AT_ONCE = 5;
 const ENDED_REST_S = 15;
 const ROWS = 8;
 
+/** The figure that warnings go by. Runs of release 0.1 have none. */
+function fidelityNote({ log_fidelity_pessimistic: log }) {
+  if (log === null) return "summed over gates";
+  return `pessimistic fidelity ${Number(Math.exp(log).toPrecision(3))}`;
+}
+
 export class RunPage {
   #path;
   #status;
@@ -125,7 +131,7 @@ export class RunPage {
         ],
         this.#time(state),
         ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, cap ${number(run.max_bond)}`],
-        ["Truncation error", scientific(run.truncation_error), "summed over gates"],
+        ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
         ["Checkpoints", number(run.checkpoint_count), saved(run)],
       ),
       this.#frames.length

@@ -1,0 +1,53 @@
+"""How much of the state truncation has taken, in two figures, and what to tell the researcher about it.
+
+A gate that discards a share ε of the weight moves the state by an amplitude √ε. If successive gates move it
+in unrelated directions, their weights add, which gives the *estimate*, Π (1 − ε). But small Trotter steps cut
+off the same direction again and again, and then amplitudes add. The *pessimistic fidelity* assumes that they
+do on each bond, and that different bonds are unrelated. Neither is a bound: see docs/accuracy.md.
+"""
+
+import math
+
+from bondchain.mps.site import Site
+
+DOUBTFUL_FIDELITY = 0.5
+LOG_OF_NOTHING = -800.0  # Stands for log 0, which JSON cannot hold. Its exponential is exactly 0.
+
+WIPED_OUT_WARNING = (
+    "Truncation has wiped out the state: neighbouring bonds kept parts of it that do not overlap, so that "
+    "nothing was left. The fidelity is 0, and the values in this result are not the circuit's. "
+    "Run again with a larger bond cap or a smaller cutoff."
+)
+
+
+def pessimistic_log(discarded_amplitude: float, log_fidelity: float) -> float:
+    """One bond's term in the logarithm of the pessimistic fidelity. It is never above the estimate's term."""
+    return min(log_fidelity, -discarded_amplitude * discarded_amplitude)
+
+
+def pessimistic_log_of(site: Site) -> float:
+    """The term of the site's left bond."""
+    return pessimistic_log(float(site.discarded_amplitude), float(site.log_fidelity))
+
+
+def is_doubtful(log_fidelity: float) -> bool:
+    return log_fidelity < math.log(DOUBTFUL_FIDELITY)
+
+
+def fidelity_warning(log_estimate: float, log_pessimistic: float) -> str | None:
+    """What to tell the researcher once truncation may have taken most of the state."""
+    if not is_doubtful(log_pessimistic):
+        return None
+    verdict = "no longer describes" if is_doubtful(log_estimate) else "may no longer describe"
+    return (
+        f"The pessimistic fidelity is {format_fidelity(log_pessimistic, 2)} and the fidelity estimate is "
+        f"{format_fidelity(log_estimate, 2)}: the state {verdict} the circuit as a whole. Local observables "
+        "may still be close; trust only those that stay put when the bond cap is doubled."
+    )
+
+
+def format_fidelity(log: float | None, digits: int = 6) -> str:
+    """From its logarithm. That is None where release 0.1, which had no pessimistic figure, did the run."""
+    if log is None:
+        return "unknown"
+    return f"{math.exp(log):.{digits}g}" if log > -700 else "0"

@@ -1,0 +1,65 @@
+"""The arithmetic fingerprint: installations that have the same one compute the same bits.
+
+No quick test can take every route through the kernel, as some begin only at bonds of several hundred. So the
+fingerprint has three parts, each for one thing that bits depend on:
+
+- our code, by a hash of its text: the kernel's as it was when compiled, and this package's Python;
+- the libraries that compute for us, by their versions;
+- the processor and the compiler, by a self-test. Their names would keep apart machines that agree.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+from bondchain.mps import environment
+from bondchain.mps.code_digest import code_digest
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.native import blas_versions, kernel, single_threaded
+from bondchain.mps.site import Array, Site
+
+# These compute no bit of a site or a point. Any other module here counts, so a new one cannot be forgotten.
+MODULES_WITHOUT_ARITHMETIC = {"export", "memory", "reference", "result", "state"}
+# Outer bonds and a cutoff. With no cutoff, the gate is split by LAPACK.
+SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
+
+
+def fingerprint() -> str:
+    """A hash of this installation's arithmetic on this machine."""
+    import scipy
+
+    modules = Path(__file__).parent.rglob("*.py")
+    python_digest = code_digest(path for path in modules if path.stem not in MODULES_WITHOUT_ARITHMETIC)
+    names = kernel.source_digest(), python_digest, np.__version__, scipy.__version__, *blas_versions()
+    digest = xxhash.xxh3_64(" ".join(names).encode())
+    with single_threaded():
+        for array in (*_test_gates(), *_test_libraries()):
+            digest.update(array.tobytes())
+    return digest.hexdigest()
+
+
+def noise(*shape: int, seed: int = 0) -> Array:
+    """The same complex numbers on every machine and NumPy version."""
+    bits = np.random.PCG64(seed).random_raw((*shape, 2)) >> np.uint64(11)
+    return np.asarray(bits / 2**53 - 0.5).view(complex).reshape(shape)
+
+
+def _test_gates() -> Iterator[Array]:
+    for a, b, cutoff in SELF_TEST_GATES:
+        left = Site(0, noise(a, 2, b), np.cumprod(np.full(a, 0.9 if cutoff else 0.1)))
+        right = Site(1, noise(b, 2, b), np.ones(b))
+        for site in apply_gate(left, right, noise(4, 4), 0, Truncation(2 * b, cutoff)):
+            yield from (site.tensor, site.schmidt)
+
+
+def _test_libraries() -> Iterator[Array]:
+    """SciPy's BLAS serves the true SVD and NumPy's the readout. Each cuts long sums to fit the caches."""
+    from scipy.linalg import blas
+
+    wide, tall = noise(40, 600), noise(600, 40)
+    yield from (blas.zgemm(1, wide, tall), wide @ tall, np.linalg.svd(tall, compute_uv=False))
+    left, right = wide @ wide.conj().T, tall.conj().T @ tall
+    yield environment.schmidt_values(left, right)
+    yield np.array(environment.overlap(wide, tall))

@@ -1,0 +1,73 @@
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import bondchain
+from bondchain.mps import fingerprint as module
+from bondchain.mps.fingerprint import fingerprint
+from bondchain.mps.native import kernel
+
+PACKAGE = Path(bondchain.__file__).parent
+ROOT = Path(__file__).parents[2]
+# Runs setup.py without building, and prints the digest that it would compile into the kernel.
+DRY_SETUP = (
+    "import runpy, sys, unittest.mock as mock;"
+    "sys.modules['setuptools'] = fake = mock.Mock();"
+    "sys.modules['setuptools.command.build_ext'] = mock.Mock(build_ext=object);"
+    "runpy.run_path('setup.py');"
+    "print(dict(fake.Extension.call_args.kwargs['define_macros'])['SOURCE_DIGEST'])"
+)
+
+
+@pytest.fixture
+def tree(tmp_path):
+    """A copy of the sources to edit."""
+    shutil.copytree(PACKAGE / "mps", tmp_path / "src/bondchain/mps", ignore=shutil.ignore_patterns("*.so"))
+    shutil.copy(ROOT / "setup.py", tmp_path)
+    return tmp_path
+
+
+def append(path, text):
+    path.write_text(path.read_text() + text)
+
+
+def test_any_edit_of_the_kernels_code_changes_the_digest_that_is_compiled_in(tree):
+    def digest():
+        return subprocess.check_output([sys.executable, "-c", DRY_SETUP], cwd=tree, text=True).strip('"\n')
+
+    sources = sorted((tree / "src/bondchain/mps/kernel").glob("*.[ch]"))
+    append(sources[0], "/* A remark. */\n")
+    digests = [digest()]
+    assert digests == [kernel.source_digest()], "the kernel is older than its sources: run `make dev`"
+    for source in sources:
+        append(source, "#define BLOCKS_FROM 600\n")
+        digests.append(digest())
+    assert len(set(digests)) == len(sources) + 1
+
+
+def test_the_kernels_digest_and_the_libraries_versions_count(monkeypatch):
+    prints = {fingerprint()}
+    monkeypatch.setattr(kernel, "source_digest", lambda: "another")
+    prints.add(fingerprint())
+    monkeypatch.setattr("scipy.__version__", "99")
+    prints.add(fingerprint())
+    assert len(prints) == 3
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "matters"),
+    [
+        ("lanes.py", "SHOTS_PER_BATCH = 7\n", True),
+        ("environment.py", "LEAST_WEIGHT = 0\n", True),
+        ("environment.py", "# A remark.\n", False),
+        ("export.py", "UNUSED = 1\n", False),
+    ],
+)
+def test_the_readouts_python_counts(tree, monkeypatch, name, text, matters):
+    before = fingerprint()
+    monkeypatch.setattr(module, "__file__", str(tree / "src/bondchain/mps/fingerprint.py"))
+    append(tree / "src/bondchain/mps" / name, text)
+    assert (fingerprint() != before) == matters

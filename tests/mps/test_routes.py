@@ -1,0 +1,77 @@
+"""A pinned digest for each route through the kernel, so that no change of bits goes unnoticed.
+
+To add a route, add a line to ROUTES. To pin it, or to pin all again after changing the arithmetic on purpose:
+
+    .venv/bin/python -m tests.mps.test_routes
+
+The inputs are made without BLAS or the C library, so the digests hold on every processor that has fused
+multiply-add. The routes through LAPACK have none, as their bits are the library's.
+"""
+
+import json
+import platform
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xxhash
+
+from bondchain.mps import gate
+from bondchain.mps.fingerprint import noise
+from bondchain.mps.gate import Truncation, apply_gate, matmul
+from bondchain.mps.native import kernel, load
+from bondchain.mps.site import Site
+
+PINS = Path(__file__).parent / "data/route_digests.json"
+FUSING_BUILDS = [build for build in kernel.builds() if build != "portable" or platform.machine() != "x86_64"]
+
+
+def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0):
+    left = Site(0, noise(a, 2, m, seed=1) * scale, np.cumprod(np.full(a, decay)))
+    right = Site(1, noise(m, 2, b, seed=2), np.ones(m))
+    matrix = noise(4, 4) if matrix is None else matrix
+    left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff), threads=2)
+    errors = np.array([right.discarded, right.discarded_amplitude, right.log_fidelity])
+    return left.tensor, right.tensor, right.schmidt, errors
+
+
+ROUTES = {
+    "product state": partial(one_gate, 1, 1, 1, cap=2),
+    "tiny: all eigenvalues at once": partial(one_gate, 6, 7, 8, cap=5),
+    "at the cap": partial(one_gate, 40, 41, 43, cap=40),
+    "at the cutoff": partial(one_gate, 40, 41, 43, cap=80, decay=0.5),
+    "no cutoff, but clear of the blur": partial(one_gate, 40, 41, 43, cap=40, cutoff=0),
+    "wide: the Gram matrix of the other side": partial(one_gate, 40, 50, 90, cap=70),
+    "low rank": partial(one_gate, 64, 20, 64, cap=64, matrix=np.eye(4)),
+    "low rank, tried in vain": partial(one_gate, 64, 30, 64, cap=64),
+    "the largest without blocks of reflectors": partial(one_gate, 174, 174, 174, cap=174),
+    "the smallest with blocks of reflectors": partial(one_gate, 175, 175, 175, cap=175),
+    "blocks of reflectors, on threads": partial(one_gate, 256, 256, 256, cap=256),
+    "the largest with small blocks": partial(one_gate, 499, 340, 499, cap=100),
+    "the smallest with large blocks": partial(one_gate, 500, 340, 500, cap=100),
+    "the largest reduced in one stage": partial(one_gate, 549, 370, 549, cap=100),
+    "the smallest reduced in two stages": partial(one_gate, 550, 370, 550, cap=100),
+    "wiped out": partial(one_gate, 3, 3, 3, cap=3, scale=1e-16),
+    "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
+}
+
+
+def digest_of(route):
+    return xxhash.xxh3_64_hexdigest(b"".join(array.tobytes() for array in ROUTES[route]()))
+
+
+@pytest.mark.parametrize("build", FUSING_BUILDS)
+@pytest.mark.parametrize("route", ROUTES)
+def test_a_route_gives_its_pinned_bits(route, build, monkeypatch):
+    monkeypatch.setattr(gate, "kernel", load(build))
+    _, *lapack_calls = gate.kernel.count_routes()
+    digest = digest_of(route)
+    assert list(gate.kernel.count_routes()[1:]) == lapack_calls, "this digest would depend on LAPACK"
+    assert digest == json.loads(PINS.read_text()).get(route), (
+        "if that is meant: python -m tests.mps.test_routes"
+    )
+
+
+if __name__ == "__main__":
+    PINS.write_text(json.dumps({route: digest_of(route) for route in ROUTES}, indent=1) + "\n")
