@@ -9,3 +9,6 @@ as strict as before. New faults and new tests need no entry.
 | `test_planted_bugs.py` | `MOST_SEEDS` is 400 again, not 3,000, and only an `AssertionError` is passed over, not any exception | 9bbe178 loosened both. All 15 planted bugs are caught in the strict form, the last at seed 159 | Not yet |
 | The simulator's disks (`Process._disk_s`) | A job's typical time is no longer capped at 15 s | 0bf1fe5 added the cap and did not say so. The seeds of `make test` pass without it | Not yet |
 | `tests/faults/jobs.py` | The reference is compiled with the job's `every_layers`, as the cluster's program is | That option now puts barriers in the program, which changes how one-qubit gates are fused. The comparison is still to the bit; no limit, timing, workload or seed changed | Not yet |
+| `test_recovery.py`, "waits for both holders until they are declared gone" | Its checkpoint now takes 70 s to compute, where it took one; its steps, its wait of 60 s and its assertions are the same | It required a run to wait for a checkpoint that was cheap to compute again, which is [no longer promised](retiring-checkpoints.md). `test_saving.py` holds the cheap case | Not yet |
+| The simulator's observer, "nothing saved is lost"; the checker's `nothing_saved_is_lost` | Each also accepts a retirement that says `out_of_reach_s`, if the wait was real and longer than computing again (`waits.py`; `_retired_for_being_out_of_reach`). Any other retirement is judged as before | The same change of promise. A planted bug and two forged records show that a retirement which comes too soon is caught | Not yet |
+| The simulator's seeds, and the campaign | Five seeds in seven, and the campaign's odd seeds, name racks. Both have a new kind of fault, a lost rack, so a seed draws other faults than before | Racks are new | Not yet |

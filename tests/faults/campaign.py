@@ -20,6 +20,7 @@ from tests.faults.cluster import Cluster
 from tests.faults.nemesis import CONTROL, NODE_PORTS, RECOVER_WITHIN_S, Nemesis
 
 MACHINES = ("c0", "c1", "c2", "m0", "m1", "m2", "m3")
+RACKS = {"a": ["c0", "m0", "m1"], "b": ["c1", "m2"], "c": ["c2", "m3"]}  # For the clusters of odd seeds.
 GRACE_S = 3.0  # Short, so that faults on both sides of it take little time.
 CORES_PER_CLUSTER = 2
 
@@ -35,7 +36,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
         )
 
     network = namespaces.Network(MACHINES)
-    cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher)
+    cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:
         namespaces.make_disk(cluster.disk(machine))

@@ -22,6 +22,7 @@ from tests.faults.witness import short_of_copies
 
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
+BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
 ENDED = ("done", "cancelled", "failed")
 ANSWER_FIELDS = ("state_digest", "observables", "truncation_error", "bond_dimensions", "gate_count", "series")
 
@@ -146,6 +147,9 @@ def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
 
 def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
     for run, event in trial.events("retired", "lost"):
+        if event["event"] == "retired" and "out_of_reach_s" in event:
+            yield from _retired_for_being_out_of_reach(trial, run, event)
+            continue
         trial.counts["losses of both copies"] += 1
         if len(trial.damaged(trial.submissions[run]["began"], event["time"])) < 2:
             yield f"{run}: {event['reason']}, though fewer than two disks were damaged"
@@ -156,6 +160,29 @@ def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
     }
     for run in short_of_copies(point_counts, (line["files"] for line in trial.lines["inventory"]), 2):
         yield f"{run}: in the end, its circuit or its result is not on two machines"
+
+
+def _retired_for_being_out_of_reach(trial: Trial, run: str, event: Line) -> Iterator[str]:
+    """Only after a fault that lasted for longer than it would take to compute the checkpoint again."""
+    trial.counts["checkpoints retired for being out of reach"] += 1
+    name, history = f"{run}: gate {event['gate_index']} was retired", trial.histories[run]
+    earlier, later = history[: history.index(event)], history[history.index(event) :]
+    computed_s = {0: 0.0} | {e["gate_index"]: e["computed_s"] for e in earlier if e["event"] == "checkpoint"}
+    if not computed_s.keys() >= {event["gate_index"], event["fallback_gate_index"]}:
+        yield f"{name}, and it or what was to replace it was never saved"
+    elif (
+        event["out_of_reach_s"] <= computed_s[event["gate_index"]] - computed_s[event["fallback_gate_index"]]
+    ):
+        yield f"{name} sooner than it can be computed again"
+    since = event["time"] - event["out_of_reach_s"]
+    if not any(
+        fault["began"] - trial.skew_s <= since and event["time"] <= fault["time"] + BACK_WITHIN_S
+        for fault in trial.lines["fault"]
+    ):
+        yield f"{name}, though no fault kept it out of reach for {event['out_of_reach_s']:.0f} s"
+    restart = next((each for each in later if each["event"] == "restart"), None)
+    if restart and restart["gate_index"] > event["fallback_gate_index"]:
+        yield f"{name}, and the run did not go on from gate {event['fallback_gate_index']}"
 
 
 def answers_are_the_references(trial: Trial) -> Iterator[str]:

@@ -50,6 +50,7 @@ class Cluster:
         grace_s: float,
         nodes: int = 1,
         launcher: Callable[[str], Sequence[str]] = lambda _: (),
+        racks: Mapping[str, Sequence[str]] | None = None,
     ) -> None:
         """`launcher` gives the words to put before a machine's command."""
         self.folder, self.hosts, self._launcher = folder, hosts, launcher
@@ -71,6 +72,7 @@ class Cluster:
             "grace_s": grace_s,
             "defaults": {"first_node_port": 7500},
             "machines": machines,
+            **({"racks": racks} if racks else {}),
             "coordinators": [{"name": c, "data_dir": str(self.disk(c) / "store")} for c in self.coordinators],
         }
         (folder / "cluster.toml").write_text(tomli_w.dumps(settings))

@@ -66,6 +66,7 @@ class Nemesis:
         }
         self.faults = self._harmless | {
             "several at once": self._several,
+            "lose a rack": self._lose_rack,
             "drain a machine": lambda: self._drain(worker()),
             "reboot a machine": lambda: self._reboot(worker()),
             "full disk": lambda: self._fill(worker()),
@@ -120,15 +121,15 @@ class Nemesis:
             expected = len(self._cluster.coordinators) + len(NODE_PORTS) * len(self._cluster.workers)
             return sum(node["responsive"] for node in nodes) == expected
 
-        def all_go_on() -> bool:
-            live = self._runs("queued", "running", "paused")
-            return live is not None and all(
-                run["gates_done"] > before[name]["gates_done"] for name, run in live.items() if name in before
-            )
-
         wait_for("every machine to answer", all_answer, RECOVER_WITHIN_S)
         wait_for("every store member to vote", self._store_is_whole, RECOVER_WITHIN_S)
-        wait_for(f"{', '.join(before)} to go on", all_go_on, RECOVER_WITHIN_S)
+        wait_for(f"{', '.join(before)} to go on", partial(self._all_go_on, before), RECOVER_WITHIN_S)
+
+    def _all_go_on(self, before: dict[str, Line]) -> bool:
+        live = self._runs("queued", "running", "paused")
+        return live is not None and all(
+            run["gates_done"] > before[name]["gates_done"] for name, run in live.items() if name in before
+        )
 
     def _runs(self, *states: str) -> dict[str, Line] | None:
         call = self._operator.runs()
@@ -179,6 +180,19 @@ class Nemesis:
         self._cluster.kill(*machines)
         yield
         self._cluster.start(*machines)
+
+    def _lose_rack(self) -> Harm:
+        """It stays off until the runs have gone on without it. Where no racks are named, two neighbours go,
+        which may hold both copies of a checkpoint.
+        """
+        cluster = self._cluster
+        neighbours = [cluster.workers[k : k + 2] for k in range(len(cluster.workers) - 1)]
+        rack = self._any(list(cluster.config.racks.values()) or neighbours)
+        with contextmanager(self._switch_off)(*rack):
+            yield
+            time.sleep(cluster.config.grace_s)  # Gates that were under way are no sign of going on.
+            before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
+            wait_for("the runs to go on without a rack", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 
     def _reboot(self, machine: str) -> Harm:
         self._cluster.stop(machine)

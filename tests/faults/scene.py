@@ -24,6 +24,8 @@ WORKERS = ("m0", "m1", "m2", "m3")  # With even cuts, m0 has sites 0-5, m1 has 6
 PATIENT_S = 600.0  # A grace period that no test outlasts.
 IMPATIENT_S = 4.0
 
+Racks = dict[str, list[str]]
+
 
 class Traps:
     """The other end of traps/sitecustomize.py."""
@@ -55,10 +57,12 @@ class Traps:
 
 
 class Scene:
-    def __init__(self, folder: Path, grace_s: float, coordinators: int, job: Job) -> None:
+    def __init__(
+        self, folder: Path, grace_s: float, coordinators: int, job: Job, racks: Racks | None = None
+    ) -> None:
         self.traps, self.job, self.run = Traps(folder / "traps"), job, ""
         hosts = loopback_hosts([*(f"c{k}" for k in range(coordinators)), *WORKERS])
-        self.cluster = Cluster(folder, hosts, grace_s, launcher=lambda _: self.traps.launcher)
+        self.cluster = Cluster(folder, hosts, grace_s, launcher=lambda _: self.traps.launcher, racks=racks)
         self.operator = self.cluster.operator()
 
     def begin(self) -> None:
@@ -117,6 +121,15 @@ class Scene:
         yield
         self.cluster.record.add("fault", fault="damage", began=began, damages=machines)
 
+    @contextmanager
+    def without(self, *machines: str) -> Iterator[None]:
+        """Switch these machines off for a while, and own up to it."""
+        began = time.time()
+        self.cluster.kill(*machines)
+        yield
+        self.cluster.start(*machines)
+        self.cluster.record.add("fault", fault="outage", began=began, damages=[])
+
     def finish(self) -> Line:
         """Let the run end. Returns its result, which the checker will hold against the reference."""
         self.traps.remove("hold")
@@ -126,8 +139,14 @@ class Scene:
 
 
 @contextmanager
-def scene(folder: Path, grace_s: float = PATIENT_S, coordinators: int = 1, job: Job = JOB) -> Iterator[Scene]:
-    stage, stop = Scene(folder, grace_s, coordinators, job), threading.Event()
+def scene(
+    folder: Path,
+    grace_s: float = PATIENT_S,
+    coordinators: int = 1,
+    job: Job = JOB,
+    racks: Racks | None = None,
+) -> Iterator[Scene]:
+    stage, stop = Scene(folder, grace_s, coordinators, job, racks), threading.Event()
     cluster = stage.cluster
     roots = {machine: cluster.files(machine) for machine in cluster.hosts}
     watcher = threading.Thread(target=witness.watch, args=[folder / "record", roots, stop])

@@ -64,6 +64,15 @@ def retire_without_cause(f: Forgery) -> None:
     f.later("history", body={"same": len(f.history), "new": [retirement]})
 
 
+def retire_out_of_reach(f: Forgery, waited_s: float, fault_s: float) -> None:
+    """The checkpoint took 10 s to compute."""
+    f.saved["computed_s"] = 10.0
+    retirement = {"event": "retired", "time": f.end, "gate_index": f.saved["gate_index"]}
+    retirement |= {"out_of_reach_s": waited_s, "fallback_gate_index": 0}
+    f.lines.append({"kind": "fault", "began": f.end - fault_s, "time": f.end, "damages": []})
+    f.later("history", body={"same": len(f.history), "new": [retirement]})
+
+
 LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "one copy": (check.manifests_are_whole, lambda f: f.shard["copies"].pop()),
     "two copies on one machine": (
@@ -92,6 +101,8 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         lambda f: f.later("status")["body"].update(saved_gate_index=7),
     ),
     "a retirement without cause": (check.nothing_saved_is_lost, retire_without_cause),
+    "retired too soon": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
+    "retired while in reach": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
     "a result with no copies": (
         check.nothing_saved_is_lost,
         lambda f: [line["files"].clear() for line in f.lines if line["kind"] == "inventory"],
@@ -152,6 +163,8 @@ def test_a_true_record_passes_and_every_lie_is_caught(tmp_path: Path) -> None:
         lie(forgery := Forgery(lines))
         missed += [name] * (not list(catcher(Trial(forgery.lines))))
     assert missed == []
+    retire_out_of_reach(honest := Forgery(lines), 11, fault_s=20)
+    assert not list(check.nothing_saved_is_lost(Trial(honest.lines)))
 
 
 def test_time_lost_takes_in_the_work_that_is_done_again() -> None:

@@ -31,7 +31,7 @@ def layout(epoch, attempt, *stops):
 def checkpoint(gate):
     copies = [{"machine": "m0"}, {"machine": "m1"}]
     shards = [{"sites": sites, "gate_index": gate, "copies": copies[:]} for sites in ([0, 1], [2, 3])]
-    return {"event": "checkpoint", "gate_index": gate, "shards": shards}
+    return {"event": "checkpoint", "gate_index": gate, "shards": shards, "computed_s": 2.0 * gate}
 
 
 HISTORY = [
@@ -44,6 +44,15 @@ HISTORY = [
     layout(3, 2, 4),
     {"event": "retired", "gate_index": 20},
     {"event": "restart", "attempt": 3, "gate_index": 0},
+    *map(checkpoint, (10, 40)),
+    {
+        "event": "retired",
+        "gate_index": 40,
+        "fallback_gate_index": 10,
+        "out_of_reach_s": 61,
+        "recompute_s": 60,
+    },
+    {"event": "restart", "attempt": 4, "gate_index": 10},
 ]
 
 
@@ -64,6 +73,9 @@ def test_a_sound_history_passes_also_without_its_beginning():
         (lambda h: h.pop(6), "newest checkpoint was at gate 30"),
         (lambda h: h[7].update(gate_index=0), "newest checkpoint was at gate 20"),
         (lambda h: h[10].update(gate_index=10), "newest checkpoint was at gate 0"),
+        (lambda h: h[13].update(out_of_reach_s=59), "computing it again takes 60 s"),
+        (lambda h: h[13].update(out_of_reach_s=30, recompute_s=1), "computing it again takes 60 s"),
+        (lambda h: h[13].update(fallback_gate_index=30), "which was not saved"),
     ],
 )
 def test_a_breach_in_the_history_is_named(spoil, complaint):

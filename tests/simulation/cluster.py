@@ -16,6 +16,7 @@ class Shape:
 
     machine_count: int = 3
     nodes_per_machine: int = 1
+    rack_count: int = 0  # Machines are dealt into them in turn. With 0, none names a rack.
     threads: tuple[int, ...] = (1,)  # Each node draws one of these.
     memory_bytes: int = 2**32
     coordinator_count: int = 1
@@ -39,6 +40,7 @@ class Machine:
     volume: Volume
     arithmetic: str
     guest: bool
+    rack: str = ""
     programs: dict = field(default_factory=dict)  # How to start each of its processes.
     jobs: dict = field(default_factory=dict)  # The process of each job that waits for the disk.
     outages: int = 0
@@ -66,6 +68,8 @@ class Cluster:
     def add_machine(self, arithmetic="usual", guest=False):
         name = f"m{len(self.machines)}"
         self.machines[name] = machine = Machine(name, Volume(self.world, self.written), arithmetic, guest)
+        if self.shape.rack_count:
+            machine.rack = f"rack{(len(self.machines) - 1) % self.shape.rack_count}"
         for _ in range(self.shape.nodes_per_machine):
             self.add_node(machine)
         return machine

@@ -113,6 +113,17 @@ class Faults:
         for machine in list(self._cluster.machines.values()):
             self._spawn_outage(machine)
 
+    def lost_rack(self):
+        """Where no racks are named, a stretch of neighbours."""
+        first, machines = self._machine(), list(self._cluster.machines.values())
+        neighbours = machines[machines.index(first) :][: 1 + len(machines) // 3]
+        rack = [each for each in machines if each.rack == first.rack] if first.rack else neighbours
+        for machine in rack:
+            self._cluster.power_off(machine)
+        yield self._world.between(1, 8) * self._cluster.shape.grace_s  # Often long enough to be given up.
+        for machine in rack:
+            self._cluster.power_on(machine)
+
     def empty_disk(self):
         return self._outage(self._machine(), image={})
 

@@ -18,6 +18,7 @@ from bondchain.protocol.messages import Envelope, Orders, Report
 from bondchain.protocol.status import run_status
 from tests.simulation.census import Census
 from tests.simulation.trace import short
+from tests.simulation.waits import Waits
 from tests.simulation.workloads import untimed
 from tests.simulation.world import Breach, require
 
@@ -37,6 +38,7 @@ class Observer:
         self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
         self._stamps = {}
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
+        self._waits = Waits(cluster)
 
     def see_node_step(self, process, effects):
         self._census.see_step(process, effects)
@@ -56,6 +58,8 @@ class Observer:
             self._heard_s[process][event.identity.name] = process.core.clock.now_s
         elif type(event) is Tick and process.leads and self._world.chance(0.1):
             self._check_pauses_are_told(process)
+        if type(event) is Tick and process.core.term:
+            self._waits.see_tick(process, effects)
         for effect in effects:
             if type(effect) is Send and type(orders := effect.message) is Orders:
                 is_new = orders.stamp >= self._stamps.get(process, (0, 0))
@@ -143,6 +147,7 @@ class Observer:
             if manifest.layer > newest and run.phase not in ("done", "cancelled"):
                 is_gone = any(self._is_gone(shard.file, before.copies) for shard in manifest.shards)
                 is_gone |= any(point.layer <= manifest.layer for point in lost_points)
+                is_gone |= self._waits.was_waited_for(run.id, manifest)
                 require(is_gone, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
                 require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
 

@@ -143,6 +143,7 @@ class NodeProcess(Process):
             shape.memory_bytes,
             machine.arithmetic,
             guest=machine.guest,
+            rack=machine.rack,
         )
         self.core = Node(identity, cluster.coordinator_names)
         cluster.network.listeners |= {address: self, identity.files_address: self}

@@ -47,6 +47,7 @@ def simulate(seed, trace=None):
     world, node_count = World(seed, trace), node_count_of(seed)
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
+    shape.rack_count = (0, 0, 1, 2, 2, 3, 4)[seed % 7]
     knobs = {name: world.pick(*values) for name, values in KNOBS.items() if world.chance(0.4)}
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {knobs}, forced moves a second: {moves_per_s}")
@@ -204,6 +205,8 @@ def _flaw(cluster):
         for file, machines in saved.copies.items():
             if not all(_serves(cluster.machines[machine], file) for machine in machines):
                 return "copies are made again", f"{file} on {machines}"
+            if _could_be_farther_apart(cluster, machines):
+                return "two racks", f"{file} on {machines}"
     for machine in (each for each in cluster.machines.values() if each not in cluster.crippled):
         for folder in sorted({folder_of(file) for file in machine.volume.entries}):
             name, _, kind = folder.partition("/")
@@ -217,6 +220,13 @@ def _flaw(cluster):
                 return "disks do not fill up", f"{machine.name} still has {folder}"
     owners = {key.split("/")[1] for key in cluster.store.keys if not key.startswith("ledger/")}
     return ("the store does not fill up", owners) if not owners <= ledger.runs.keys() else None
+
+
+def _could_be_farther_apart(cluster, holders):
+    """The copies share a rack, although every machine is well and another rack has one that is no guest."""
+    racks = {each.rack for each in cluster.machines.values() if not (each.guest or each.outages)}
+    used = {cluster.machines[name].rack for name in holders}
+    return len(used) < min(len(holders), len(racks)) and not cluster.crippled
 
 
 def _serves(machine, file):

@@ -6,7 +6,7 @@ import textwrap
 
 import pytest
 
-from bondchain.protocol import status
+from bondchain.protocol import retirement, status
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.custody import Errands
 from bondchain.protocol.link import Link
@@ -92,6 +92,12 @@ BUGS = {
         Roster.has,
         'False if self.declared.get(machine) == "gone" else None',
         "False",
+    ),
+    "a checkpoint retired as soon as it is out of reach": (
+        "nothing saved is lost",
+        retirement.retire_if_overdue,
+        "<= fallback.wait_s",
+        "<= 0",
     ),
     "a pause that is not reported": (
         "pauses are reported",

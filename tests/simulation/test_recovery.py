@@ -40,7 +40,9 @@ def test_a_short_silence_pauses_the_run_and_a_long_one_restarts_it():
 
 def test_the_run_waits_for_both_holders_until_they_are_declared_gone():
     with scene(machine_count=4) as cluster:
-        cluster.submit()
+        cluster.submit(
+            depth=1000, checkpoint_every_s=70
+        )  # It would take longer to compute than the wait below.
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         holders = cluster.until(
             lambda: next(

@@ -28,6 +28,7 @@ class Host:
     machines: int = 1
     grace_s: float = 10.0
     folder: Path | None = None  # None: a temporary one.
+    racks: int = 0  # How many pretend racks the machines stand in, neighbours together.
 
     def __post_init__(self) -> None:
         if any(count is not None and count < 1 for count in (self.nodes, self.threads)):
@@ -59,7 +60,9 @@ class HostCluster:
             if not host.folder:
                 stack.callback(shutil.rmtree, self._folder, ignore_errors=True)
             self._config, self._supervisor = stack.enter_context(
-                local.running(self._folder, self._node_count, self._threads, host.machines, host.grace_s)
+                local.running(
+                    self._folder, self._node_count, self._threads, host.machines, host.grace_s, host.racks
+                )
             )
             self._stack = stack.pop_all()
         return self

@@ -31,6 +31,9 @@ def node(
     config_file: ConfigFile,
     machine: Annotated[str | None, Option(help="This machine's name. Default: its host name.")] = None,
     host: Annotated[str | None, Option(help="The address at which others reach it.")] = None,
+    rack: Annotated[
+        str | None, Option(envvar="BONDCHAIN_RACK", help="Its rack. Default: as in the file.")
+    ] = None,
     nodes: Annotated[int | None, Option(min=0, help="Node processes. Default: as in the file.")] = None,
     threads: Annotated[int | None, Option(min=1, help="For each node. Default: as in the file.")] = None,
     notice_s: Annotated[
@@ -40,7 +43,7 @@ def node(
     """Run this machine's nodes until stopped. They join the cluster, and rejoin, by themselves."""
     config = Config.load(config_file)
     load_curve(config)
-    entry = config.machine(machine or socket.gethostname(), host)
+    entry = config.machine(machine or socket.gethostname(), host, rack)
     entry = replace(entry, nodes=entry.nodes if nodes is None else nodes, threads=threads or entry.threads)
     log_as_json()
     names = [f"{entry.name}-{k}" for k in range(entry.nodes)]

@@ -35,13 +35,16 @@ def up(
     machines: Annotated[
         int, Option(min=1, max=1024, help="Deal the nodes into so many pretend machines.")
     ] = 1,
+    racks: Annotated[
+        int, Option(min=0, help="Put those machines into so many pretend racks, neighbours together.")
+    ] = 0,
     grace: Annotated[float, Option(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
 ) -> None:
     """Start a cluster in the background, and print its URL. Runs that the folder holds go on."""
     if math.isnan(grace):
         raise BadInput("times must be finite.", "give a number of seconds.")
     nodes = nodes or max(machines, local.usable_cores() // threads)
-    config, supervisor = local.start(folder, nodes, threads, machines, grace, attached=False)
+    config, supervisor = local.start(folder, nodes, threads, machines, grace, attached=False, racks=racks)
     client, deadline_s = Client.as_operator(config, patience_s=0.5), time.monotonic() + UP_WITHIN_S
     while not _has_nodes(client, nodes):
         if supervisor.poll() is not None or time.monotonic() > deadline_s:
@@ -96,7 +99,9 @@ def list_machines(folder: Folder = None, config_file: ConfigFile = None, as_json
     if as_json:
         return print_json(found)
     rows = map(_machine_row, found)
-    return print_table(["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "DISK"], rows)
+    return print_table(
+        ["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "RACK", "DISK"], rows
+    )
 
 
 @machine.command()
@@ -171,6 +176,7 @@ def _machine_row(each: MachineStatus) -> list[object]:
         " ".join(sorted({run for node in workers for run in node.runs})) or "-",
         "?" if each.copy_count is None else each.copy_count,
         " ".join(sorted({node.arithmetic for node in workers})) or "-",
+        each.rack or "-",
         each.disk_error or "ok",
     ]
 

@@ -18,7 +18,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.request import Request
 from bondchain.mps.result import Result
-from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.ledger import MAX_UNSAVED_S, Tuning
 
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 
@@ -98,10 +98,13 @@ def make_tuning(
     run_ahead: Annotated[
         int | None, speed(min=1, help="Layers that a site may be ahead of the slowest. Default: 128 to 512.")
     ] = None,
+    max_unsaved: Annotated[
+        float, speed(min=1, max=1e9, metavar="SECONDS", help="The most computing that a crash should cost.")
+    ] = MAX_UNSAVED_S,
 ) -> Tuning:
-    if not math.isfinite(checkpoint_every or 0):
+    if not math.isfinite((checkpoint_every or 0) + max_unsaved):
         raise BadInput("times must be finite.", "give a number of seconds.")
-    return Tuning(0, checkpoint_every, balance, run_ahead)
+    return Tuning(0, checkpoint_every, balance, run_ahead, max_unsaved)
 
 
 def shared(command: Callable[..., None]) -> Callable[..., None]:

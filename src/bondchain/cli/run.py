@@ -38,6 +38,9 @@ def run(
     machines: Annotated[
         int, options.speed(min=1, max=1024, help="Deal the nodes into so many pretend machines.")
     ] = 1,
+    racks: Annotated[
+        int, options.speed(min=0, help="Put those machines into so many pretend racks, neighbours together.")
+    ] = 0,
     grace: Annotated[
         float, options.speed(min=1, max=86400, help="Seconds to wait for a silent node.")
     ] = 10.0,
@@ -46,7 +49,9 @@ def run(
     with Display() as display:
         execution = _prepare(jobs, out, save_state, display, tuning)
         try:
-            record = Record.of_rungs(execution.on_this_host(Host(nodes, threads, machines, grace, folder)))
+            record = Record.of_rungs(
+                execution.on_this_host(Host(nodes, threads, machines, grace, folder, racks))
+            )
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             display.say(f"Interrupted. {advice} from its last checkpoint.")

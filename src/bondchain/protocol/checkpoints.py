@@ -1,10 +1,12 @@
 """The leader's side of saving: naming a checkpoint, and committing it or a point once it is safe."""
 
+from collections import deque
 from collections.abc import Sequence
+from statistics import median
 
 from bondchain.mps.program import Program
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S, Errands, describe_copies
-from bondchain.protocol.ledger import Draft, Manifest, Mark, Shard
+from bondchain.protocol.ledger import Draft, Manifest, Mark, Run, Saved, Shard, Tuning
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.roster import Roster
@@ -13,6 +15,9 @@ KEPT_MANIFESTS = 2
 SHORTEST_INTERVAL_S = 10.0
 # Writing, reading back and copying take about three times the writing alone, and should be 3% of the run.
 INTERVAL_PER_WRITE_S = 3 / 0.03
+WRITE_SAMPLES = 3  # The interval follows the median of so many, so that one slow fsync changes nothing.
+# Of the bound on unsaved work. The rest is for the slowest site to reach the layer, and for saving it.
+LONGEST_INTERVAL_SHARE = 1 / 3
 LEAD_S = 0.3  # A mark is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 
@@ -23,23 +28,23 @@ class Checkpoints:
         self._named_s = roster.clock.now_s
         self._not_before_s = 0.0
         self._passed_s: float | None = None  # Since when every site has been past the mark.
-        self._write_s = 0.0
+        self._passed_computed_s: float | None = None  # The same moment, on the run's work clock.
+        self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
+        self._problem = ""  # Why the last checkpoint failed, if it did.
         self._misses = 0
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
 
     def name(self, draft: Draft, progress: Progress, at_once: bool) -> None:
         """Name the next checkpoint, if one is due. The horizon cannot be missed, but nearer is sooner."""
         assert draft.run.plan is not None
-        now_s, every_s = self._roster.clock.now_s, draft.run.spec.tuning.checkpoint_every_s
-        if every_s is None:
-            every_s = max(SHORTEST_INTERVAL_S, self._write_s * INTERVAL_PER_WRITE_S)
+        now_s, every_s = self._roster.clock.now_s, self._interval_s(draft.run.spec.tuning)
         is_due = now_s >= self._not_before_s and (at_once or now_s - self._named_s >= every_s)
         if draft.run.plan.mark or not is_due:
             return
         lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
         layer = min(progress.front + lead, progress.horizon)
         if layer > (draft.saved.manifests[0].layer if draft.saved.manifests else -1 if at_once else 0):
-            self._named_s, self._passed_s = now_s, None
+            self._named_s, self._passed_s, self._passed_computed_s = now_s, None, None
             draft.update(mark=draft.run.mark + 1)
             draft.replan(mark=Mark(draft.run.mark, layer))
 
@@ -48,6 +53,8 @@ class Checkpoints:
         plan, roster, now_s = draft.run.plan, self._roster, self._roster.clock.now_s
         if plan is None or (mark := plan.mark) is None:
             return False
+        if self._passed_computed_s is None and progress.slowest >= mark.layer:
+            self._passed_computed_s = progress.work.computed_s
         reports = {name: report for name, report in reports.items() if report.mark == mark.serial}
         if missing := [name for name, report in reports.items() if report.missed]:
             machines = sorted({roster.nodes[name].identity.machine for name in missing})
@@ -70,8 +77,10 @@ class Checkpoints:
         if any(draft.saved.read_through < layer < mark.layer for layer in self._readings):
             return False  # A restart from here could not make that point again.
 
-        self._commit(draft, mark, [shard for _, shard in shards], copies)
-        self._write_s = max(report.write_s for report in reports.values())
+        computed_s = self._passed_computed_s or progress.work.computed_s
+        self._commit(draft, mark, [shard for _, shard in shards], copies, computed_s)
+        self._writes_s.append(max(report.write_s for report in reports.values()))
+        self._problem = ""
         self._misses = max(0, self._misses - 1)
         if self._passed_s is None or now_s - self._passed_s < roster.grace_s * 2**self._timeouts:
             self._timeouts = max(0, self._timeouts - 1)  # Half the time would have been ample.
@@ -104,16 +113,50 @@ class Checkpoints:
             return False
         return sum(not roster.spared(machine) for machine in roster.homes()) < roster.copy_count
 
+    def why_unsaved(self, run: Run, saved: Saved, progress: Progress) -> str:
+        """Why the newest checkpoint is as old as it is."""
+        mark, every_s = run.plan and run.plan.mark, run.spec.tuning.checkpoint_every_s
+        if self._problem:
+            return f"the last checkpoint failed: {self._problem}"
+        if mark and progress.slowest < mark.layer:
+            return (
+                f"the next checkpoint is at layer {mark.layer}, and site {int(progress.layers.argmin())} "
+                f"has only reached layer {progress.slowest}"
+            )
+        if mark and any(saved.read_through < layer < mark.layer for layer in self._readings):
+            return "the next checkpoint waits for an earlier reading to be saved"
+        if mark:
+            return "the next checkpoint is still being written and copied"
+        if any(saved.read_through < layer <= progress.slowest for layer in self._readings):
+            return "the state is being read, and a reading is saved only when it is whole"
+        if every_s is not None and every_s > run.spec.tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE:
+            return f"the run asks for a checkpoint only every {every_s:g} s"
+        return "no site has got beyond the last checkpoint"
+
+    def _interval_s(self, tuning: Tuning) -> float:
+        if tuning.checkpoint_every_s is not None:
+            return tuning.checkpoint_every_s
+        affordable_s = max(SHORTEST_INTERVAL_S, median(self._writes_s) * INTERVAL_PER_WRITE_S)
+        return min(affordable_s, tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE)
+
     def _commit(
-        self, draft: Draft, mark: Mark, shards: list[Shard], copies: dict[str, tuple[str, ...]]
+        self,
+        draft: Draft,
+        mark: Mark,
+        shards: list[Shard],
+        copies: dict[str, tuple[str, ...]],
+        computed_s: float,
     ) -> None:
+        assert draft.run.plan is not None
         roster, gate_index = self._roster, int(self._program.layer_starts[mark.layer])
         shards = sorted(shards, key=lambda shard: shard.sites)
-        manifest = Manifest(mark.serial, mark.layer, gate_index, tuple(shards))
+        owners = roster.nodes.keys() & draft.run.plan.layout.by_node.keys()
+        threads = sum(roster.nodes[name].identity.threads for name in owners)
+        manifest = Manifest(mark.serial, mark.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())
         draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
-        draft.update(checkpoint_count=draft.run.checkpoint_count + 1)
+        draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
         draft.replan(mark=None)
 
         def describe(shard: Shard) -> dict[str, object]:
@@ -126,6 +169,7 @@ class Checkpoints:
             layer=mark.layer,
             attempt=draft.run.attempt,
             copy_count=roster.copy_count,
+            computed_s=computed_s,
             shards=list(map(describe, shards)),
         )
 
@@ -134,6 +178,7 @@ class Checkpoints:
         draft.replan(mark=None)
         self._named_s = -float("inf")
         if problem:
+            self._problem = problem
             self._not_before_s = self._roster.clock.now_s + RETRY_AFTER_ERROR_S
             draft.record("checkpoint_failed", reason=problem)
         return False

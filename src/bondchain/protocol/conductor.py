@@ -17,6 +17,7 @@ from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Member, Plan, Run, Saved, Shard, starting_shards, timeline_key
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
+from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.scheduler import Claim
 from bondchain.protocol.timeline import Frame, Timeline, cuts_of, encode_frames, profile
@@ -24,6 +25,7 @@ from bondchain.protocol.watch import Trouble, Watch, why_nothing_is_saved, why_s
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
 RECONSIDER_SIZE_S = 0.25
+COMMIT_WORK_CLOCK_EVERY_S = 30.0  # A new leader takes the clock up from the store, so it loses at most this.
 
 
 def reports_on(run: Run, roster: Roster) -> dict[str, RunReport]:
@@ -67,7 +69,7 @@ class Conductor:
         self._attempt = run.attempt  # That `progress` is about.
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else _newest(saved)
-        self._begin_progress(layer, starting_shards(run, saved, serial) or ())
+        self._begin_progress(layer, starting_shards(run, saved, serial) or (), run.computed_s)
         self._state_bytes_bound = _most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
 
     def claim(self, run: Run) -> Claim:
@@ -91,6 +93,7 @@ class Conductor:
             return
         progress, wall_s = self.progress, self._roster.clock.wall_s
         progress.absorb(reports_on(run, self._roster), self._roster.clock.now_s)
+        progress.work.advance(self._roster.clock.now_s, is_computing=self.trouble is None)
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
         if not self._suspending:
             progress.advance_horizon(run.spec.tuning.run_ahead_layers, unsaved, len(run.plan.members))
@@ -99,6 +102,13 @@ class Conductor:
 
     def horizon(self, plan: Plan) -> int:
         return self.progress.horizon if plan.attempt == self._attempt else 0
+
+    def unsaved_s(self, run: Run, saved: Saved) -> float:
+        """How much computing a restart would have to do again."""
+        return max(0.0, self.progress.work.computed_s - _saved_computed_s(saved)) if run.plan else 0.0
+
+    def why_unsaved(self, run: Run, saved: Saved) -> str:
+        return self._checkpoints.why_unsaved(run, saved, self.progress)
 
     def _frame(self, plan: Plan) -> Frame:
         progress = self.progress
@@ -163,6 +173,8 @@ class Conductor:
         return None
 
     def _note_times(self, draft: Draft, reports: dict[str, RunReport]) -> None:
+        if self.progress.work.computed_s - draft.run.computed_s >= COMMIT_WORK_CLOCK_EVERY_S:
+            draft.update(computed_s=self.progress.work.computed_s)
         if draft.run.started_at is None and any(report.loaded for report in reports.values()):
             draft.update(started_at=draft.wall_s)
         is_timed = draft.run.started_at is not None and draft.run.gates_done_at is None
@@ -191,16 +203,21 @@ class Conductor:
         draft.update(plan=None)
 
     def _start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:
-        """Begin an attempt from the newest manifest, and from no other."""
-        roster, saved = self._roster, draft.saved
+        """Begin an attempt from the newest manifest, after retiring any that have been waited for enough."""
+        roster = self._roster
+        fallback = find_fallback(draft.run, draft.saved, roster, sum(worker.threads for worker in workers))
+        if fallback and retire_if_overdue(draft, roster, fallback):
+            self._restart_reason = "a newer checkpoint was out of reach"
+        saved = draft.saved
         serial, layer = _newest(saved)
         shards = starting_shards(draft.run, saved, serial)
         assert shards is not None
-        if absent := [shard for shard in shards if not roster.places(shard.file)]:
-            return self._out_of_reach(saved, absent)
+        if absent := shards_out_of_reach(roster, shards):
+            return self._out_of_reach(saved, absent, fallback)
         if serial:
             saved.manifests[0].assert_whole(self._program.site_count)
-        self._begin_progress(layer, shards)
+        draft.update(computed_s=_saved_computed_s(saved))
+        self._begin_progress(layer, shards, draft.run.computed_s)
         move = self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, None)
         assert move is not None
         run = draft.run
@@ -271,13 +288,13 @@ class Conductor:
         if len(staying) < len(plan.members):
             draft.replan(members=staying)
 
-    def _out_of_reach(self, saved: Saved, shards: Sequence[Shard]) -> Trouble:
+    def _out_of_reach(self, saved: Saved, shards: Sequence[Shard], fallback: Fallback | None) -> Trouble:
         roster = self._roster
         machines = sorted({machine for shard in shards for machine in saved.copies.get(shard.file, ())})
         nodes = [name for name, node in roster.nodes.items() if node.identity.machine in machines]
         sites = name_sites(site for shard in shards for site in shard.sites)
         return Trouble(
-            why_sites_are_missing(roster, sites, machines),
+            why_sites_are_missing(roster, sites, machines, fallback),
             tuple(name for name in nodes if not roster.responsive(name)),
         )
 
@@ -309,8 +326,10 @@ class Conductor:
         identity = self._roster.nodes[name].identity
         return Member(identity.incarnation, identity.address, version, loads)
 
-    def _begin_progress(self, layer: int, shards: Sequence[Shard]) -> None:
-        self.progress = Progress(self._program.site_count, layer, shards, self._roster.clock.now_s)
+    def _begin_progress(self, layer: int, shards: Sequence[Shard], computed_s: float) -> None:
+        self.progress = Progress(
+            self._program.site_count, layer, shards, self._roster.clock.now_s, computed_s
+        )
 
     def _record_layout(self, draft: Draft, move: Move) -> None:
         run = draft.run
@@ -330,6 +349,10 @@ def _most_state_bytes(site_count: int, max_bond: int) -> int:
     places = np.arange(site_count + 1)
     bonds = np.minimum(2.0 ** np.minimum(np.minimum(places, places[::-1]), 30), max_bond)
     return int(32 * bonds[:-1] @ bonds[1:])
+
+
+def _saved_computed_s(saved: Saved) -> float:
+    return saved.manifests[0].computed_s if saved.manifests else 0.0
 
 
 def _newest(saved: Saved) -> tuple[int, int]:

@@ -7,9 +7,11 @@ from msgspec.structs import replace
 
 from bondchain.protocol.files import Want, checkpoint_folder, folder_of, size_of
 from bondchain.protocol.ledger import Draft, Ledger, Manifest, files_of
+from bondchain.protocol.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
+ANYWHERE = ""  # In place of a machine: for how long a file has been wanted at all.
 
 
 class Errands:
@@ -21,7 +23,8 @@ class Errands:
         self._since_s: dict[tuple[str, str], float] = {}
 
     def begin(self) -> None:
-        self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in self.wants}
+        wanted = self.wants.keys() | {(ANYWHERE, name) for _, name in self.wants}
+        self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in wanted}
         self.wants = {}
 
     def bring(self, name: str, machine: str, made_at: tuple[str, str] | None = None) -> bool:
@@ -49,28 +52,42 @@ class Errands:
         holders = [machine for machine, file in roster.places(name) if file == name]
         chosen = [machine for machine in holders if _stays(roster, machine)]
         if len(chosen) >= roster.copy_count:
-            return tuple(chosen[: roster.copy_count])
+            return tuple(spread_first(roster, chosen)[: roster.copy_count])
         if made_at and made_at[0] not in holders and not self.bring(name, made_at[0], made_at):
             chosen += [made_at[0]] if _stays(roster, made_at[0]) else []
 
-        listed = roster.homes()
-        anchor = made_at[0] if made_at else next(iter(holders), "")
-        if anchor not in listed:  # Guests have no place in the ring, and must not all pick the same pair.
-            turn += crc32(anchor.encode())
-        ring = [m for m in listed if m > anchor] + [m for m in listed if m <= anchor]
-        ring = [machine for machine in ring if machine not in chosen]
-        ring = ring[turn % max(1, len(ring)) :] + ring[: turn % max(1, len(ring))]
-        ring.sort(
-            key=lambda m: (m not in holders and roster.spared(m), m in roster.declared, m not in holders)
-        )
-        chosen += ring[: max(0, roster.copy_count - len(chosen))]
+        late_s = _late_s(roster, name)
+        # A cut between racks must not keep a file from being saved. `spread` goes on trying afterwards.
+        prefers_other_rack = self._age_s(ANYWHERE, name) <= 2 * late_s
+
+        def drawbacks(machine: str) -> tuple[bool, ...]:
+            lacks_it = machine not in holders
+            is_beside = share_a_rack(roster, [*chosen, machine])
+            is_declared = machine in roster.declared
+            is_in_wrong_rack = is_beside if prefers_other_rack else not is_beside
+            return lacks_it and roster.spared(machine), is_declared, is_in_wrong_rack, lacks_it
+
+        candidates = partners(roster, made_at[0] if made_at else next(iter(holders), ""), turn)
+        while len(chosen) < roster.copy_count and (free := [m for m in candidates if m not in chosen]):
+            chosen.append(min(free, key=drawbacks))
 
         arrived = [self.bring(name, machine, made_at) for machine in chosen]
         for machine in chosen:
-            late_s = roster.grace_s + size_of(name) / SLOWEST_COPY_BYTES_PER_S
             if (machine, name) in self.wants and self._age_s(machine, name) > late_s:
                 roster.machines[machine].spared_until_s = roster.clock.now_s + roster.grace_s
         return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
+
+    def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
+        """For a file whose copies share a rack: the machines to count on, once another rack has it too."""
+        roster = self._roster
+        if not (others := able_outside(roster, machines[0])):
+            return machines
+        if holder := next((machine for machine in others if roster.has(machine, name)), None):
+            own = next((machine for machine in machines if roster.has(machine, name)), None)
+            return (own, holder) if own else machines
+        failed_tries = int(self._age_s(ANYWHERE, name) / _late_s(roster, name))
+        self.bring(name, others[(crc32(name.encode()) + failed_tries) % len(others)])
+        return machines
 
     def secure_all(
         self, made_at: Mapping[str, tuple[str, str] | None], turn: int
@@ -93,8 +110,9 @@ def review(draft: Draft, roster: Roster, errands: Errands) -> None:
     )
     for name, machines in draft.saved.copies.items():
         if sum(_keeps(roster, machine, name) for machine in machines) >= roster.copy_count:
-            continue
-        if roster.places(name):
+            if share_a_rack(roster, machines) and (spread := errands.spread(name, machines)) != machines:
+                repaired[name] = spread
+        elif roster.places(name):
             copies = errands.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines):
                 repaired[name] = copies
@@ -108,10 +126,16 @@ def review(draft: Draft, roster: Roster, errands: Errands) -> None:
 
 
 def describe_copies(roster: Roster, name: str, machines: Iterable[str]) -> dict[str, object]:
-    paths = [
-        {"machine": machine, "path": f"{roster.machines[machine].data_dir}/{name}"} for machine in machines
-    ]
-    return {"file": name, "copies": paths}
+    def describe(machine: str) -> dict[str, str]:
+        rack = {"rack": roster.rack(machine)} if roster.rack(machine) else {}
+        return {"machine": machine, "path": f"{roster.machines[machine].data_dir}/{name}", **rack}
+
+    return {"file": name, "copies": list(map(describe, machines))}
+
+
+def _late_s(roster: Roster, name: str) -> float:
+    """How long copying a file may take before its receiver is suspected."""
+    return roster.grace_s + size_of(name) / SLOWEST_COPY_BYTES_PER_S
 
 
 def _stays(roster: Roster, machine: str) -> bool:

@@ -15,6 +15,7 @@ from bondchain.protocol.layout import Layout
 HISTORY_LENGTH = 10_000  # Events kept for each run; older ones are dropped.
 OLD_HISTORY_LENGTH = 50  # And once the run has been over for so long:
 OLD_AFTER_S = 14 * 24 * 3600.0
+MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
 Priority = Annotated[int, Meta(ge=-1000, le=1000)]
@@ -32,6 +33,8 @@ class Manifest(Struct, frozen=True):
     layer: int
     gate_index: int
     shards: tuple[Shard, ...]
+    computed_s: float = 0.0  # How long the run had computed when its slowest site got here,
+    threads: int = 1  # and on how many threads it then ran. They say what losing this checkpoint costs.
 
     def assert_whole(self, site_count: int) -> None:
         sites = sorted(site for shard in self.shards for site in shard.sites)
@@ -57,6 +60,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     checkpoint_every_s: Annotated[float, Meta(ge=0, le=1e18)] | None = None  # None adapts to their cost.
     balance: bool = True
     run_ahead_layers: Annotated[int, Meta(ge=1, le=2**31)] | None = None  # None adapts to the pace.
+    max_unsaved_s: Annotated[float, Meta(ge=1, le=1e18)] = MAX_UNSAVED_S  # Beyond this, status warns.
 
 
 class Spec(Struct, frozen=True):
@@ -118,6 +122,7 @@ class Run(Struct, frozen=True):
     gates_done_at: float | None = None
     ended_at: float | None = None
     held: bool = False  # Its owner has suspended it.
+    computed_s: float = 0.0  # A recent reading of its WorkClock, for the next leader.
     forgotten: int = 0  # How many of its first events have been dropped from the history.
     # Each of these is the last number given out.
     attempt: int = 0

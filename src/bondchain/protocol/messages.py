@@ -57,6 +57,7 @@ class Identity(Struct, frozen=True):
     pid: int = 0
     data_dir: str = ""
     guest: bool = False  # Its machine may leave with its disk at any time, so no copy there counts.
+    rack: str = ""  # The group of machines that may fail together with its own.
 
 
 class Inventory(Struct, frozen=True):

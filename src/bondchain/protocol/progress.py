@@ -8,6 +8,7 @@ from bondchain.protocol.balancer import Chain
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Shard
 from bondchain.protocol.messages import RunReport
+from bondchain.protocol.work_clock import WorkClock
 
 RATE_WINDOW_S = 0.25
 RUN_AHEAD_S = 10.0  # A crash may lose this much more, as a checkpoint is named ahead of the fastest site.
@@ -17,7 +18,15 @@ READING_BYTES_PER_NODE = 24 * 2**20  # For readings under way, beyond the first 
 
 
 class Progress:
-    def __init__(self, site_count: int, start_layer: int, shards: Iterable[Shard], now_s: float) -> None:
+    def __init__(
+        self,
+        site_count: int,
+        start_layer: int,
+        shards: Iterable[Shard],
+        now_s: float,
+        computed_s: float = 0.0,
+    ) -> None:
+        self.work = WorkClock(computed_s, now_s)
         self.clocks = np.zeros(site_count, np.int64)
         self.reached = np.full(site_count, start_layer)
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.

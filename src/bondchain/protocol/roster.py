@@ -44,6 +44,7 @@ class Machine:
     spared_until_s: float = 0.0
     disk_error: str = ""
     guest: bool = False
+    rack: str = ""
 
 
 @dataclass
@@ -93,6 +94,8 @@ class Roster:
             machine.spared_until_s, machine.disk_error = now_s + DISK_TROUBLE_S, report.disk_error
         node.report, node.runs, machine.data_dir = report, runs, identity.data_dir
         machine.guest = identity.guest
+        if identity.rack or identity.threads:  # A coordinator's keeper does not know of `node --rack`.
+            machine.rack = identity.rack
         self.highest_term = max(self.highest_term, report.echo[0])
 
         inventory = report.inventory
@@ -155,6 +158,10 @@ class Roster:
 
     def is_guest(self, machine: str) -> bool:
         return machine in self.machines and self.machines[machine].guest
+
+    def rack(self, machine: str) -> str:
+        """Empty if the machine names none."""
+        return self.machines[machine].rack if machine in self.machines else ""
 
     def has_working_disk(self, machine: str) -> bool:
         return self.is_listed(machine) and not self.spared(machine)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from bondchain.protocol.conductor import Conductor, reports_on
 from bondchain.protocol.ledger import MachineState, Run, Saved
 from bondchain.protocol.progress import Progress
+from bondchain.protocol.racks import rack_warnings
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.timeline import Frame, cuts_of, profile
 from bondchain.protocol.watch import Trouble
@@ -37,6 +38,7 @@ class Status(Struct, frozen=True, kw_only=True):
     gate_count: int
     saved_gate_index: int | None
     saved_on_machines: int  # How many machines hold each part of that checkpoint.
+    unsaved_s: float = 0.0  # How much computing a restart would have to do again.
     unreachable: tuple[str, ...]
     processes: tuple[Process, ...]
     warnings: tuple[str, ...]
@@ -78,6 +80,7 @@ class MachineStatus(Struct, frozen=True):
     guest: bool = False  # It only computes: no copy there counts.
     copy_count: int | None = None  # Of saved files, that are counted on to be there. Only the leader knows.
     drained: bool = False  # It is draining, and nothing is left: it can be switched off.
+    rack: str = ""
 
 
 def run_status(
@@ -106,9 +109,12 @@ def run_status(
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
         saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
+        unsaved_s=conductor.unsaved_s(run, saved) if conductor else 0.0,
         unreachable=trouble.unreachable if trouble else silent if stale else (),
         processes=node_processes(roster) if detail else (),
-        warnings=_warnings(run, roster) if detail and run.phase == "active" else (),
+        warnings=(*_warnings(run, roster), *_saving_warnings(run, saved, roster, conductor))
+        if detail and run.phase == "active"
+        else (),
         stale=bool(stale),
         priority=run.spec.tuning.priority,
         site_count=run.spec.site_count,
@@ -216,6 +222,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
             roster.machines[name].disk_error if name in roster.machines and roster.spared(name) else "",
             tuple(own),
             roster.is_guest(name),
+            rack=roster.rack(name),
         )
         for name, own in sorted(nodes.items(), key=lambda item: (len(item[0]), item[0]))
         if own or not roster.is_guest(name)
@@ -232,6 +239,13 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Trouble
         "those that are lost for good with `bondchain machine gone NAME`",
         silent,
     )
+
+
+def _saving_warnings(run: Run, saved: Saved, roster: Roster, conductor: Conductor | None) -> list[str]:
+    warnings, bound_s = rack_warnings(saved, roster), run.spec.tuning.max_unsaved_s
+    if conductor and conductor.unsaved_s(run, saved) > bound_s:
+        warnings.append(f"more than {bound_s:g} s of work is not saved: {conductor.why_unsaved(run, saved)}")
+    return warnings
 
 
 def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:

@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
+from bondchain.protocol.retirement import Fallback
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
@@ -125,11 +126,19 @@ def why_nothing_is_saved(roster: Roster) -> str:
     )
 
 
-def why_sites_are_missing(roster: Roster, sites: str, holders: list[str]) -> str:
+def why_sites_are_missing(
+    roster: Roster, sites: str, holders: list[str], fallback: Fallback | None = None
+) -> str:
+    outlook = (
+        f"Once they have been out of reach for {fallback.wait_s:.0f} s, the run computes them again "
+        f"from gate {fallback.gate_index}. "
+        if fallback
+        else "Nor can all be reached that the run would need to compute them again. "
+    )
     return _still_listing(roster, holders) or (
-        f"sites {sites} are saved only on {', '.join(holders)}, which cannot be reached. "
-        "Bring one of them back; or, if they are lost for good, say so with `bondchain machine gone NAME`, "
-        "and the run goes on from an older checkpoint"
+        f"sites {sites} are saved only on {', '.join(holders)}, which cannot be reached. {outlook}"
+        "Bring one of them back; or, if they are lost for good, "
+        "end the wait with `bondchain machine gone NAME`"
     )
 
 

@@ -15,6 +15,10 @@
     host = "10.0.1.1"
     nodes = 6
 
+    [racks]                           # Names of machines, or shell patterns. The first that matches counts.
+    rack1 = ["rack1-*"]
+    rack2 = ["rack2-*", "big1"]
+
 Relative paths are relative to the file.
 """
 
@@ -23,6 +27,7 @@ import os
 import re
 import tomllib
 from collections import Counter
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -64,6 +69,7 @@ class Machine(_Section, frozen=True, kw_only=True):
     threads: Threads
     first_node_port: Port = 0  # Each node takes two ports from here on. With 0, any that are free.
     guest: bool = False  # It may leave with its disk at any time, so it computes but no copy there counts.
+    rack: Name | None = None  # Machines that may fail together. The two copies go to different racks.
 
     def node_ports(self, node_index: int) -> tuple[int, int]:
         first = self.first_node_port + 2 * node_index
@@ -97,6 +103,7 @@ class Config(_Section, frozen=True, kw_only=True):
     coordinators: tuple[Coordinator, ...]
     machines: tuple[Machine, ...] = ()
     defaults: Defaults = Defaults()
+    racks: dict[Name, tuple[str, ...]] = {}  # Patterns for the machines whose entry names no rack.
     limits: Limits = Limits()
     store: Literal["sqlite", "etcd"] = "sqlite"
     keys_dir: Path = Path("keys")
@@ -108,13 +115,19 @@ class Config(_Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         _check(self)
 
-    def machine(self, name: str, host: str | None = None) -> Machine:
-        """The entry with this name, or else the defaults. `host` overrides the address."""
+    def machine(self, name: str, host: str | None = None, rack: str | None = None) -> Machine:
+        """The entry with this name, or else the defaults. `host` and `rack` override what the file says."""
+        if rack and not re.match(_NAME_PATTERN, rack):
+            raise BadInput(f"{rack!r} cannot name a rack.", "use letters, digits, `_`, `.` and `-`.")
         if not re.match(_NAME_PATTERN, name):
             raise BadInput(f"{name!r} cannot name a machine.", "use letters, digits, `_`, `.` and `-`.")
         listed = next((machine for machine in self.machines if machine.name == name), None)
         machine = listed or Machine(**_machine_entry({"name": name}, self.defaults))
-        return msgspec.structs.replace(machine, host=host or machine.host)
+        matching = (
+            each for each, patterns in self.racks.items() if any(fnmatchcase(name, p) for p in patterns)
+        )
+        rack = rack or machine.rack or next(matching, None)
+        return msgspec.structs.replace(machine, host=host or machine.host, rack=rack)
 
     def coordinator(self, name: str) -> Coordinator:
         for coordinator in self.coordinators:

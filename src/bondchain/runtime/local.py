@@ -116,12 +116,12 @@ def lock(folder: Path) -> IO[str]:
 
 
 def start(
-    folder: Path, nodes: int, threads: int, machines: int, grace_s: float, attached: bool
+    folder: Path, nodes: int, threads: int, machines: int, grace_s: float, attached: bool, racks: int = 0
 ) -> tuple[Config, subprocess.Popen[bytes]]:
     """Start the cluster's supervisor. If it is `attached`, it ends when this process does."""
     folder = folder.absolute()
     with lock(folder) as held, (folder / "log").open("ab") as log:
-        config = configure(folder, nodes, threads, machines, grace_s)
+        config = configure(folder, nodes, threads, machines, grace_s, racks=racks)
         config.save(config_path(folder))
         keys.generate(config)
         command = [
@@ -147,9 +147,9 @@ def start(
 
 @contextmanager
 def running(
-    folder: Path, nodes: int, threads: int = 1, machines: int = 1, grace_s: float = 10.0
+    folder: Path, nodes: int, threads: int = 1, machines: int = 1, grace_s: float = 10.0, racks: int = 0
 ) -> Iterator[tuple[Config, subprocess.Popen[bytes]]]:
-    config, supervisor = start(folder, nodes, threads, machines, grace_s, attached=True)
+    config, supervisor = start(folder, nodes, threads, machines, grace_s, attached=True, racks=racks)
     try:
         yield config, supervisor
     finally:
@@ -157,9 +157,17 @@ def running(
 
 
 def configure(
-    folder: Path, nodes: int, threads: int, machines: int, grace_s: float = 10.0, host: str = LOOPBACK
+    folder: Path,
+    nodes: int,
+    threads: int,
+    machines: int,
+    grace_s: float = 10.0,
+    host: str = LOOPBACK,
+    racks: int = 0,
 ) -> Config:
     """The URL and the limits stay. Earlier machines that get no node this time still serve their files."""
+    if racks > machines:
+        raise BadInput(f"{racks} racks need as many machines, not {machines}.", "raise --machines.")
     earlier = Config.load(config_path(folder)) if config_path(folder).exists() else None
     entries = tuple(
         Machine(
@@ -168,6 +176,7 @@ def configure(
             data_dir=folder / "machines" / f"m{k}",
             nodes=len(range(k, nodes, machines)) if k < machines else 0,
             threads=threads,
+            rack=f"rack{k * racks // machines % racks}" if racks else None,
         )
         for k in range(max(machines, len(earlier.machines) if earlier else 0))
     )

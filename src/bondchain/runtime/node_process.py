@@ -69,6 +69,7 @@ class NodeProcess:
             pid=os.getpid(),
             data_dir=str(machine.data_dir),
             guest=machine.guest,
+            rack=machine.rack or "",
         )
         self._node = Node(identity, [host_port(each.host, each.port) for each in config.coordinators])
         self._lock = threading.Lock()

@@ -52,7 +52,10 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
     is_whole = bool(events) and events[0]["event"] == "submitted"
     epoch, attempt = (0, 1) if is_whole else (None, None)
     standing: list[int | None] = [0 if is_whole else None]  # What a restart could load, newest last.
+    computed_s = {0: 0.0}  # How long each checkpoint had taken to compute, by its gate index.
     for event in events:
+        if "out_of_reach_s" in event:
+            yield from _check_retirement(event, computed_s, standing)
         match event["event"]:
             case "layout":
                 name, ranges = f"layout {event['epoch']}", event["ranges"]
@@ -66,6 +69,7 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
                 epoch, attempt = event["epoch"], event["attempt"]
             case "checkpoint":
                 yield from _check_checkpoint(event, site_count)
+                computed_s[event["gate_index"]] = event.get("computed_s", 0.0)
                 if event["gate_index"] < (standing[-1] or 0):
                     yield f"the checkpoint at gate {event['gate_index']} is older than the one before it"
                 standing = [*standing, event["gate_index"]]
@@ -84,6 +88,23 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
                 attempt = event["attempt"]
             case "done":
                 standing = [0, standing[-1]] if keep_state else [0]
+
+
+def _check_retirement(
+    event: Event, computed_s: dict[int, float], standing: list[int | None]
+) -> Iterator[str]:
+    """A checkpoint that is only out of reach must be waited for as long as it would take to compute again."""
+    retired, fallback = event["gate_index"], event["fallback_gate_index"]
+    if fallback >= retired or (None not in standing and fallback not in standing):
+        yield f"the checkpoint at gate {retired} was retired for one at gate {fallback}, which was not saved"
+    cost_s = event["recompute_s"]
+    if retired in computed_s and fallback in computed_s:
+        cost_s = max(cost_s, computed_s[retired] - computed_s[fallback])
+    if event["out_of_reach_s"] <= cost_s:
+        yield (
+            f"the checkpoint at gate {retired} was retired after {event['out_of_reach_s']:.0f} s "
+            f"out of reach, though computing it again takes {cost_s:.0f} s"
+        )
 
 
 def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:

@@ -220,7 +220,7 @@ function describe(group) {
   const words = {
     checkpoint: `Checkpoint at gate ${number(gate)}`,
     restart: `Restarted from gate ${number(gate)}`,
-    retired: `Lost the checkpoint at gate ${number(gate)}`,
+    retired: `Retired the checkpoint at gate ${number(gate)}`,
     layout: "New layout",
     repaired: "Copies made again",
   };

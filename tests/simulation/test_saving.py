@@ -1,0 +1,132 @@
+"""Checkpoints keep coming, their copies are far apart, and no run waits for what it can compute again."""
+
+from tests.simulation.scripted import scene
+
+
+def holders_without_the_leader(cluster):
+    """Two machines, neither of them the coordinator's, that hold the only copies of a shard of the newest."""
+    shards = cluster.saved.manifests[0].shards if cluster.saved and cluster.saved.manifests else ()
+    pairs = (cluster.saved.copies[shard.file] for shard in shards)
+    return next((pair for pair in pairs if "m0" not in pair), None)
+
+
+def switch_off(cluster, names):
+    for name in names:
+        cluster.crippled.add(cluster.machines[name])
+        cluster.power_off(cluster.machines[name])
+
+
+def switch_on(cluster, names):
+    for name in names:
+        cluster.crippled.remove(cluster.machines[name])
+        cluster.power_on(cluster.machines[name])
+
+
+def racks_of_copies(cluster):
+    return [{cluster.machines[name].rack for name in pair} for pair in cluster.saved.copies.values()]
+
+
+def test_a_cheap_checkpoint_that_stays_out_of_reach_is_computed_again():
+    with scene(machine_count=4) as cluster:
+        cluster.submit()
+        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
+        cluster.until(lambda: cluster.run.attempt == 2, within_s=15)
+        assert cluster.world.tally["history: retired"]
+        cluster.finish()
+
+
+def test_a_costly_checkpoint_is_waited_for_as_long_as_it_would_take_to_compute_again():
+    with scene(machine_count=4) as cluster:
+        cluster.submit(depth=1000, checkpoint_every_s=40)
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        cluster.world.run_for(35)
+        cluster.crash(cluster.leader())  # The next leader must know how long the run has computed.
+        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
+        assert cluster.saved.manifests[0].computed_s > 65
+        cluster.world.run_for(125)  # Half of the machines are left, so it would take twice as long.
+        assert "computes them again from gate 0" in cluster.status().reason
+        cluster.until(lambda: cluster.run.attempt == 2, within_s=40)
+        cluster.finish()
+
+
+def test_nothing_is_retired_while_the_circuit_is_out_of_reach_too():
+    with scene(machine_count=4) as cluster:
+        cluster.submit()
+        holders = cluster.until(lambda: holders_without_the_leader(cluster))
+        others = [machine for name, machine in cluster.machines.items() if name not in holders]
+        cluster.until(lambda: any(m.name in holders for m, _ in cluster.files(".program")))
+        switch_off(cluster, holders)
+        for machine, name in cluster.files(".program"):
+            if machine in others:
+                machine.volume.rot(name)
+        cluster.world.run_for(60)
+        assert cluster.status().state == "paused" and not cluster.world.tally["history: retired"]
+        switch_on(cluster, holders)
+        cluster.finish()
+
+
+def test_a_lost_rack_takes_no_checkpoint_along():
+    with scene(machine_count=6, rack_count=2) as cluster:
+        cluster.submit(qubit_count=18, depth=400)
+        for count in range(1, 7):
+            cluster.until(lambda count=count: cluster.run and cluster.run.checkpoint_count >= count)
+            assert all(len(racks) == 2 for racks in racks_of_copies(cluster))
+        assert cluster.status().warnings == ()
+        rack = [name for name, machine in cluster.machines.items() if machine.rack == "rack1"]
+        switch_off(cluster, rack)
+        cluster.until(lambda: cluster.run.attempt == 2, within_s=8)
+        assert cluster.run.plan.start_layer > 0
+
+        cluster.until(lambda: any("no machine of another rack" in each for each in cluster.status().warnings))
+        switch_on(cluster, rack)
+        cluster.until(lambda: all(len(racks) == 2 for racks in racks_of_copies(cluster)))
+        cluster.finish()
+        assert not cluster.world.tally["history: retired"]
+
+
+def test_a_circuit_is_saved_although_the_racks_cannot_reach_each_other():
+    with scene(machine_count=24, rack_count=2) as cluster:
+        cluster.world.run_for(2)
+        for process in cluster.living():
+            if process.machine.rack == "rack1":  # Orders and reports get through, but no file does.
+                process.disk._fetch = unreachable
+        cluster.submit()
+        cluster.until(lambda: cluster.run and cluster.run.phase == "active", within_s=12)
+        assert racks_of_copies(cluster) == [{"rack0"}] * 2
+
+
+def unreachable(address, _):
+    raise TimeoutError(f"{address} does not answer")
+
+
+def test_status_says_so_when_there_is_only_one_rack():
+    with scene(rack_count=1) as cluster:
+        cluster.submit()
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        assert "every machine is in rack rack0" in cluster.status().warnings[0]
+
+
+def test_one_slow_write_does_not_stop_the_checkpoints():
+    with scene(grace_s=10.0) as cluster:
+        cluster.submit(depth=3000, checkpoint_every_s=None)
+        cluster.until(lambda: cluster.run and cluster.run.checkpoint_count == 2)
+        cluster.until(lambda: cluster.run.plan.mark)
+        machine = cluster.machines["m1"]
+        machine.volume.slowness = 600
+        cluster.until(lambda: any(job.label == "write shard" for job in machine.jobs))
+        machine.volume.slowness = 1
+        cluster.until(lambda: cluster.run.checkpoint_count == 3)
+        cluster.until(lambda: cluster.run.checkpoint_count == 5, within_s=30)
+
+
+def test_status_warns_of_too_much_unsaved_work_and_says_why():
+    with scene() as cluster:
+        cluster.submit(depth=4000, checkpoint_every_s=320)
+        cluster.world.run_for(290)
+        assert cluster.status().warnings == ()
+        cluster.world.run_for(20)
+        assert cluster.status().warnings == (
+            "more than 300 s of work is not saved: the run asks for a checkpoint only every 320 s",
+        )
+        cluster.until(lambda: cluster.saved.manifests)
+        assert cluster.status().warnings == ()
