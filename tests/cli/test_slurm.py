@@ -7,6 +7,7 @@ import pytest
 from tests.cli.long_run import LongRun
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
+from tests.runtime.test_private import open_to_others
 from tests.slurm_cluster import ROOT, Slurm, running_slurm
 
 pytestmark = pytest.mark.skipif(not ROOT.is_dir(), reason="there is no Slurm here; `make slurm` fetches it")
@@ -82,6 +83,17 @@ def test_jobs_that_are_killed_take_nothing_along(tmp_path: Path) -> None:
         cluster.up(machines=1)
         assert eventually(lambda: cluster.events("restart"))[0]["gate_index"] >= saved
         cluster.finish()
+
+
+def test_a_job_keeps_its_files_private_and_imports_nothing_from_where_it_was_submitted(tmp_path, monkeypatch):
+    (tmp_path / "typer.py").write_text("raise SystemExit('a stranger planted this')")
+    monkeypatch.chdir(tmp_path)
+    with running_slurm(host_count=2) as slurm:
+        cluster = Cluster(slurm, tmp_path, machines=1)
+        cluster.add()
+        eventually(cluster.guest_works)
+        assert open_to_others(cluster.folder) == {".", "env"}  # On loopback there is no ca.crt.
+        cluster("slurm", "down")
 
 
 def test_mistakes_are_refused_and_leave_no_job(tmp_path: Path) -> None:

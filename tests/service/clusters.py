@@ -3,6 +3,7 @@
 import os
 import secrets
 import signal
+import socket
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -48,6 +49,17 @@ class Cluster:
     def __post_init__(self) -> None:
         self.urls = [self.config.api_url(each) for each in self.config.coordinators]
         self.operator = Client.as_operator(self.config, patience_s=120)
+
+    def peak_bytes(self) -> int:
+        """The most memory that the coordinator of a one-host cluster has had."""
+        (pid,) = [each.pid for each in local.processes(self.folder) if each.role == "coordinator"]
+        return int(Path(f"/proc/{pid}/status").read_text().partition("VmHWM:")[2].split()[0]) * 1024
+
+    def connect(self, request: str = "") -> socket.socket:
+        """A bare connection to the first coordinator, on which this much has been sent."""
+        link = socket.create_connection(("127.0.0.1", self.config.coordinators[0].api_port), timeout=50)
+        link.sendall(request.encode())
+        return link
 
     def user(self, name: str = "", operator: bool = False) -> User:
         token = self.operator.create_token(name or f"user-{secrets.token_hex(4)}", operator)

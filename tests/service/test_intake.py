@@ -2,6 +2,7 @@
 
 import io
 import socket
+import struct
 import threading
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -38,12 +39,10 @@ def cluster(tmp_path_factory):
 
 def begin_upload(cluster, token: str, size: int) -> socket.socket:
     """Sends the headers, and not one byte of the body."""
-    link = socket.create_connection(("127.0.0.1", cluster.config.coordinators[0].api_port), timeout=50)
-    link.sendall(
+    return cluster.connect(
         f"POST /runs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\nContent-Length: {size}\r\n"
-        "Content-Type: multipart/form-data; boundary=b\r\n\r\n".encode()
+        "Content-Type: multipart/form-data; boundary=b\r\n\r\n"
     )
-    return link
 
 
 def test_a_stranger_or_a_large_upload_is_refused_before_its_body(cluster):
@@ -79,9 +78,9 @@ def test_an_upload_can_name_no_file_of_the_server(cluster, tmp_path):
     assert not [*tmp_path.rglob("written"), *cluster.folder.rglob("written")]
 
 
-def program_of(matrix: np.ndarray) -> bytes:
+def program_of(matrix: np.ndarray, barrier_layers: tuple[int, ...] = ()) -> bytes:
     first = np.array([0])
-    write_program(file := io.BytesIO(), 2, first, first, first, matrix[None])
+    write_program(file := io.BytesIO(), 2, first, first, first, matrix[None], 0, barrier_layers)
     return file.getvalue()
 
 
@@ -101,6 +100,32 @@ def test_no_table_of_an_uploaded_program_reaches_the_coordinator(cluster, tmp_pa
     path.write_bytes(sound[:start] + zlib.compress(msgspec.msgpack.encode(index)) + sound[-8:])
     assert operator.status(operator.submit(path, submission()), wait_s=30).state == "done"
     assert "Traceback" not in (cluster.folder / "log").read_text()
+
+
+def test_a_small_upload_cannot_hold_a_million_barriers(cluster, tmp_path):
+    client, path = cluster.user().client, tmp_path / "circuit"
+    asked = submission(request=Request(at_barriers=True))
+    path.write_bytes(program_of(np.eye(4), (0,) * 10**6))
+    with pytest.raises(BadInput, match="larger than any circuit's"):
+        client.submit(path, asked)
+    path.write_text(BELL + "barrier q;\n" * 100_001)
+    with pytest.raises(BadInput, match="more than 100,000 barriers"):
+        cluster.operator.submit(path, asked)
+
+
+@pytest.mark.parametrize("size_bytes", [16 * 2**20, 32 * 2**20])
+def test_a_hostile_start_state_takes_none_of_the_coordinators_memory(cluster, tmp_path, size_bytes):
+    """The archive is all directory. Python makes objects of 13 times its size from that."""
+    entry = struct.pack(
+        "<4s4B4HL2L5H2L", b"PK\1\2", 20, 3, 20, *[0] * 3, *[999] * 3, 0, 0, 2, 0, 0, 0, *[999] * 3
+    )
+    directory = (entry + b"ab") * (size_bytes // len(entry))
+    end = struct.pack("<4s4H2LH", b"PK\5\6", 0, 0, 1, 1, len(directory), 0, 0)
+    (tmp_path / "hostile.npz").write_bytes(directory + end)
+    before_bytes = cluster.peak_bytes()
+    with pytest.raises(BadInput, match="more arrays" if size_bytes > 20 * 2**20 else "not a sound shard"):
+        cluster.operator.submit(bell(tmp_path), submission(), start=tmp_path)
+    assert cluster.peak_bytes() - before_bytes < size_bytes
 
 
 def test_stalled_uploads_hold_up_only_their_own_sender(cluster, tmp_path):

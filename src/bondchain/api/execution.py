@@ -110,6 +110,7 @@ class Execution:
         records = self._finished()
         if host.folder:
             with suppress(OSError):  # It is only a copy: the same command would make it again.
+                (host.folder / RESULT_FILE).touch(0o600)
                 write_json(Record.of_rungs(records), host.folder / RESULT_FILE)
         return records
 

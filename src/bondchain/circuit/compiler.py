@@ -18,7 +18,7 @@ from bondchain.circuit.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.routing import route
 from bondchain.errors import BadInput
-from bondchain.mps.program import Header, is_program, write_program
+from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -31,6 +31,7 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Options
     try:
         with partial.open("wb") as file, np.errstate(all="ignore"):
             header = _compile(source, file, options)
+        _check_size(header)
         partial.replace(out)
     except Refusal as refusal:
         place = f"{name}:{refusal.line}" if refusal.line else name
@@ -88,6 +89,16 @@ def _with_cuts_as_asked(header: Header, options: Options) -> Header:
             f"give the circuit itself, or compile it with Options(every_layers={options.every_layers}).",
         )
     return header
+
+
+def _check_size(header: Header) -> None:
+    if header.depth > MAX_LAYERS:
+        raise Refusal(f"the circuit has more than {MAX_LAYERS:,} layers.", "split it into several runs.")
+    if len(header.barrier_layers) > MAX_BARRIERS:
+        raise Refusal(
+            f"the circuit has more than {MAX_BARRIERS:,} barriers.",
+            "keep one for each point of the time series: a barrier on any qubit cuts the whole chain.",
+        )
 
 
 def _read_file(path: Path) -> bytes:

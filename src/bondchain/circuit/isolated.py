@@ -23,11 +23,11 @@ from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.mps.request import Request as Readout
 
 START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
-# What a child is wanted for. The helper imports Qiskit at the second circuit; programs never need it.
-CIRCUIT, PROGRAM = b"c", b"p"
+# What a child is wanted for. The helper imports Qiskit when the second circuit comes.
+CIRCUIT, NO_QISKIT = b"c", b"n"
 
 
-class Request(Struct):
+class Compile(Struct, tag=True):
     path: bytes
     out: bytes
     options: Options
@@ -35,10 +35,20 @@ class Request(Struct):
     readout: Readout | None
 
 
+class CheckState(Struct, tag=True):
+    paths: list[bytes]
+    header: Header
+    limits: Limits
+
+
+Request = Compile | CheckState
+
+
 class Reply(Struct):
     """One of these is set. None of them: the child ran out of memory."""
 
     header: Header | None = None
+    shard_sites: list[tuple[int, ...]] = []
     refusal: str = ""
     os_error: tuple[int | None, str | None] | None = None
     traceback: str = ""
@@ -52,7 +62,7 @@ def compile_file(
     So is a `readout` that does not suit the circuit: finding that out can take seconds.
     """
     limits, name = limits or Limits(), options.name or str(path)
-    request = Request(
+    request = Compile(
         bytes(path.absolute()),
         bytes(out.absolute()),
         msgspec.structs.replace(options, name=name),
@@ -68,13 +78,28 @@ def compile_file(
         partial_path(out).unlink(missing_ok=True)
     if reply.header:
         return reply.header
+    raise _failure(reply, name, out, limits)
+
+
+def check_state(paths: list[Path], header: Header, limits: Limits) -> list[tuple[int, ...]]:
+    """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
+    try:
+        reply = _ask(CheckState([bytes(path.absolute()) for path in paths], header, limits), NO_QISKIT)
+    except TimeoutError:
+        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
+    if reply.shard_sites:
+        return reply.shard_sites
+    raise _failure(reply, "the saved state", paths[0].parent, limits)
+
+
+def _failure(reply: Reply, name: str, out: Path, limits: Limits) -> Exception:
     if reply.refusal:
-        raise BadInput(reply.refusal)
+        return BadInput(reply.refusal)
     if reply.os_error:
-        raise OSError(*reply.os_error, str(out))
+        return OSError(*reply.os_error, str(out))
     if reply.traceback:
-        raise RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
-    raise BadInput(
+        return RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
+    return BadInput(
         f"{name}: reading it crashed, or needed more than {limits.memory_bytes / 2**30:.3g} GiB of memory.",
         "check that the file is whole, and look for huge registers, definitions or expressions.",
     )
@@ -82,7 +107,7 @@ def compile_file(
 
 def warm_up(with_qiskit: bool) -> None:
     """Start the helper now, so that the first file does not wait for its imports."""
-    for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [PROGRAM]:
+    for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [NO_QISKIT]:
         _helper.fork(kind).close()
 
 
@@ -91,7 +116,7 @@ def _kind_of(path: Path) -> bytes:
     with suppress(OSError):
         if path.is_file():  # A pipe can be read only once.
             with path.open("rb") as file:
-                return PROGRAM if is_program(file.read(len(MAGIC))) else CIRCUIT
+                return NO_QISKIT if is_program(file.read(len(MAGIC))) else CIRCUIT
     return CIRCUIT
 
 

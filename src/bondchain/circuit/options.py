@@ -18,6 +18,7 @@ class Limits(Struct, frozen=True, kw_only=True):
 
     time_s: float = 900.0
     memory_bytes: int = 12 * 2**30
+    file_bytes: int | None = None  # The largest file that it may write.
 
 
 def partial_path(out: Path) -> Path:

@@ -14,10 +14,11 @@ import msgspec
 import psutil
 
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.isolated import CIRCUIT, Reply, Request
+from bondchain.circuit.isolated import CIRCUIT, CheckState, Compile, Reply, Request
 from bondchain.errors import BadInput
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader
+from bondchain.mps.state import rewrite_shards
 
 
 def main() -> None:
@@ -44,15 +45,13 @@ def main() -> None:
 
 def _serve(caller: socket.socket) -> None:
     caller.sendall(b".")
-    request = msgspec.json.decode(caller.makefile("rb").readline(), type=Request)
+    request: Request = msgspec.json.decode(caller.makefile("rb").readline(), type=Request)
     _die_when_closed(caller)
     _limit_memory(request.limits.memory_bytes)
+    if request.limits.file_bytes is not None:
+        _lower_limit(resource.RLIMIT_FSIZE, request.limits.file_bytes)
     try:
-        path, out = Path(os.fsdecode(request.path)), Path(os.fsdecode(request.out))
-        reply = Reply(header=compile_circuit(path, out, request.options))
-        if request.readout is not None:
-            with out.open("rb") as file:
-                Reader(Program(file), request.readout)
+        reply = _compile(request) if isinstance(request, Compile) else _check_state(request)
     except BadInput as error:
         reply = Reply(refusal=str(error))
     except MemoryError:
@@ -63,6 +62,20 @@ def _serve(caller: socket.socket) -> None:
         reply = Reply(traceback=traceback.format_exc())
     fcntl.fcntl(caller, fcntl.F_SETFL, 0)
     caller.sendall(msgspec.json.encode(reply) + b"\n")
+
+
+def _compile(request: Compile) -> Reply:
+    path, out = Path(os.fsdecode(request.path)), Path(os.fsdecode(request.out))
+    header = compile_circuit(path, out, request.options)
+    if request.readout is not None:
+        with out.open("rb") as file:
+            Reader(Program(file), request.readout)
+    return Reply(header=header)
+
+
+def _check_state(request: CheckState) -> Reply:
+    paths = [Path(os.fsdecode(path)) for path in request.paths]
+    return Reply(shard_sites=rewrite_shards(paths, request.header))
 
 
 def _die_when_closed(caller: socket.socket) -> None:
@@ -77,9 +90,13 @@ def _die_when_closed(caller: socket.socket) -> None:
 
 def _limit_memory(extra_bytes: int) -> None:
     wanted = psutil.Process().memory_info().vms + min(extra_bytes, psutil.virtual_memory().total * 3 // 4)
-    _, hard = resource.getrlimit(resource.RLIMIT_AS)
-    resource.setrlimit(resource.RLIMIT_AS, (wanted if hard < 0 else min(wanted, hard), hard))
+    _lower_limit(resource.RLIMIT_AS, wanted)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+def _lower_limit(kind: int, wanted: int) -> None:
+    _, hard = resource.getrlimit(kind)
+    resource.setrlimit(kind, (wanted if hard < 0 else min(wanted, hard), hard))
 
 
 if __name__ == "__main__":

@@ -10,7 +10,7 @@ import psutil
 
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.protocol.status import Process, Role
-from bondchain.runtime import local
+from bondchain.runtime import local, private
 from bondchain.runtime.config import Config, Coordinator, Machine
 from bondchain.runtime.node_process import NodeProcess
 from bondchain.runtime.supervisor import Notice, log_as_json, supervise
@@ -31,6 +31,7 @@ def node_children(
     memory_bytes, arithmetic = (host_bytes or psutil.virtual_memory().total) // max(1, sharing), fingerprint()
 
     def be_node(name: str, index: int, threads: int) -> None:
+        private.close_to_others(machine.data_dir)
         NodeProcess(config, machine, name, index, threads, memory_bytes, arithmetic).run(notice)
 
     if not names:
@@ -43,6 +44,7 @@ def coordinator_child(config: Config, name: str, notice: Notice | None = None) -
     def be_coordinator() -> None:
         from bondchain.service.server import run_coordinator  # Here, so that no node carries a web server.
 
+        private.close_to_others(config.coordinator(name).data_dir)
         run_coordinator(config, name, notice)
 
     return {name: be_coordinator}
@@ -64,7 +66,7 @@ def run_everything(folder: Path, attached: bool) -> None:
         own = node_children(config, machine, names, sum(each.nodes for each in config.machines))
         children |= announced(own, "node", machine, machine.name)
         first += machine.nodes
-    supervise(children, until_stdin_closes=attached)
+    supervise(children, until_stdin_closes=attached, log_paths=[folder / "log"])
 
 
 if __name__ == "__main__":

@@ -32,6 +32,7 @@ from bondchain.runtime.supervisor import Notice, log_as_json, supervise
 
 ASK_EVERY_S = 2.0  # Slurm's controller is shared by everybody.
 NOTICE_USED = 0.8  # The rest of it is for stopping and requeueing.
+FOLDER_MODE = 0o711  # Researchers read `env` and `ca.crt` in it, and can open nothing else.
 
 app = Typer(help="Run a cluster as a Slurm job, or lend one more cores.", no_args_is_help=True)
 
@@ -62,7 +63,7 @@ def up(
     folder, name = folder.resolve(), _job_name(local.config_path(folder))
     if queued := slurm.jobs(name):
         raise BadInput(f"job {queued[0].id} is already this cluster.", f"bondchain slurm down --dir {folder}")
-    local.lock(folder).close()
+    local.lock(folder, FOLDER_MODE).close()
     task = _task(local.config_path(folder), cores, threads, notice_s)
     head = _ourselves("head", f"--dir={folder}", f"--notice={notice_s}", "--", *task)
     options = [*_hosts(machines, cores), _output(folder / "log"), *(sbatch_options or ())]
@@ -120,7 +121,7 @@ def head(folder: SharedFolder, srun: list[str], notice_s: NoticeSeconds = 600) -
         children = coordinator_child(config, me.name, notice) | {"srun": partial(os.execvp, srun[0], srun)}
         for machine in (config.machines[0], *config.machines[count:]):  # An earlier job may have had more.
             children |= node_children(config, replace(machine, host=me.host), [], 1)
-        supervise(children, notice=notice)
+        supervise(children, notice=notice, log_paths=[folder / "log", folder / "guests.log"])
 
 
 @app.command(hidden=True)
@@ -157,8 +158,10 @@ def _move_in(folder: Path, machine_count: int, host: str) -> Config:
     keys.generate(config)
     if config.ca_path:
         shutil.copyfile(config.ca_path, folder / "ca.crt")  # Researchers cannot look among the keys.
+        (folder / "ca.crt").chmod(0o644)
     config.save(local.config_path(folder))
     (folder / "env").write_text(_environment(config))
+    (folder / "env").chmod(0o644)
     return config
 
 
@@ -223,7 +226,8 @@ def _task(config_file: Path, cores: int | None, threads: int, notice_s: int) -> 
 
 
 def _ourselves(*arguments: str) -> list[str]:
-    return [sys.executable, "-m", "bondchain.cli", "slurm", *arguments]
+    """A job starts in the folder that it was submitted in. With -P, no module there can stand in for ours."""
+    return [sys.executable, "-P", "-m", "bondchain.cli", "slurm", *arguments]
 
 
 def _say(text: str) -> None:

@@ -27,8 +27,12 @@ SHORT_PAGE_STEPS = 128  # because half of a site's steps are on its right bond,
 LONG_PAGE_STEPS = 1024  # or because no bond has more different ones.
 CACHED_PAGES = 2048
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
+# An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
+MAX_LAYERS = 10**7
+MAX_BARRIERS = 10**5
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _MATRIX_BYTES = 16 * 16
+_MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
 
 
@@ -57,7 +61,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     gate_count: int
     depth: int  # The number of layers.
     swap_count: int  # Swaps added to route distant gates.
-    barrier_layers: tuple[int, ...]  # For each barrier that was kept, the first layer after it.
+    # For each barrier that was kept, the first layer after it.
+    barrier_layers: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_BARRIERS)]
     digest: str  # Of the gates and the barriers.
     wiring: Wiring = Wiring()
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
@@ -85,12 +90,12 @@ class Program:
             raise Corrupt("not a bondchain program")
         start = int.from_bytes(self._read(size - 8, 8), "little")
         try:
-            index = msgspec.msgpack.decode(zlib.decompress(self._read(start, size - 8 - start)), type=_Index)
+            index = _unpack_index(self._read(start, size - 8 - start))
             self.layer_starts = np.frombuffer(index.layer_starts, "<i8")  # Gate indices; depth + 1 of them.
             self.step_counts = np.frombuffer(index.step_counts, "<i8")  # For each site.
             self._page_offsets = np.frombuffer(index.page_offsets, "<i8")
         except (zlib.error, ValueError, OverflowError) as error:
-            raise Corrupt("the program's index is damaged") from error
+            raise Corrupt("the program's index is damaged, or is larger than any circuit's") from error
         self.header = index.header
         self.site_count, self.depth = index.header.site_count, index.header.depth
         self._census, self._page_steps = index.census, index.page_steps
@@ -215,6 +220,14 @@ class _Index(Struct):
     step_counts: bytes
     page_offsets: bytes
     census: bytes  # Compressed again, because only the coordinator reads it.
+
+
+def _unpack_index(packed: bytes) -> _Index:
+    unpacker = zlib.decompressobj()
+    raw = unpacker.decompress(packed, _MAX_INDEX_BYTES)
+    if not unpacker.eof:
+        raise ValueError("it is cut short, or too large")
+    return msgspec.msgpack.decode(raw, type=_Index)
 
 
 def _census_edges(site_count: int, depth: int) -> Array:

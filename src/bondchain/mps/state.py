@@ -29,6 +29,7 @@ from bondchain.mps.site import (
 )
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
+_LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
 # What zipfile and NumPy raise for bytes that are not what they claim to be.
@@ -89,12 +90,27 @@ def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Si
     chain.finish()
 
 
+def rewrite_shards(paths: Iterable[Path], header: Header) -> list[tuple[int, ...]]:
+    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds."""
+    chain, shard_sites = StartCheck("the saved state", header), []
+    for number, path in enumerate(paths):
+        with path.open("rb") as file:
+            sites = read_start_shard(file, f"shard {number} of the saved state")
+        sites.sort(key=lambda site: site.index)
+        chain.add(sites)
+        with path.open("wb") as file:
+            write_sites(file, sites)
+        shard_sites.append(tuple(site.index for site in sites))
+    chain.finish()
+    return shard_sites
+
+
 def read_start_shard(file: IO[bytes], name: str) -> list[Site]:
     """Check one shard, and clear its clocks, histories and timings. Truncation errors carry over."""
     size = file.seek(0, os.SEEK_END)
     ensure_room(2 * size)
     try:
-        with zipfile.ZipFile(file) as archive:
+        with zipfile.ZipFile(_SmallReads(file)) as archive:
             members = archive.infolist()
             if any(m.compress_type for m in members) or sum(m.file_size for m in members) > size:
                 raise ValueError("it is compressed, and so could unpack to any size")
@@ -139,6 +155,22 @@ class ChainCheck:
                 f"{self._name} is a state of {count} qubits, but the circuit has {self._header.qubit_count}.",
                 "continue it with a circuit on the same qubits.",
             )
+
+
+class _SmallReads:
+    """A file that refuses to be read in large pieces. Arrays are read in small ones.
+
+    zipfile reads an archive's directory in one piece, and makes objects of 13 times that size from it.
+    """
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self.seek, self.tell, self.seekable = file.seek, file.tell, file.seekable
+
+    def read(self, size: int = -1, /) -> bytes:
+        if size > _LARGEST_DIRECTORY_BYTES:
+            raise ValueError("it lists more arrays than any state has")
+        return self._file.read(size)
 
 
 class StartCheck(ChainCheck):

@@ -11,11 +11,9 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from bondchain.errors import BadInput
-from bondchain.runtime import keys
+from bondchain.runtime import keys, logs
 from bondchain.runtime.config import Config, Coordinator, host_port
 from bondchain.runtime.etcd_client import client_url, peer_url
-
-_LOG_MAX_BYTES = 8 * 2**20
 
 # Asks Linux for SIGKILL when the starting thread ends, then becomes etcd. (`preexec_fn` can deadlock.)
 _DIE_WITH_PARENT = """
@@ -98,9 +96,7 @@ class EtcdProcess:
                 shutil.rmtree(copy)
 
     def trim_log(self) -> None:
-        if self.log_path.exists() and self.log_path.stat().st_size > _LOG_MAX_BYTES:
-            shutil.copyfile(self.log_path, self.log_path.with_suffix(".log.1"))
-            os.truncate(self.log_path, 0)
+        logs.rotate(self.log_path)
 
     def _settings(self, address: str, member_names: Iterable[str] | None) -> dict[str, str | int | Path]:
         config, me = self._config, self._me

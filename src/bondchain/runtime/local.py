@@ -23,12 +23,22 @@ import msgspec
 
 from bondchain.errors import BadInput, Unreachable
 from bondchain.protocol.status import Process
-from bondchain.runtime import keys
+from bondchain.runtime import keys, private
 from bondchain.runtime.config import Config, Coordinator, Limits, Machine
 from bondchain.runtime.sqlite_store import peek
 from bondchain.runtime.store import StoreError
 
 LOOPBACK = "127.0.0.1"
+_OUR_ENTRIES = (
+    "lock",
+    "log",
+    "guests.log",
+    "cluster.toml",
+    "result.json",
+    "processes",
+    "machines",
+    "coordinator",
+)
 
 
 def config_path(folder: Path) -> Path:
@@ -44,7 +54,11 @@ def is_running(folder: Path) -> bool:
 
 
 def load_config(folder: Path) -> Config:
-    if not config_path(folder).is_file():
+    try:
+        exists = config_path(folder).is_file()
+    except PermissionError:
+        raise BadInput(f"{folder} belongs to another user.", "ask them for the URL and a token.") from None
+    if not exists:
         raise BadInput(f"{folder} holds no run or cluster.", "name the folder that was given to --dir.")
     return Config.load(config_path(folder))
 
@@ -65,7 +79,7 @@ def announce(folder: Path, process: Process) -> None:
     """Have `processes` list this process for as long as it lives, even while it is stopped."""
     with suppress(OSError):  # A full disk is no reason not to compute.
         (folder / "processes").mkdir(exist_ok=True)
-        handle = os.open(folder / "processes" / process.name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o644)
+        handle = os.open(folder / "processes" / process.name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600)
         os.write(handle, msgspec.json.encode(process))
         fcntl.flock(handle, fcntl.LOCK_EX)
 
@@ -94,11 +108,17 @@ def stop(folder: Path) -> None:
         time.sleep(0.02)
 
 
-def lock(folder: Path) -> IO[str]:
-    """Claim the folder for one cluster, for as long as any process has the returned file open."""
+def lock(folder: Path, mode: int = 0o700) -> IO[str]:
+    """Claim the folder for one cluster, for as long as any process has the returned file open.
+
+    A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
+    """
     try:
-        folder.mkdir(parents=True, exist_ok=True)
-        file = (folder / "lock").open("a")
+        folder.mkdir(mode, parents=True, exist_ok=True)
+        private.check_others_cannot_write(folder)
+        for name in _OUR_ENTRIES:
+            private.close_to_others(folder / name)
+        file = open(folder / "lock", "a", opener=private.opener)  # noqa: SIM115
         deadline_s = time.monotonic() + 3.0  # Processes that were just killed need a moment to go.
         while not _try_lock(file):
             if time.monotonic() > deadline_s:
@@ -120,9 +140,10 @@ def start(
 ) -> tuple[Config, subprocess.Popen[bytes]]:
     """Start the cluster's supervisor. If it is `attached`, it ends when this process does."""
     folder = folder.absolute()
-    with lock(folder) as held, (folder / "log").open("ab") as log:
+    with lock(folder) as held, open(folder / "log", "ab", opener=private.opener) as log:
         config = configure(folder, nodes, threads, machines, grace_s, racks=racks)
         config.save(config_path(folder))
+        private.close_to_others(config_path(folder))
         keys.generate(config)
         command = [
             sys.executable,

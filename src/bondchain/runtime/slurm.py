@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from bondchain.errors import BadInput, Unreachable
+from bondchain.runtime import private
 
 # Slurm signals only this shell. USR1 is its warning of the time limit, and TERM is an operator's wish.
 _SCRIPT = """#!/bin/sh
@@ -90,7 +91,10 @@ def own_bytes() -> int | None:
 
 def _call(*command: str, script: str = "", error: type[Exception] = Unreachable) -> str:
     try:
-        done = subprocess.run(command, input=script, capture_output=True, text=True, check=False)
+        # A job inherits the mask, and Slurm creates the job's log with it.
+        done = subprocess.run(
+            command, input=script, capture_output=True, text=True, check=False, umask=private.MASK
+        )
     except FileNotFoundError:
         raise BadInput(
             f"there is no {command[0]} on the PATH.", "run this on a login host of Slurm."

@@ -17,9 +17,11 @@ import time
 from collections.abc import Callable, Collection, Mapping
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
+from pathlib import Path
 from typing import ParamSpec
 
 from bondchain.errors import BadInput
+from bondchain.runtime import logs, private
 
 RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
 _BAD_INPUT = 2
@@ -63,11 +65,14 @@ def supervise(
     children: Mapping[str, Callable[[], object]],
     until_stdin_closes: bool = False,
     notice: Notice | None = None,
+    log_paths: Collection[Path] = (),
 ) -> None:
     """Keep the children running until SIGINT, or until the notice that SIGTERM or SIGUSR1 gives is over.
 
-    A child that cannot start at all ends everything.
+    A child that cannot start at all ends everything. All that the children write is private. The logs
+    that are named are rotated.
     """
+    os.umask(private.MASK)
     on_term = signal.SIG_IGN if notice else signal.SIG_DFL  # Slurm and systemd send it to the children too.
     notice = notice or Notice((), 0.0)
     signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
@@ -88,6 +93,8 @@ def supervise(
                     )
                     process.start()
                     running[name], started_s[name] = process, time.monotonic()
+            for path in log_paths:
+                logs.rotate(path)
             watched = [process.sentinel for process in running.values()] + [0] * until_stdin_closes
             if 0 in wait(watched, 0.1):
                 return

@@ -84,7 +84,7 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         """
         return schemas.Receipt(await intake.submit(caller, request))
 
-    @api.endpoint("GET", "/runs")
+    @api.endpoint("GET", "/runs", large=True)
     def runs(caller: Caller, limit: Count = 1000) -> list[schemas.Summary]:
         """Your unfinished runs and the newest `limit` of those that have ended. Operators get everybody's."""
         return desk.runs(caller, limit)
@@ -116,12 +116,12 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         desk.delete(caller, run)
         _note(caller, "deleted a run", run=run)
 
-    @api.endpoint("GET", "/runs/{run}/history", *OWNED, media_type="application/jsonl")
+    @api.endpoint("GET", "/runs/{run}/history", *OWNED, large=True, media_type="application/jsonl")
     def history(caller: Caller, run: RunId, stale: bool = False) -> Response:
         """Every layout, checkpoint, restart and pause, one JSON object a line, oldest first."""
         return Response(desk.history(caller, run, stale), media_type="application/jsonl")
 
-    @api.endpoint("GET", "/runs/{run}/timeline", *OWNED)
+    @api.endpoint("GET", "/runs/{run}/timeline", *OWNED, large=True)
     def timeline(caller: Caller, run: RunId, after: Time = 0.0, stale: bool = False) -> list[Frame]:
         """Bond dimensions, cuts and truncation error over time: the frames later than `after`."""
         return [frame for frame in desk.timeline(caller, run, stale) if frame.time > after]
@@ -131,7 +131,7 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         """The history in brief, a page at a time: the next events whose serial is above `after`."""
         return desk.events(caller, run, after, stale)
 
-    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused)
+    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, large=True)
     def result(caller: Caller, run: RunId, partial: bool = False) -> Result:
         """With `partial`, the time series so far of a run that is not done."""
         return desk.result(caller, run, partial)
@@ -141,7 +141,14 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         """The shards of the final state of a run that was submitted with `keep_state`."""
         return list(desk.state(caller, run))
 
-    @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, Refused, media_type="application/octet-stream")
+    @api.endpoint(
+        "GET",
+        "/runs/{run}/state/{number}",
+        *OWNED,
+        Refused,
+        large=True,
+        media_type="application/octet-stream",
+    )
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
         """One of those shards. Check it against its name, which ends in its XXH3-128 and its size."""
         return StreamingResponse(desk.shard(caller, run, number), media_type="application/octet-stream")

@@ -7,7 +7,7 @@ import secrets
 import shutil
 import threading
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -18,12 +18,10 @@ import msgspec
 from starlette.requests import Request
 
 from bondchain.circuit import options
-from bondchain.circuit.isolated import compile_file, warm_up
+from bondchain.circuit.isolated import check_state, compile_file, warm_up
 from bondchain.errors import BadInput
 from bondchain.mps.program import Header
 from bondchain.mps.request import MAX_TEXT, check_truncation
-from bondchain.mps.site import write_sites
-from bondchain.mps.state import StartCheck, read_start_shard
 from bondchain.protocol.commands import NotLeader, Refused, Submit
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S
 from bondchain.protocol.files import content_of, size_of
@@ -34,12 +32,11 @@ from bondchain.service.refusals import Busy, DiskTrouble
 from bondchain.service.routing import decode
 from bondchain.service.schemas import Caller
 from bondchain.service.submission import Submission
-from bondchain.service.upload import Upload, check_size, receive
+from bondchain.service.upload import DiskShare, Upload, check_size, receive
 
 FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes]}
 UNDER_WAY_PER_USER = 16
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
-COPIES_OF_UPLOAD = 3  # On the leader's disk at one time: as sent, as checked, and in the run's folder.
 
 
 class Turns:
@@ -77,6 +74,7 @@ class Intake:
         self._turns = Turns(self._limits.compile_count)
         self._threads = ThreadPoolExecutor(1024, "intake")  # Its own, so that no other call waits for one.
         self._under_way: Counter[str] = Counter()
+        self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = "incoming_" + re.sub(r"\W", "_", process.settings.name)
         with suppress(OSError):
             process.disk.delete(self._folder)
@@ -92,10 +90,12 @@ class Intake:
             raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
         self._under_way[caller.user] += 1
         folder = f"{self._folder}/{secrets.token_hex(8)}"
+        share = DiskShare(self._process.disk_root / folder, self._held_bytes[caller.user])
         on_thread = partial(asyncio.get_running_loop().run_in_executor, self._threads)
         try:
-            upload = await receive(request, await on_thread(self._make_room, folder, size), most_bytes)
-            spec = await on_thread(self._prepare, caller, upload, folder)
+            await on_thread(self._make_room, share, size)
+            upload = await receive(request, share, most_bytes)
+            spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
             run_id = await on_thread(self._process.ask, Submit(spec, folder))
             copying_s = sum(map(size_of, spec.inputs.contents())) / SLOWEST_COPY_BYTES_PER_S
             phase = await self._phases.outlast(run_id, ["staging"], CONFIRM_WITHIN_S + copying_s)
@@ -111,13 +111,22 @@ class Intake:
             ) from None
         finally:
             self._under_way[caller.user] -= 1
-            self._threads.submit(self._process.disk.delete, folder)
+            self._threads.submit(self._clean_up, folder, share)
 
-    def _make_room(self, folder: str, size: int) -> Path:
-        (path := self._process.disk_root / folder).mkdir(parents=True)
-        if shutil.disk_usage(path).free < COPIES_OF_UPLOAD * size:
-            raise OSError("too little space is left")
-        return path
+    def _make_room(self, share: DiskShare, declared_bytes: int) -> None:
+        share.folder.mkdir(parents=True)
+        share.check_room(declared_bytes)
+
+    def _clean_up(self, folder: str, share: DiskShare) -> None:
+        try:
+            self._process.disk.delete(folder)
+        finally:
+            share.release()
+
+    def _prepare_in_turn(self, caller: Caller, upload: Upload, folder: str) -> Spec:
+        """Even decoding the settings waits for the turn: they can take ten times their size in memory."""
+        with self._turns.take(caller.user):
+            return self._prepare(caller, upload, folder)
 
     def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
         if strangers := upload.parts.keys() - FORM.keys():
@@ -130,13 +139,16 @@ class Intake:
         if not caller.operator:
             self._check_quota(caller.user, submission.key)
 
-        disk, path = self._process.disk, upload.folder / "program"
-        with self._turns.take(caller.user):
-            began_s = time.monotonic()
-            header = self._compile(upload.only("circuit"), path, submission)
-            with path.open("rb") as file:
-                program = disk.write(folder, ".program", partial(shutil.copyfileobj, file))
-            start = self._check_state(upload.parts.get("state", []), header, folder)
+        disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
+        free_bytes = shutil.disk_usage(upload.folder).free
+        limits = options.Limits(
+            time_s=self._limits.compile_s,
+            memory_bytes=self._limits.compile_bytes,
+            file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
+        )
+        header = self._compile(upload.only("circuit"), path, submission, limits)
+        program = self._keep(path, folder, ".program")
+        start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         raw = msgspec.msgpack.encode(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         return Spec(
@@ -166,7 +178,7 @@ class Intake:
                 "  To fix: fetch the results that you need, then `bondchain delete` some runs."
             )
 
-    def _compile(self, circuit: Path, out: Path, submission: Submission) -> Header:
+    def _compile(self, circuit: Path, out: Path, submission: Submission, limits: options.Limits) -> Header:
         """Nobody is trusted, not even an operator: a program too is checked and written afresh."""
         chosen = options.Options(
             keep_barriers=submission.request.at_barriers,
@@ -174,20 +186,23 @@ class Intake:
             name=submission.name,
             allow_includes=False,
         )
-        limits = options.Limits(time_s=self._limits.compile_s, memory_bytes=self._limits.compile_bytes)
         return compile_file(circuit, out, chosen, limits, submission.request)
 
-    def _check_state(self, paths: list[Path], header: Header, folder: str) -> tuple[Shard, ...]:
+    def _start_state(
+        self, paths: list[Path], header: Header, folder: str, limits: options.Limits
+    ) -> tuple[Shard, ...]:
         """Nodes only ever see what we wrote ourselves, from sites that passed the checks."""
-        chain, shards = StartCheck("the saved state", header), []
-        for number, path in enumerate(paths):
-            with path.open("rb") as file:
-                sites = read_start_shard(file, f"shard {number} of the saved state")
-            path.unlink()
-            sites.sort(key=lambda site: site.index)
-            chain.add(sites)
-            name = self._process.disk.write(folder, ".npz", partial(write_sites, sites=sites))
-            shards.append(Shard(content_of(name), tuple(site.index for site in sites)))
-        if paths:
-            chain.finish()
+        if not paths:
+            return ()
+        shards = [
+            Shard(content_of(self._keep(path, folder, ".npz")), sites)
+            for path, sites in zip(paths, check_state(paths, header, limits), strict=True)
+        ]
         return tuple(sorted(shards, key=lambda shard: shard.sites))
+
+    def _keep(self, path: Path, folder: str, suffix: str) -> str:
+        """Make a checked file durable, under the name of its content."""
+        with path.open("rb") as file:
+            name = self._process.disk.write(folder, suffix, partial(shutil.copyfileobj, file))
+        path.unlink()
+        return name

@@ -21,7 +21,7 @@ class TooLarge(Exception):
 
 
 class Busy(Exception):
-    """The caller has too many submissions under way. Ask again."""
+    """The caller has too much under way. Ask again."""
 
 
 class DiskTrouble(Exception):

@@ -8,6 +8,7 @@ the path or the query. Plain functions run on a thread. No byte of a body is rea
 
 import inspect
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any, TypeVar, get_type_hints
@@ -17,10 +18,12 @@ from starlette.concurrency import run_in_threadpool
 from starlette.requests import Request
 from starlette.responses import Response
 from starlette.routing import Route
+from starlette.types import ASGIApp
 
 from bondchain.errors import BadInput
 from bondchain.protocol.commands import NotLeader
-from bondchain.service.refusals import CODES, Forbidden, TooLarge, Unauthorised
+from bondchain.service.large_answers import LargeAnswers
+from bondchain.service.refusals import CODES, Busy, Forbidden, TooLarge, Unauthorised
 from bondchain.service.schemas import Caller, Problem
 
 BODY_BYTES = 2**16
@@ -40,6 +43,7 @@ class Endpoint:
     refusals: tuple[type[Exception], ...] = ()  # Beyond those that follow from the rest.
     operator_only: bool = False
     any_coordinator: bool = False  # Otherwise only the leader answers, unless the query says `stale`.
+    large: bool = False  # Its answer may be large, so each caller's requests take turns.
     media_type: str = JSON  # With another, the function makes the response itself.
     form: Mapping[str, Any] | None = None  # The parts of a multipart body, and their types.
 
@@ -57,6 +61,7 @@ class Api:
     def __init__(self, identify: Identify) -> None:
         self._identify = identify
         self._endpoints: list[Endpoint] = []
+        self._large_answers = LargeAnswers()
 
     def endpoint(
         self, method: str, path: str, *refusals: type[Exception], **options: Any
@@ -97,15 +102,16 @@ class Api:
             paths.setdefault(endpoint.path, {})[endpoint.method] = endpoint
         return paths
 
-    async def _serve(self, methods: dict[str, Endpoint], request: Request) -> Response:
+    async def _serve(self, methods: dict[str, Endpoint], request: Request) -> ASGIApp:
         endpoint = methods.get(request.method) or methods["GET"]  # The other one is HEAD.
         given = {**request.query_params, **request.path_params}
         arguments: dict[str, Any] = {"request": request} if "request" in endpoint.hints else {}
-        if "caller" in endpoint.hints:
-            scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        if "caller" not in endpoint.hints:
+            with suppress(Unauthorised, NotLeader):  # A token is not needed, but protects the connection.
+                await self._authenticate(request, stale=False)
+        else:
             stale = endpoint.any_coordinator or ("stale" in endpoint.hints and "stale" in given)
-            identify = partial(self._identify, token if scheme.lower() == "bearer" else "", stale)
-            caller = await run_in_threadpool(identify) if stale else identify()
+            caller = await self._authenticate(request, stale)
             if endpoint.operator_only and not caller.operator:
                 raise Forbidden("only an operator may do this")
             arguments["caller"] = caller
@@ -116,9 +122,23 @@ class Api:
                 raise BadInput(f"{name} cannot be {given[name][:60]!r}: {error}.") from None
         if "body" in endpoint.hints:
             arguments["body"] = decode(await _read_body(request), endpoint.hints["body"], "the body")
-        if inspect.iscoroutinefunction(endpoint.function):
-            return _respond(await endpoint.function(**arguments))
-        return await run_in_threadpool(lambda: _respond(endpoint.function(**arguments)))
+        build = partial(_call, endpoint.function, arguments)
+        if endpoint.large:
+            return self._large_answers.in_turn(caller.user, request, build)
+        return await build()
+
+    async def _authenticate(self, request: Request, stale: bool) -> Caller:
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        identify = partial(self._identify, token if scheme.lower() == "bearer" else "", stale)
+        caller = await run_in_threadpool(identify) if stale else identify()
+        request.state.connection.recognise(caller.user)
+        return caller
+
+
+async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Response:
+    if inspect.iscoroutinefunction(function):
+        return _respond(await function(**arguments))
+    return await run_in_threadpool(lambda: _respond(function(**arguments)))
 
 
 def decode(raw: bytes, kind: Any, what: str) -> Any:
@@ -199,6 +219,8 @@ def _refusals(endpoint: Endpoint) -> Iterable[type[Exception]]:
         yield from (Unauthorised, NotLeader)
     if endpoint.operator_only:
         yield Forbidden
+    if endpoint.large:
+        yield Busy
     if endpoint.parameters:
         yield BadInput
     if "body" in endpoint.hints or endpoint.form:

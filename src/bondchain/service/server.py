@@ -1,10 +1,12 @@
 """A coordinator's process: the protocol on the main thread, and the API beside it."""
 
+import asyncio
+import logging
+import socket
 import threading
 from typing import NoReturn
 
 import uvicorn
-from uvicorn.protocols.http.h11_impl import H11Protocol
 
 from bondchain.errors import BadInput
 from bondchain.runtime.config import Config, host_port
@@ -12,40 +14,38 @@ from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.keys import load_tls
 from bondchain.runtime.supervisor import Notice
 from bondchain.service.api import make_app
+from bondchain.service.connections import Listener
 from bondchain.service.peers import Peers
 
-
-class _Http(H11Protocol):
-    def send_400_response(self, msg: str) -> None:
-        """uvicorn answers a malformed body itself, and would let the endpoint answer a second time."""
-        if self.cycle:
-            self.cycle.disconnected = True
-        super().send_400_response(msg)
+BACKLOG = 4096  # Connections that the kernel holds for us. Linux allows no more by default.
 
 
 def run_coordinator(config: Config, name: str, notice: Notice | None = None) -> NoReturn:
     process = CoordinatorProcess(config, name)
+    listening = _listen(config.bind_address(process.settings.host), process.settings.api_port)
     tls = load_tls(config, "api") if config.api_needs_tls else None
     settings = uvicorn.Config(
         make_app(process, peers := Peers(process)),
-        config.bind_address(process.settings.host),
-        process.settings.api_port,
         ssl_certfile=tls.certificate if tls else None,
         ssl_keyfile=tls.key if tls else None,
-        http=_Http,
+        http="h11",
         ws="none",
         lifespan="off",
         proxy_headers=False,
         log_config=None,
+        log_level=logging.ERROR,  # It warns of each malformed request, so a stranger could fill the log.
         access_log=False,
     )
-
-    def serve() -> None:
-        try:
-            uvicorn.Server(settings).run()
-        except SystemExit:
-            raise BadInput(f"cannot listen on {host_port(settings.host, settings.port)}.") from None
-
-    threading.Thread(target=serve, name="api", daemon=True).start()
+    threading.Thread(
+        target=lambda: asyncio.run(Listener(settings).serve(listening)), name="api", daemon=True
+    ).start()
     peers.start()
     process.run(notice)
+
+
+def _listen(address: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    try:
+        return socket.create_server((address, port), family=family, backlog=BACKLOG)
+    except OSError as error:
+        raise BadInput(f"cannot listen on {host_port(address, port)}: {error.strerror}.") from None

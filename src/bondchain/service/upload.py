@@ -1,6 +1,7 @@
 """Receiving a multipart body straight into files, so that its size costs no memory and holds nobody up."""
 
 import asyncio
+import shutil
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO
@@ -10,10 +11,11 @@ from python_multipart.multipart import MultipartParser, parse_options_header
 from starlette.requests import Request
 
 from bondchain.errors import BadInput
-from bondchain.service.refusals import TooLarge
+from bondchain.service.refusals import Busy, TooLarge
 
 MOST_PARTS = 20_000
-SILENT_FOR_S = 60.0
+COPIES_OF_UPLOAD = 3  # On the leader's disk at one time: as sent, as checked, and in the run's folder.
+_BLOCK_BYTES = 4096  # What even the smallest file takes.
 _HEADER_BYTES = 4096
 
 
@@ -33,21 +35,50 @@ def check_size(size: int, most_bytes: float) -> None:
         raise TooLarge(f"the upload is larger than this cluster's limit of {most_bytes:,} bytes")
 
 
-async def receive(request: Request, folder: Path, most_bytes: float) -> Upload:
-    """The names that the client gives its files are never used."""
+class DiskShare:
+    """What one upload takes of the disk. `held` is shared by all the uploads of its sender.
+
+    Bytes count as they arrive, whatever size was declared. A sender's uploads together stop at a third of the
+    space that would be free without them. That leaves room for their copies, and for everybody else.
+    """
+
+    def __init__(self, folder: Path, held: dict[Path, int]) -> None:
+        self.folder, self._held = folder, held
+
+    def check_room(self, more_bytes: int) -> None:
+        own_bytes, held_bytes = self._held.get(self.folder, 0), sum(self._held.copy().values())
+        allowed_bytes = (shutil.disk_usage(self.folder).free + held_bytes) // COPIES_OF_UPLOAD
+        if own_bytes + more_bytes > allowed_bytes:
+            raise OSError("too little space is left")
+        if held_bytes + more_bytes > allowed_bytes:
+            raise Busy("your other submissions under way take all the disk space that you may use")
+
+    def take(self, more_bytes: int) -> None:
+        self.check_room(more_bytes)
+        self._held[self.folder] = self._held.get(self.folder, 0) + more_bytes
+
+    def release(self) -> None:
+        self._held.pop(self.folder, None)
+
+
+async def receive(request: Request, share: DiskShare, most_bytes: float) -> Upload:
+    """The names that the client gives its files are never used. The connection drops a client that stalls."""
     kind, options = parse_options_header(request.headers.get("content-type"))
     if kind != b"multipart/form-data" or not options.get(b"boundary"):
         raise BadInput("the body must be multipart/form-data.")
-    writer, chunks, size = _Writer(Upload(folder)), request.stream(), 0
+    writer, size = _Writer(share), 0
     try:
         parser = writer.parser(options[b"boundary"])
-        while chunk := await asyncio.wait_for(anext(chunks), SILENT_FOR_S):
+
+        def write(chunk: bytes) -> None:
+            share.take(len(chunk))
+            parser.write(chunk)
+
+        async for chunk in request.stream():
             check_size(size := size + len(chunk), most_bytes)
-            await asyncio.to_thread(parser.write, chunk)
+            await asyncio.to_thread(write, chunk)
     except FormParserError as error:
         raise BadInput(f"the form is malformed: {error}.") from None
-    except TimeoutError:
-        raise BadInput(f"the upload stood still for {SILENT_FOR_S:g} s.") from None
     finally:
         writer.close()
     if not writer.ended:  # Half a circuit may well be a valid one.
@@ -56,8 +87,8 @@ async def receive(request: Request, folder: Path, most_bytes: float) -> Upload:
 
 
 class _Writer:
-    def __init__(self, upload: Upload) -> None:
-        self.upload, self.ended = upload, False
+    def __init__(self, share: DiskShare) -> None:
+        self.upload, self.ended, self._share = Upload(share.folder), False, share
         self._headers, self._count = bytearray(), 0
         self._file: IO[bytes] | None = None
 
@@ -92,6 +123,7 @@ class _Writer:
         self._count += 1
         if self._count > MOST_PARTS:
             raise BadInput(f"the form has more than {MOST_PARTS:,} parts.")
+        self._share.take(_BLOCK_BYTES)
         path = self.upload.folder / f"upload{self._count}"
         self.upload.parts.setdefault(name, []).append(path)
         self._file = path.open("xb")
