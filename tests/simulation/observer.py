@@ -11,7 +11,7 @@ import msgspec
 
 from bondchain.mps.point import Point
 from bondchain.mps.site import read_sites
-from bondchain.protocol.effects import Send, Tick
+from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.files import content_of
 from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.messages import Envelope, Orders, Report
@@ -32,6 +32,7 @@ class Observer:
         self.ledger = Ledger()
         self.workloads = {}  # By the key that they are submitted under.
         self.allows_rollback = True
+        self.inflicted = set()  # The texts of the failures that faults have put into tasks.
         self._census = Census(self._world, self.ledger)
         self._ids = {}  # By key.
         self._plans, self._layouts = {}, {}  # All that were ever committed.
@@ -47,9 +48,10 @@ class Observer:
                 require(report.echo >= self._stamps.get(process, (0, 0)), "deposed leader", "it was obeyed")
                 self._stamps[process] = report.echo
                 for own in report.runs:
-                    if own.fatal:
-                        cause = process.core.parts[own.run]._failure
-                        raise Breach("assertion", f"{process.name}: {own.failure}") from cause
+                    if own.failure and own.failure.kind != "disk" and own.failure.text not in self.inflicted:
+                        raise Breach("assertion", f"{process.name}: {own.failure.text}")
+            elif type(effect) is LogBug:
+                raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
             elif type(effect) is Send and type(envelope := effect.message) is Envelope:
                 require((envelope.run, envelope.version) in self._plans, "committed first", envelope)
 

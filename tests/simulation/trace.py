@@ -29,14 +29,14 @@ def _words(thing):
             runs = [
                 f"{each.run} plan={each.version} "
                 + (f"sites={each.sites[:, 0].tolist()} layers={each.sites[:, 3].tolist()}" * each.loaded)
-                + each.failure
+                + (each.failure.text if each.failure else "")
                 for each in thing.runs
             ]
             files = [f"{len(thing.inventory.files or ())} files"] if thing.inventory else []
             return f"report of {thing.identity.name} echo={thing.echo} {'; '.join(runs + files)}"
         case Done():
             return f"{thing.job.label} " + (
-                f"failed: {e}" if isinstance(e := thing.result, OSError) else "done"
+                f"failed: {e}" if isinstance(e := thing.result, Exception) else "done"
             )
         case Job():
             return f"start {thing.label}"

@@ -6,9 +6,8 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
-import psutil
-
 from bondchain.mps.fingerprint import fingerprint
+from bondchain.mps.memory import total_bytes
 from bondchain.protocol.status import Process, Role
 from bondchain.runtime import local, private
 from bondchain.runtime.config import Config, Coordinator, Machine
@@ -28,7 +27,7 @@ def node_children(
     host_bytes: int | None = None,
 ) -> Children:
     """One node for each name, of `sharing` on this host. With no names, one that only keeps files."""
-    memory_bytes, arithmetic = (host_bytes or psutil.virtual_memory().total) // max(1, sharing), fingerprint()
+    memory_bytes, arithmetic = (host_bytes or total_bytes()) // max(1, sharing), fingerprint()
 
     def be_node(name: str, index: int, threads: int) -> None:
         private.close_to_others(machine.data_dir)

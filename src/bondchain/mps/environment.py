@@ -82,6 +82,12 @@ def _factor(environment: Array) -> Array:
         return np.asarray(vectors * np.sqrt(np.where(weights > 1e-15 * weights[-1], weights, 0)))
 
 
+def crossing_bytes(tensor: Array, rightwards: bool) -> int:
+    """The memory to carry an environment over a site: the half, the site's copies, and the result twice."""
+    far_bond = tensor.shape[2 if rightwards else 0]
+    return int(3 * tensor.nbytes + 2 * tensor.itemsize * far_bond**2)
+
+
 def product_cost_s(rows: int, tensor: Array) -> float:
     """A model of the time that a typical core takes to multiply this many rows by a site."""
     return 5e-6 + 2e-10 * rows * tensor.size

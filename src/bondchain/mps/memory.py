@@ -1,15 +1,27 @@
-"""Refusing to go on before memory runs out, rather than being killed when it does."""
+"""The memory budget: refusing to go on before memory runs out, rather than being killed when it does.
 
+Three things limit a process: the machine, its control groups (Slurm, containers, systemd), and its address
+space (`ulimit -v`). This module alone knows of them. The leader plans with the same figures that a node
+enforces, because the node reports them from here.
+"""
+
+import ctypes
+import gc
 import resource
+import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
 
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, OutOfMemory
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
+UNCHECKED_BYTES = 2**29  # Measure again once jobs have been granted this much: others may have taken some.
+WAIT_FOR_ROOM_S = 1.0  # Before a job is refused. Sites that were just given up may still be on their way out.
+HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
 
 # Where the controller is mounted, its files of limit and use, and its count of cache that can be dropped.
 _CGROUP_V2 = "", "memory.max", "memory.current", "inactive_file"
@@ -23,22 +35,125 @@ def ensure_room(needed_bytes: int) -> None:
         raise BadInput(
             f"the bonds have outgrown the memory: going on needs {needed_bytes / 2**20:,.0f} MiB more, "
             f"and {max(0, room) / 2**20:,.0f} MiB can be had.",
-            "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines.",
+            HOW_TO_NEED_LESS,
         )
 
 
-def room_bytes(root: Path = Path("/")) -> int:
-    """The least that the machine, this process's control groups and its address space limit have left."""
+def total_bytes(root: Path = Path("/")) -> int:
+    """The memory that this process and its relatives have between them."""
+    return min([psutil.virtual_memory().total, *(limit for limit, _ in _cgroups(root))])
+
+
+def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
+    """The least that the machine, this process's control groups and its address space limit have left.
+
+    `reusable_bytes` is address space that the allocator holds but does not use.
+    """
     machine = psutil.virtual_memory()
-    rooms = [machine.available - int(RESERVE_SHARE * machine.total), *_cgroup_rooms(root)]
-    address_limit, _ = resource.getrlimit(resource.RLIMIT_AS)
-    if address_limit != resource.RLIM_INFINITY:
-        rooms.append(address_limit - psutil.Process().memory_info().vms)
+    rooms = [machine.available - int(RESERVE_SHARE * machine.total), _address_room() + reusable_bytes]
+    rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _cgroups(root)]
     return min(rooms) - RESERVE_BYTES
 
 
-def _cgroup_rooms(root: Path) -> Iterator[int]:
-    """Slurm and containers limit memory this way, on the process's own group or on any above it."""
+class Budget:
+    """Admits the jobs of one node, of whichever run, as long as what they declare fits in memory together.
+
+    Measuring costs as much as a small gate. So one measurement gives an allowance, and jobs draw on it as if
+    they never freed anything. Only when it runs out is the memory measured again.
+    """
+
+    def __init__(self, share_bytes: int) -> None:
+        """`share_bytes` is this node's part of `total_bytes`."""
+        self._share_bytes = share_bytes
+        self._idle_bytes = _resident_bytes()
+        self._allowance_bytes = 0
+        self._reserved_bytes = 0  # For the jobs under way.
+        self._crowded_below_bytes = (
+            0  # After a refusal: the node counts as crowded until it can have this much.
+        )
+        self._next_in_line = threading.Lock()  # Or small jobs could keep a large one waiting for ever.
+        self._released = threading.Condition()
+
+    def reserve(self, needed_bytes: int) -> None:
+        """Wait until the job fits beside the others. Raises OutOfMemory if it does not even fit alone."""
+        with self._next_in_line, self._released:
+            while needed_bytes > self._allowance_bytes:
+                room = room_bytes() - self._reserved_bytes
+                if room < needed_bytes and self._reserved_bytes:
+                    self._released.wait()
+                    continue
+                if room < needed_bytes:
+                    room = self._make_room(needed_bytes)
+                self._allowance_bytes = max(needed_bytes, min(room, UNCHECKED_BYTES))
+            self._allowance_bytes -= needed_bytes
+            self._reserved_bytes += needed_bytes
+
+    def release(self, reserved_bytes: int) -> None:
+        with self._released:
+            self._reserved_bytes -= reserved_bytes
+            self._released.notify()
+
+    def limit_bytes(self) -> int:
+        """What this node may use. Limits can be set at any time, so this can change."""
+        return max(0, min(self._share_bytes, total_bytes(), self._used_bytes() + _address_room()))
+
+    def is_crowded(self) -> bool:
+        """A job was refused because of other programs, and they have not given the memory back."""
+        if self._crowded_below_bytes and self._used_bytes() + room_bytes() >= self._crowded_below_bytes:
+            self._crowded_below_bytes = 0
+        return bool(self._crowded_below_bytes)
+
+    def refusal(self, needed_bytes: int) -> OutOfMemory:
+        """Say why a job cannot have its memory: the node is crowded, or runs have used up what it has."""
+        room, limit, used = room_bytes(), self.limit_bytes(), self._used_bytes()
+        fair_bytes = max(limit // 2, RESERVE_BYTES)  # With less than this for its runs, a node is crowded.
+        would_fit_uncrowded = needed_bytes <= max(limit, RESERVE_BYTES)
+        is_crowded = would_fit_uncrowded and used + room < fair_bytes
+        if is_crowded:
+            self._crowded_below_bytes = min(fair_bytes, used + needed_bytes + RESERVE_BYTES)
+        self._allowance_bytes = 0
+        return OutOfMemory(needed_bytes, room, limit, is_crowded)
+
+    def _make_room(self, needed_bytes: int) -> int:
+        deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
+        while (room := room_bytes(reusable_bytes=_free_unused_memory())) < needed_bytes:
+            if time.monotonic() >= deadline_s:
+                raise self.refusal(needed_bytes)
+            time.sleep(WAIT_FOR_ROOM_S / 4)
+        return room
+
+    def _used_bytes(self) -> int:
+        return max(0, _resident_bytes() - self._idle_bytes)
+
+
+class _HeapStatistics(ctypes.Structure):
+    """glibc's `struct mallinfo2`."""
+
+    _fields_ = (("before", 8 * ctypes.c_size_t), ("free_bytes", ctypes.c_size_t), ("after", ctypes.c_size_t))
+
+
+def _free_unused_memory() -> int:
+    """Give the system back all that can be given. Returns the address space that the heap keeps for reuse."""
+    gc.collect()
+    libc = ctypes.CDLL(None)
+    if not hasattr(libc, "mallinfo2"):
+        return 0
+    libc.malloc_trim(0)
+    libc.mallinfo2.restype = _HeapStatistics
+    return int(libc.mallinfo2().free_bytes)
+
+
+def _resident_bytes() -> int:
+    return int(psutil.Process().memory_info().rss)
+
+
+def _address_room() -> int:
+    limit, _ = resource.getrlimit(resource.RLIMIT_AS)
+    return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
+
+
+def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
+    """The limit and the use of each control group that has a limit: the process's own, and any above it."""
     for line in _read(root / "proc/self/cgroup").splitlines():
         _, controllers, name = line.split(":", 2)
         if controllers and "memory" not in controllers.split(","):
@@ -50,7 +165,7 @@ def _cgroup_rooms(root: Path) -> Iterator[int]:
             if limit.isdigit() and int(limit) < 2**60:
                 counts = dict(row.split() for row in _read(folder / "memory.stat").splitlines())
                 used = int(_read(folder / use_file) or 0) - int(counts.get(cache_key, 0))
-                yield int((1 - RESERVE_SHARE) * int(limit)) - used
+                yield int(limit), used
 
 
 def _read(path: Path) -> str:

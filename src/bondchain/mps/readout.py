@@ -48,6 +48,10 @@ class Piece(Struct, frozen=True, eq=False, gc=False):
     arrays: tuple[Array, ...] = ()
     data: bytes = b""
 
+    @property
+    def nbytes(self) -> int:
+        return len(self.data) + sum(array.nbytes for array in self.arrays)
+
 
 def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
     """Where to read, ascending. The last is the depth. It is quick however much the request asks for."""
@@ -99,6 +103,13 @@ class Reader:
         reading, _, kind = pieces[0].step.partition(" ")
         first = min(pieces, key=lambda piece: piece.slot)
         return 3e-5 + (0 if reading == "verdict" else self._readings[reading].cost_s(kind, first))
+
+    def workspace_bytes(self, pieces: Sequence[Piece]) -> int:
+        """The most memory that the step needs beyond its pieces."""
+        reading, _, kind = pieces[0].step.partition(" ")
+        first = min(pieces, key=lambda piece: piece.slot)
+        copies = sum(piece.nbytes for piece in pieces)  # Of arrays that are not aligned, and of findings.
+        return copies + (0 if reading == "verdict" else self._readings[reading].workspace_bytes(kind, first))
 
     def run(self, pieces: Sequence[Piece], threads: int = 1) -> list[Piece] | Point:
         """Run one step. Its bits depend neither on the order of the pieces nor on `threads`."""
@@ -210,6 +221,20 @@ class _Reading:
                 return self._plan.lanes[int(number)].cost_s(first.site, first.arrays[0])
             case _:
                 return 2 * environment.product_cost_s(len(first.arrays[0]), first.arrays[0])
+
+    def workspace_bytes(self, kind: str, first: Piece) -> int:
+        """An environment is as large as its bond squared, however small the site next to it is."""
+        match kind.split():
+            case ["gather"] | ["digest"]:
+                return 0
+            case ["cut"]:
+                return 8 * first.arrays[0].nbytes  # Two factors, their product, and LAPACK's scratch.
+            case ["lane", number]:
+                tensor = first.arrays[0]
+                cargo_bytes = self._plan.lanes[int(number)].cargo_bytes(max(tensor.shape))
+                return 5 * cargo_bytes + 4 * tensor.nbytes  # Shots carry both outcomes before they choose.
+            case _:
+                return environment.crossing_bytes(first.arrays[0], rightwards=kind == "left")
 
     def run(self, kind: str, pieces: Sequence[Piece], threads: int) -> list[Piece] | Point:
         layer, index = pieces[0].layer, pieces[0].site

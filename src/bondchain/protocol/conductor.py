@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.protocol.balancer import Balancer, Move, Worker
+from bondchain.protocol.blame import Blame, Reach, why_isolated
 from bondchain.protocol.checkpoints import Checkpoints
 from bondchain.protocol.custody import Errands, name_sites
 from bondchain.protocol.files import work_name
@@ -57,7 +58,8 @@ class Conductor:
     ) -> None:
         self._program, self._readings, self._roster = program, readings, roster
         self.errands = Errands(roster)
-        self.watch = Watch(roster)
+        self.watch = Watch(run.id, roster)
+        self._blame = Blame(roster)
         self.timeline = Timeline(frames)
         self.trouble: Trouble | None = None
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
@@ -68,6 +70,7 @@ class Conductor:
         self._useful = -RECONSIDER_SIZE_S, 1  # When it was last asked how many threads would help, and that.
         self._attempt = run.attempt  # That `progress` is about.
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
+        self._started_on = self._granted  # The nodes that the attempt could use when it began.
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else _newest(saved)
         self._begin_progress(layer, starting_shards(run, saved, serial) or (), run.computed_s)
         self._state_bytes_bound = _most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
@@ -85,6 +88,7 @@ class Conductor:
             self.progress.state_bytes,
             self._state_bytes_bound,
             self._granted,
+            self._blame.isolation(run),
         )
 
     def observe(self, run: Run, saved: Saved) -> None:
@@ -125,15 +129,32 @@ class Conductor:
     def decide(self, draft: Draft, workers: list[Worker]) -> None:
         self.errands.begin()
         self._granted = tuple(worker.name for worker in workers)
+        workers = self._usable(draft.run, workers)
         trouble = self._steer(draft, draft.run.plan, workers) if draft.run.plan else None
         if draft.run.phase == "active" and draft.run.plan is None:
             self._suspending = False
-            if trouble:  # Its suspects were shunned after these workers were granted.
-                trusted = {worker.name for worker in self._roster.workers()}
-                workers = [worker for worker in workers if worker.name in trusted]
-            trouble = self._start(draft, workers) if workers else self._why_no_workers(draft.run)
+            if trouble is None:  # Else wait a tick: who is suspected may change who gets which nodes.
+                trouble = self._try_to_start(draft, workers)
         if draft.run.phase == "active":
             self._tell_of(draft, trouble)
+
+    def _usable(self, run: Run, workers: list[Worker]) -> list[Worker]:
+        if not self._roster.isolated:
+            return workers
+        members = run.plan.members if run.plan else ()
+        return [each for each in workers if each.name in members or self._roster.may_join(run.id, each.name)]
+
+    def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:
+        if self._blame.is_backing_off:
+            return Trouble(f"waiting to try again, after {why_isolated(draft.run.suspicion)}")
+        if draft.run.suspicion.is_isolated and len(workers) < len(self._granted):
+            return None  # It may need them all, and other runs have yet to leave some.
+        return self._start(draft, workers) if workers else self._why_no_workers(draft.run)
+
+    def _reach(self, saved: Saved) -> Reach:
+        read_count = bisect_right(self._readings, saved.read_through)
+        next_reading = self._readings[read_count : read_count + 1]
+        return Reach(min([self.progress.slowest, *next_reading]), self.progress.front)
 
     def _steer(self, draft: Draft, plan: Plan, workers: list[Worker]) -> Trouble | None:
         """Save what the attempt has made. Then finish it, give it up, or see that it goes on well."""
@@ -159,6 +180,8 @@ class Conductor:
             self._heed(draft, trouble)
             return trouble
 
+        if draft.run.suspicion.lost_attempts:
+            self._blame.see_progress(draft, self._reach(draft.saved))
         self._release_leavers(draft, plan, reports)
         is_loaded = _has_loaded(plan, reports)
         self._suspending = is_loaded and not workers
@@ -193,10 +216,11 @@ class Conductor:
         draft.end("done")
 
     def _heed(self, draft: Draft, trouble: Trouble) -> None:
-        if trouble.fatal:
-            draft.end("failed", trouble.reason)
-        elif trouble.give_up:
+        if trouble.give_up:
             self._end_attempt(draft, trouble.reason)
+        if trouble.loss:
+            had_throughout = tuple(name for name in self._started_on if name in self._granted)
+            self._blame.see_loss(draft, trouble.loss, self._reach(draft.saved), had_throughout)
 
     def _end_attempt(self, draft: Draft, restart_reason: str) -> None:
         self._restart_reason = restart_reason
@@ -226,7 +250,8 @@ class Conductor:
             part.node: self._member(part.node, version, (part.start, part.stop))
             for part in move.layout.ranges
         }
-        self._attempt = attempt
+        self._attempt, self._started_on = attempt, tuple(worker.name for worker in workers)
+        self._blame.see_start()
         plan = Plan(attempt, version, serial, layer, saved.read_through, epoch, move.layout, members)
         arithmetic = roster.nodes[workers[0].name].identity.arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"

@@ -276,6 +276,7 @@ class Coordinator:
     def _grant_nodes(self, term: Term) -> dict[str, list[Worker]]:
         runs, workers = term.ledger.runs, self.roster.workers()
         claims = [each.claim(runs[name]) for name, each in term.conductors.items() if not runs[name].held]
+        self.roster.isolated = frozenset(claim.run for claim in claims if claim.isolation)
         kinds = {worker.name: self.roster.nodes[worker.name].identity.arithmetic for worker in workers}
         return term.scheduler.grant(self.clock.now_s, claims, workers, kinds)
 

@@ -1,9 +1,10 @@
 """The events that state machines hear and the effects that they ask for."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import KW_ONLY, dataclass
 from typing import Any
 
+from bondchain.protocol.failures import Spot
 from bondchain.protocol.files import Files
 from bondchain.protocol.messages import Message
 
@@ -24,6 +25,9 @@ class Job:
     work: Callable[[Files], Any]
     done: Callable[[Any], None]
     failed: Callable[[Exception], None]
+    _: KW_ONLY
+    memory_bytes: int = 0  # The most that `work` allocates. Its result is OutOfMemory if that cannot be had.
+    spot: Spot | None = None  # Where in a run it works, should it fail or take the process down.
 
 
 @dataclass(slots=True, eq=False)
@@ -31,7 +35,14 @@ class Task(Job):
     """A job that needs a core. A node never has more tasks under way than it has threads."""
 
     cost_s: float = 0.0  # By the model.
-    memory_bytes: int = 0
+
+
+@dataclass(slots=True)
+class LogBug:
+    """Our code raised an exception about one run. That has been contained; log its traceback."""
+
+    run: str
+    error: Exception
 
 
 @dataclass(slots=True)
@@ -51,6 +62,8 @@ class Tick:
     monotonic_s: float
     wall_s: float = 0.0  # The date. It may be wrong, and may jump.
     task_cpu_s: float = 0.0  # CPU time of the threads that run tasks.
+    memory_bytes: int | None = None  # What a node may use now, if that was measured.
+    is_crowded: bool = False  # Other programs have taken the node's memory.
 
 
 class Clock:

@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
+from bondchain.protocol.failures import Suspicion
 from bondchain.protocol.files import content_of, input_name, size_of
 from bondchain.protocol.layout import Layout
 
@@ -124,6 +125,7 @@ class Run(Struct, frozen=True):
     held: bool = False  # Its owner has suspended it.
     computed_s: float = 0.0  # A recent reading of its WorkClock, for the next leader.
     forgotten: int = 0  # How many of its first events have been dropped from the history.
+    suspicion: Suspicion = Suspicion()
     # Each of these is the last number given out.
     attempt: int = 0
     version: int = 0

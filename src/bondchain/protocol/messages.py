@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from bondchain.mps.readout import Piece
 from bondchain.mps.site import Array, Site
+from bondchain.protocol.failures import Death, Failure
 from bondchain.protocol.files import Want
 from bondchain.protocol.ledger import Inputs, Plan, SavedPoint, Shard
 
@@ -85,8 +86,7 @@ class RunReport(Struct, frozen=True, eq=False):
     points: tuple[SavedPoint, ...]  # Written here, and not yet known to be saved.
     traffic: dict[str, tuple[int, int]]  # Parcels sent to each peer and received from it.
     unanswered_s: dict[str, float]
-    failure: str
-    fatal: bool  # The failure would only happen again.
+    failure: Failure | None
 
 
 class Report(Struct, frozen=True, eq=False, tag=True):
@@ -101,6 +101,9 @@ class Report(Struct, frozen=True, eq=False, tag=True):
     disk_errors: int
     disk_error: str
     leaving: bool = False  # It is about to be stopped, and asks to be relieved of its work.
+    memory_bytes: int | None = None  # What it may use now, if that has been measured since it started.
+    is_crowded: bool = False  # Other programs have taken its memory, so it should be given no work.
+    last_death: Death | None = None  # Of the process before this one.
 
 
 class Traveller(Struct, eq=False, gc=False, tag=True):

@@ -13,7 +13,9 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from bondchain.protocol.effects import Clock, Done, Host, Job, Send, Task, Tick
+from bondchain.errors import OutOfMemory
+from bondchain.protocol.effects import Clock, Done, Host, Job, LogBug, Send, Task, Tick
+from bondchain.protocol.failures import Death
 from bondchain.protocol.keeper import Keeper
 from bondchain.protocol.messages import Assignment, Chores, Envelope, Identity, Message, Orders, Report, Stamp
 from bondchain.protocol.part import Part
@@ -27,7 +29,7 @@ class Quit:
     """End the process, so that it is started afresh: one of its threads hangs."""
 
 
-Effect = Send | Job | Quit
+Effect = Send | Job | LogBug | Quit
 
 
 @dataclass(slots=True)
@@ -37,8 +39,11 @@ class _Running:
 
 
 class Node:
-    def __init__(self, identity: Identity, coordinators: Sequence[str]) -> None:
-        self.identity, self._coordinators = identity, coordinators
+    def __init__(
+        self, identity: Identity, coordinators: Sequence[str], last_death: Death | None = None
+    ) -> None:
+        self.identity, self._coordinators, self._last_death = identity, coordinators, last_death
+        self._memory_bytes, self._is_crowded = identity.memory_bytes, False
         self.parts: dict[str, Part] = {}
         self._keeper: Keeper | None = None
         self._clock = Clock()
@@ -81,8 +86,13 @@ class Node:
         """Trouble in one run, such as a program that rots on the disk, is no reason to fail the others."""
         try:
             action()
-        except (OSError, AssertionError) as error:
-            part.fail(error)
+        except Exception as error:
+            self._contain(part, error)
+
+    def _contain(self, part: Part, error: Exception) -> None:
+        part.fail(error)
+        if not isinstance(error, OSError | MemoryError):
+            self._effects.append(LogBug(part.run, error))
 
     def _finish(self, done: Done) -> None:
         job = done.job
@@ -92,6 +102,8 @@ class Node:
             done.deliver()
         elif self.parts.get(part.run) is not part:
             return
+        elif job.spot and isinstance(done.result, Exception):
+            self._job_failed(part, done, running)
         elif segment := part.segment:
             before_s = segment.modelled_s
             self._guarded(part, done.deliver)
@@ -101,6 +113,28 @@ class Node:
         elif job.label == "load":
             self._guarded(part, done.deliver)
             self._open_early()
+
+    def _job_failed(self, part: Part, done: Done, running: _Running | None) -> None:
+        """When memory runs out, the run that uses most gives way, whichever run's job was refused."""
+        job, error = done.job, done.result
+        if job.label == "load" and isinstance(error, OSError):
+            done.deliver()
+        elif running and not part.segment:
+            return  # Another of its tasks has failed already.
+        elif isinstance(error, OutOfMemory) and (larger := self._larger_than(part, error.needed_bytes)):
+            larger.fail(error)
+            if running:
+                self._running[job] = _Running(part, self._clock.now_s)
+            else:
+                self._owners[job] = part
+            self._effects.append(job)
+        else:
+            part.fail(error, job.spot)
+
+    def _larger_than(self, part: Part, needed_bytes: int) -> Part | None:
+        """The part that holds most, if that is more than this one would have with what it needs."""
+        largest = max(self.parts.values(), key=Part.held_bytes)
+        return largest if largest.held_bytes() > part.held_bytes() + needed_bytes else None
 
     def _open(self, envelope: Envelope, arrived_s: float) -> None:
         part = self.parts.get(envelope.run)
@@ -162,6 +196,8 @@ class Node:
     def _tick(self, tick: Tick) -> None:
         self._clock.advance(tick)
         now_s = self._clock.now_s
+        if tick.memory_bytes is not None:
+            self._memory_bytes, self._is_crowded = tick.memory_bytes, tick.is_crowded
         if tick.task_cpu_s > self._task_cpu_s:
             self._task_cpu_s, self._computed_at_s = tick.task_cpu_s, now_s
         for part in self.parts.values():
@@ -198,7 +234,12 @@ class Node:
             self._turn += 1
             part, segment = ready[self._turn % len(ready)]
             share = max(1, threads // (len(self._running) + sum(each.ready_count for _, each in ready)))
-            if task := segment.next_task(threads, share):
+            try:
+                task = segment.next_task(threads, share)
+            except Exception as error:
+                self._contain(part, error)
+                continue
+            if task:
                 self._running[task] = _Running(part, self._clock.now_s)
                 self._effects.append(task)
 
@@ -218,6 +259,9 @@ class Node:
             self._disk_errors,
             self._disk_error,
             self._leaving_since_s is not None,
+            memory_bytes=self._memory_bytes,
+            is_crowded=self._is_crowded,
+            last_death=self._last_death,
         )
         if self._orders is None or now_s - self._told_all_s >= TELL_ALL_EVERY_S:
             self._told_all_s = now_s

@@ -10,7 +10,8 @@ from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader, Request
 from bondchain.mps.site import Site, read_sites, zero_site
 from bondchain.protocol.effects import Host, Job, Send
-from bondchain.protocol.files import Files, work_name
+from bondchain.protocol.failures import Failure, Spot, classify
+from bondchain.protocol.files import Files, size_of, work_name
 from bondchain.protocol.ledger import Inputs, Shard
 from bondchain.protocol.link import Link
 from bondchain.protocol.messages import Assignment, Envelope, Packet, Parcel, RunReport, Traveller
@@ -39,6 +40,10 @@ def _load(
     return program, reader, sites
 
 
+def _share_of(shard: Shard, wanted: range) -> float:
+    return sum(site in wanted for site in shard.sites) / len(shard.sites)
+
+
 class Part:
     def __init__(self, name: str, assignment: Assignment, host: Host) -> None:
         assert assignment.plan is not None and assignment.inputs is not None
@@ -48,7 +53,7 @@ class Part:
         self.joined = self.plan.members[name].joined
         self.segment: Segment | None = None  # Until the sites are loaded, and again after a failure.
         self._links: dict[tuple[str, int], Link] = {}
-        self._failure: Exception | None = None
+        self._failure: Failure | None = None
         self._load_at_s: float | None = 0.0
         self._shards = assignment.shards
 
@@ -91,9 +96,13 @@ class Part:
                 if packet := link.tick(self._host.clock.now_s):
                     self._post(peer, packet)
 
-    def fail(self, error: Exception) -> None:
-        """Give up the attempt. The leader will start another, or end the run."""
-        self._failure, self.segment = self._failure or error, None
+    def held_bytes(self) -> int:
+        return self.segment.held_bytes() if self.segment else 0
+
+    def fail(self, error: Exception, spot: Spot | None = None) -> None:
+        """Give up the attempt, and let go of its sites. The leader will start another, or end the run."""
+        self._failure = self._failure or classify(error, spot, self.held_bytes())
+        self.segment, self._load_at_s = None, None
         self._host.on_news()
 
     def close(self) -> None:
@@ -108,7 +117,6 @@ class Part:
         ]
         snapshot = segment.snapshot if segment else None
         links = {peer: link for (peer, _), link in self._links.items()}
-        failure = self._failure
         return RunReport(
             run=self.run,
             attempt=self.plan.attempt,
@@ -128,8 +136,7 @@ class Part:
             points=segment.points.written if segment else (),
             traffic={peer: (link.sent, link.received) for peer, link in links.items()},
             unanswered_s={peer: s for peer, link in links.items() if (s := link.unanswered_s(now_s))},
-            failure="" if failure is None else str(failure) or type(failure).__name__,
-            fatal=not isinstance(failure, OSError | None),
+            failure=self._failure,
         )
 
     def _try_to_load(self) -> None:
@@ -138,9 +145,16 @@ class Part:
         self._load_at_s = None
         wanted = range(*self.plan.members[self._name].loads)
         work = partial(_load, self.run, self._inputs, self._shards, wanted, self.plan.start_layer)
-        self._host.emit(Job("load", work, self._loaded, self._not_loaded))
+        size_bytes = sum(size_of(shard.file) * _share_of(shard, wanted) for shard in self._shards)
+        layer, last_site = self.plan.start_layer, self.plan.layout.ranges[-1].stop - 1
+        spot = Spot(self.run, "load", 0, last_site, layer, layer)
+        self._host.emit(
+            Job("load", work, self._loaded, self._not_loaded, memory_bytes=int(size_bytes), spot=spot)
+        )
 
     def _loaded(self, loaded: tuple[Program, Reader, list[Site]]) -> None:
+        if self._failure:
+            return
         program, reader, sites = loaded
         self.segment = segment = Segment(
             self.run,
@@ -158,11 +172,9 @@ class Part:
             segment.receive(Traveller(site))
         self._host.on_news()
 
-    def _not_loaded(self, error: Exception) -> None:
-        if isinstance(error, OSError):
-            self._load_at_s = self._host.clock.now_s + RETRY_LOAD_S
-        else:
-            self.fail(error)
+    def _not_loaded(self, _: Exception) -> None:
+        """A file is missing or damaged. The node deals with all other errors."""
+        self._load_at_s = None if self._failure else self._host.clock.now_s + RETRY_LOAD_S
 
     def _link(self, peer: str) -> Link:
         key = peer, self.plan.members[peer].joined

@@ -28,9 +28,14 @@ class KnownNode:
     def identity(self) -> Identity:
         return self.report.identity
 
+    @property
+    def memory_bytes(self) -> int:
+        measured = self.report.memory_bytes
+        return self.identity.memory_bytes if measured is None else measured
+
     def as_worker(self) -> Worker:
         who, report = self.identity, self.report
-        return Worker(who.name, who.machine, who.threads, who.memory_bytes, report.modelled_s, report.busy_s)
+        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.modelled_s, report.busy_s)
 
 
 @dataclass(slots=True)
@@ -60,6 +65,8 @@ class Roster:
     machines: dict[str, Machine] = field(default_factory=dict)
     files_version: int = 0  # Rises whenever what is known about files changes.
     highest_term: int = 0  # That any node has had orders from.
+    stray_kill_s: float = -1.0  # When a node was last found killed although it had no job under way.
+    isolated: frozenset[str] = frozenset()  # The runs that may share no node with another.
     _names: dict[str, dict[str, dict[str, None]]] = field(default_factory=dict)  # By content, then machine.
     _serial: int = 0
 
@@ -84,6 +91,8 @@ class Roster:
         if node is None or node.identity.incarnation != identity.incarnation:
             if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
                 return
+            if node and (death := report.last_death) and death.was_killed and not death.spots:
+                self.stray_kill_s = now_s
             lives = node.earlier_lives | {node.identity.incarnation} if node else frozenset()
             node = self.nodes[identity.name] = KnownNode(report, runs, now_s, lives)
         elif report.serial <= node.report.serial:
@@ -144,10 +153,16 @@ class Roster:
         trusted = [
             node
             for node in able
-            if node.shunned_until_s <= self.clock.now_s and not self.spared(node.identity.machine)
+            if node.shunned_until_s <= self.clock.now_s
+            and not (node.report.is_crowded or self.spared(node.identity.machine))
         ]
         in_line = sorted(trusted or able, key=lambda node: _place_in_line(node.identity))
         return [node.as_worker() for node in in_line]
+
+    def may_join(self, run: str, node: str) -> bool:
+        """An isolated run and the others each wait until the other side has left the node."""
+        others = self.nodes[node].runs.keys() - {run}
+        return not others if run in self.isolated else self.isolated.isdisjoint(others)
 
     def spared(self, machine: str) -> bool:
         return self.machines[machine].spared_until_s > self.clock.now_s

@@ -7,6 +7,9 @@ Three steps, for each group of nodes with the same arithmetic:
    suspended, but none before it has had its turn.
 2. Shares. The threads that are left go bit by bit to whichever owner has least, counting past use.
 3. Nodes. Runs keep the nodes they have, as far as their shares go. Small runs share nodes; large ones do not.
+
+A run that is isolated (blame.py) gets whole nodes. All other runs, the *crowd*, share the rest.
+If there are too few nodes for that, the isolated runs and the crowd take turns.
 """
 
 import heapq
@@ -26,6 +29,11 @@ SMALL_THREADS = 8  # An owner's runs that can use no more than this go before th
 RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
 
 
+class Isolation(Struct, frozen=True):
+    avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
+    least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
+
+
 class Claim(Struct, frozen=True):
     """A confirmed, unfinished run."""
 
@@ -38,6 +46,7 @@ class Claim(Struct, frozen=True):
     state_bytes: int  # The size of its state now.
     state_bytes_bound: int  # The most that its state could ever take. It may never get there.
     nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
+    isolation: Isolation | None = None
 
 
 class Scheduler:
@@ -48,6 +57,7 @@ class Scheduler:
         self._held: dict[str, float] = {}  # Threads, by owner.
         self._usage: dict[str, float] = {}  # The same, averaged over the recent past.
         self._started_s: dict[str, float] = {}  # By run.
+        self._turns: dict[str, Turns] = {}  # By arithmetic, while a run is isolated.
 
     def grant(
         self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker], arithmetic: dict[str, str]
@@ -70,9 +80,15 @@ class Scheduler:
         had_turn = {run for run, started_s in self._started_s.items() if now_s - started_s >= TURN_S}
         for group, members in groups.items():
             shares = _Shares(queues[group], members, self._usage, had_turn).divide()
-            grants |= _place(shares, members)
+            if any(claim.isolation for claim in shares):
+                turns = self._turns.setdefault(group, Turns())
+                grants |= _place_apart(shares, members, turns, now_s)
+            else:
+                self._turns.pop(group, None)
+                grants |= _place(shares, members)
             for claim, share in shares.items():
-                self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
+                if claim.run in grants:
+                    self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
         self._started_s = {run: self._started_s.get(run, now_s) for run in grants}
         return grants
 
@@ -188,6 +204,75 @@ def _threads(workers: Sequence[Worker]) -> int:
 
 def _queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
     return -claim.priority, not claim.nodes, claim.useful_threads > SMALL_THREADS, claim.submitted_s
+
+
+class Turns:
+    """The order in which isolated runs and the crowd may pick nodes. Its head goes last after each turn."""
+
+    CROWD = ""
+
+    def __init__(self) -> None:
+        self._line: list[str] = []
+        self._head_since_s = 0.0
+
+    def order(self, parties: list[str], now_s: float) -> list[str]:
+        line = [party for party in self._line if party in parties]
+        line += [party for party in parties if party not in line]
+        if line[:1] != self._line[:1] or len(line) == 1:
+            self._head_since_s = now_s
+        elif now_s - self._head_since_s >= TURN_S:
+            line, self._head_since_s = [*line[1:], line[0]], now_s
+        self._line = line
+        return line
+
+
+def _place_apart(
+    shares: dict[Claim, float], workers: list[Worker], turns: Turns, now_s: float
+) -> dict[str, list[Worker]]:
+    """Give each isolated run nodes of its own, and the crowd those that are left."""
+    isolated = {claim.run: claim for claim in shares if claim.isolation}
+    crowd = {claim: share for claim, share in shares.items() if not claim.isolation}
+    line = turns.order([*isolated, *([Turns.CROWD] if crowd else [])], now_s)
+    if len(workers) > 1 and not any(map(_least_threads_alone, isolated.values())):
+        if len(line) <= len(workers):
+            line = sorted(line)  # All can be served, so nobody needs to move when the turn changes.
+        line = sorted(line, key=lambda party: party != Turns.CROWD)  # Suspects do not shut newcomers out.
+    in_use = Counter(name for claim in shares for name in claim.nodes)
+    free, grants = list(workers), {}
+    kept_for_crowd = 0
+    for place, party in enumerate(line):
+        available = len(free) - kept_for_crowd
+        if party == Turns.CROWD:
+            kept_for_crowd = 1
+        elif available > 0:
+            claim, parties_after = isolated[party], len(line) - place - 1
+            is_last = not crowd and not parties_after
+            share = math.inf if is_last else shares[claim]
+            usual = max(1, available - parties_after)
+            grants[party] = _pick_nodes(claim, share, free, in_use, usual)[:available]
+            free = [worker for worker in free if worker not in grants[party]]
+    return grants | (_place(crowd, free) if free else {})
+
+
+def _least_threads_alone(claim: Claim) -> int:
+    return claim.isolation.least_threads if claim.isolation else 0
+
+
+def _pick_nodes(
+    claim: Claim, share: float, free: list[Worker], in_use: Counter[str], usual_count: int
+) -> list[Worker]:
+    """Nodes for an isolated run: first its own, then empty ones. Past `usual_count` only for their memory."""
+    assert claim.isolation is not None
+    allowed = [worker for worker in free if worker.name not in claim.isolation.avoided] or free
+    picked: list[Worker] = []
+    threads = 0
+    for worker in sorted(allowed, key=lambda each: (each.name not in claim.nodes, in_use[each.name])):
+        is_owed = len(picked) < usual_count and share - threads > worker.threads * 0.75
+        if picked and not is_owed and threads >= claim.isolation.least_threads:
+            break
+        picked.append(worker)
+        threads += worker.threads
+    return picked
 
 
 def _place(shares: dict[Claim, float], workers: list[Worker]) -> dict[str, list[Worker]]:

@@ -15,6 +15,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.readout import Piece, Point, Reader
 from bondchain.mps.site import Site
 from bondchain.protocol.effects import Host, Task
+from bondchain.protocol.failures import Spot
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import Carried, Parcel, Traveller
 from bondchain.protocol.snapshots import Points, Snapshot
@@ -66,6 +67,12 @@ class Segment:
     @property
     def ready_count(self) -> int:
         return len(self._ready) + len(self._ready_steps)
+
+    def held_bytes(self) -> int:
+        """The sites and the pieces of readings that are here."""
+        steps = [*self._gathering.values(), *self._ready_steps]
+        site_bytes = sum(traveller.site.tensor.nbytes for traveller in self.travellers())
+        return site_bytes + sum(piece.nbytes for pieces in steps for piece in pieces)
 
     def adopt(self, plan: Plan) -> None:
         """Look again at all that rests here. A site that is inside a task moves when the task ends."""
@@ -180,6 +187,8 @@ class Segment:
                 traveller.site = site
                 self._place(traveller)
 
+        # The batch ends when its time is up. Allow for a core that is several times as fast as the model.
+        layer_count = int(8 * budget_s / cost_s / len(block))
         self.running_tasks += 1
         return Task(
             "gates",
@@ -187,7 +196,8 @@ class Segment:
             done,
             self._fail,
             cost_s,
-            workspace_bytes(left, right, truncation.cutoff),
+            memory_bytes=workspace_bytes(left, right, truncation.cutoff),
+            spot=Spot(self._run, "gates", first, last, layer, min(layer + layer_count, until_layer - 1)),
         )
 
     def _budget_s(self, bond: int, layer_s: float) -> float:
@@ -239,9 +249,15 @@ class Segment:
                 self._place_pieces(outcome)
 
         self.running_tasks += 1
-        size = sum(array.nbytes for piece in pieces for array in piece.arrays)
+        site, layer = pieces[0].site, pieces[0].layer
         return Task(
-            "reading", lambda _: reader.run(pieces, share), done, self._fail, reader.cost_s(pieces), size
+            "reading",
+            lambda _: reader.run(pieces, share),
+            done,
+            self._fail,
+            reader.cost_s(pieces),
+            memory_bytes=reader.workspace_bytes(pieces),
+            spot=Spot(self._run, "reading", site, site, layer, layer),
         )
 
     def _end_task(self) -> None:

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
 from bondchain.protocol.ledger import MachineState, Run, Saved
 from bondchain.protocol.progress import Progress
@@ -147,6 +148,8 @@ def _state(run: Run, roster: Roster, trouble: Trouble | None, stale: str) -> tup
         return "running", ""
     if run.held:
         return "paused", "suspended on request; `bondchain resume` lets it go on"
+    if run.suspicion.is_isolated:
+        return "queued", "waiting for nodes of its own"
     return "queued", "suspended to make room" if run.attempt else "waiting for nodes"
 
 
@@ -207,7 +210,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
             NodeStatus(
                 name,
                 who.threads,
-                who.memory_bytes,
+                node.memory_bytes,
                 who.arithmetic,
                 responsive,
                 tuple(run for run in node.runs if responsive and (visible is None or run in visible)),
@@ -254,6 +257,13 @@ def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
         for name, machine in roster.machines.items()
         if machine.disk_error and roster.spared(name)
     ]
+    if run.suspicion.is_isolated:
+        why = why_isolated(run.suspicion)
+        warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")
+    if crowded := [name for name, node in roster.nodes.items() if node.report.is_crowded]:
+        warnings.append(
+            f"other programs have taken the memory of {', '.join(crowded)}, so work goes elsewhere"
+        )
     identities = [node.identity for node in roster.nodes.values() if node.identity.threads]
     if unlike := sorted({who.machine for who in identities if run.arithmetic not in (None, who.arithmetic)}):
         warnings.append(

@@ -5,8 +5,9 @@ Patience doubles after each stall, so that a run which is merely far slower than
 """
 
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+from bondchain.protocol.blame import Loss
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
@@ -21,12 +22,12 @@ class Trouble:
     reason: str
     unreachable: tuple[str, ...] = ()
     give_up: bool = False
-    fatal: bool = False
+    loss: Loss | None = None  # Set if the attempt is given up for something that the run may have caused.
 
 
 class Watch:
-    def __init__(self, roster: Roster) -> None:
-        self._roster = roster
+    def __init__(self, run: str, roster: Roster) -> None:
+        self._run, self._roster = run, roster
         self._stalls = 0
         self._signs_of_life: object = None
         self._steps: dict[str, tuple[int, int]] = {}  # The last life of each member that got anything done.
@@ -70,12 +71,23 @@ class Watch:
         for name, member in plan.members.items():
             node = roster.nodes.get(name)
             if node and node.identity.incarnation != member.incarnation and roster.responsive(name):
-                return Trouble(f"{name} was restarted", give_up=True)
-            if name in reports and reports[name].failure:
-                return Trouble(f"{name}: {reports[name].failure}", give_up=True, fatal=reports[name].fatal)
+                return self._restarted(name, member.incarnation)
+            if name in reports and (failure := reports[name].failure):
+                loss = None if failure.kind == "disk" else Loss(name, failure)
+                return Trouble(f"{name}: {failure.text}", give_up=True, loss=loss)
             if name in reports and node and node.report.stuck:
-                return self._stall(f"{name} answers, but makes no progress", ())
+                return replace(self._stall(f"{name} answers, but makes no progress", ()), loss=Loss(name))
         return self.check_silence(plan)
+
+    def _restarted(self, name: str, incarnation: int) -> Trouble:
+        """If the node died in another run's task and in none of ours, this run is only a bystander."""
+        death = self._roster.nodes[name].report.last_death
+        if death is None or death.incarnation != incarnation or not death.spots:
+            loss: Loss | None = Loss(name)
+        else:
+            failure = death.failure_of(self._run)
+            loss = Loss(name, failure) if failure else None
+        return Trouble(f"{name} was restarted", give_up=True, loss=loss)
 
     def check_silence(self, plan: Plan) -> Trouble | None:
         """Changes nothing, so a status can ask while the leader waits for a slow store."""
@@ -84,7 +96,9 @@ class Watch:
         if not silent:
             return None
         give_up = max(map(roster.silence_s, silent)) > roster.grace_s
-        return Trouble(f"no answer from {_listed(silent)}", silent, give_up)
+        return Trouble(
+            f"no answer from {_listed(silent)}", silent, give_up, Loss(silent[0]) if give_up else None
+        )
 
     def _check_links(self, reports: dict[str, RunReport]) -> Trouble | None:
         """A cut is timed from when we first see it: with no leader, a peer may only have lacked the plan."""

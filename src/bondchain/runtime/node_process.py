@@ -18,22 +18,25 @@ from typing import NoReturn
 
 import zmq
 
+from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.gate import single_threaded
-from bondchain.mps.memory import ensure_room
-from bondchain.protocol.effects import Done, Job, Send, Task, Tick
+from bondchain.mps.memory import Budget
+from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
+from bondchain.protocol.failures import Spot
 from bondchain.protocol.messages import Identity, Message
 from bondchain.protocol.node import Node
 from bondchain.runtime.config import Config, Machine, host_port
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_curve
-from bondchain.runtime.supervisor import Notice, crash_on_error
+from bondchain.runtime.recorder import Recorder
+from bondchain.runtime.supervisor import Notice, crash_on_error, inheritance
 from bondchain.runtime.transfer import fetch_file, serve_files
 from bondchain.runtime.wire import Inbox, Network, Outbox
 
 TICK_S = 0.04
 IDLE_TICK_S = 0.2
 DISK_THREADS = 8
-UNCHECKED_TASK_BYTES = 2**29  # Look at the free memory each time that tasks have worked through this much.
+MEASURE_MEMORY_EVERY_S = 0.5
 _M_ARENA_MAX = -8
 
 log = logging.getLogger(__name__)
@@ -71,14 +74,16 @@ class NodeProcess:
             guest=machine.guest,
             rack=machine.rack or "",
         )
-        self._node = Node(identity, [host_port(each.host, each.port) for each in config.coordinators])
+        self._budget, self._measured_s = Budget(memory_bytes), 0.0
+        self._recorder = Recorder(inheritance(), identity.incarnation)
+        coordinators = [host_port(each.host, each.port) for each in config.coordinators]
+        self._node = Node(identity, coordinators, self._recorder.last_death)
         self._lock = threading.Lock()
         self._tasks: SimpleQueue[Task] = SimpleQueue()
         self._workers = [
             threading.Thread(target=self._work, name="worker", daemon=True) for _ in range(threads)
         ]
         self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
-        self._unchecked_bytes = 0
 
     def run(self, notice: Notice | None = None) -> NoReturn:
         log.info("listening on %s with arithmetic %s", self._inbox.address, self._node.identity.arithmetic)
@@ -90,12 +95,19 @@ class NodeProcess:
                 wait_s = ticked_s + (TICK_S if self._node.parts else IDLE_TICK_S) - time.monotonic()
                 if wait_s < 0.001:
                     ticked_s = time.monotonic()
-                    self._feed(Tick(ticked_s, task_cpu_s=self._task_cpu_s()))
+                    self._feed(self._tick(ticked_s))
                     if notice and notice.is_given:
                         with self._lock:
                             notice.answer(self._node.identity.name, self._node.leave())
                 elif message := self._inbox.receive(wait_s):
                     self._feed(message)
+
+    def _tick(self, now_s: float) -> Tick:
+        tick = Tick(now_s, task_cpu_s=self._task_cpu_s())
+        if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
+            self._measured_s = now_s
+            tick.memory_bytes, tick.is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()
+        return tick
 
     def _feed(self, event: Message | Done | Tick, as_worker: bool = False) -> Task | None:
         """Hand over an event and carry out its effects. A worker keeps one new task for itself."""
@@ -111,8 +123,11 @@ class NodeProcess:
                         self._tasks.put(effect)
                 elif isinstance(effect, Job):
                     self._disk_threads.submit(crash_on_error(self._do_job), effect)
+                elif isinstance(effect, LogBug):
+                    log.error("giving up %s on this node", effect.run, exc_info=effect.error)
                 else:
                     log.error("a task hangs; leaving, to be started afresh")
+                    self._recorder.erase()  # This is no crash, and the task may only be slow.
                     os._exit(1)
         return own
 
@@ -127,20 +142,27 @@ class NodeProcess:
     def _perform(self, job: Job) -> Done:
         began_s = time.perf_counter()
         try:
-            if isinstance(job, Task):
-                self._check_memory(job.memory_bytes)
-            result = job.work(self._disk)
+            result = self._within_budget(job, job.spot) if job.spot else job.work(self._disk)
         except Exception as error:
             if not (job.label == "load" and isinstance(error, FileNotFoundError)):
-                log.warning("%s failed: %s", job.label, error, exc_info=not isinstance(error, OSError))
+                is_bug = not isinstance(error, OSError | MemoryError | BadInput)
+                log.warning("%s failed: %s", job.label, error, exc_info=is_bug)
             result = error
+            if isinstance(error, OutOfMemory):
+                self._measured_s = 0.0  # The leader should soon hear if this node is crowded.
         return Done(job, result, time.perf_counter() - began_s)
 
-    def _check_memory(self, needed_bytes: int) -> None:
-        self._unchecked_bytes += needed_bytes
-        if self._unchecked_bytes > UNCHECKED_TASK_BYTES:
-            self._unchecked_bytes = 0
-            ensure_room(needed_bytes)
+    def _within_budget(self, job: Job, spot: Spot) -> object:
+        """Do a run's job once its memory is reserved, with a note of it in the flight recorder."""
+        self._budget.reserve(job.memory_bytes)
+        slot = self._recorder.begin(spot)
+        try:
+            return job.work(self._disk)
+        except MemoryError:  # It needed more than it declared, or another program was quicker.
+            raise self._budget.refusal(job.memory_bytes) from None
+        finally:
+            self._recorder.end(slot)
+            self._budget.release(job.memory_bytes)
 
     def _task_cpu_s(self) -> float:
         if not hasattr(time, "pthread_getcpuclockid"):

@@ -15,6 +15,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
 from multiprocessing.connection import wait
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -29,6 +30,22 @@ _PR_SET_PDEATHSIG = 1
 
 P = ParamSpec("P")
 log = logging.getLogger(__name__)
+
+
+@dataclass
+class Inheritance:
+    """What a child is left by the one that it replaces."""
+
+    page: mmap.mmap = field(default_factory=lambda: mmap.mmap(-1, 2**18))  # Shared, so it outlives a child.
+    exit_code: int | None = None  # Negative for a signal. None for the first child of its name.
+
+
+_inheritance: Inheritance | None = None  # Set in each child.
+
+
+def inheritance() -> Inheritance:
+    """This process's. One that has no supervisor inherits nothing."""
+    return _inheritance or Inheritance()
 
 
 class Notice:
@@ -83,13 +100,13 @@ def supervise(
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     running: dict[str, BaseProcess] = {}
     started_s: dict[str, float] = {}
-    restarted: set[str] = set()
+    inheritances = {name: Inheritance() for name in children}
     try:
         while not notice.is_over():
             for name, child in children.items():
                 if name not in running and time.monotonic() - started_s.get(name, -1e9) >= RESTART_EVERY_S:
                     process = multiprocessing.get_context("fork").Process(
-                        target=_be, args=(child, os.getpid(), on_term), name=name
+                        target=_be, args=(child, os.getpid(), on_term, inheritances[name]), name=name
                     )
                     process.start()
                     running[name], started_s[name] = process, time.monotonic()
@@ -100,9 +117,9 @@ def supervise(
                 return
             for name in [name for name, process in running.items() if not process.is_alive()]:
                 code = running.pop(name).exitcode
-                if code == _BAD_INPUT and name not in restarted:
+                if code == _BAD_INPUT and inheritances[name].exit_code is None:
                     raise BadInput(f"{name} could not start; its reason is logged above.")
-                restarted.add(name)
+                inheritances[name].exit_code = code
                 log.warning("%s ended with code %s; starting it again", name, code)
     finally:
         for each in running.values():
@@ -145,7 +162,9 @@ def log_as_json() -> None:
     logging.getLogger("bondchain").setLevel(logging.INFO)
 
 
-def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers) -> None:
+def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inherited: Inheritance) -> None:
+    global _inheritance
+    _inheritance = inherited
     for number in (signal.SIGINT, signal.SIGUSR1):  # A terminal, or Slurm, sends these to the whole group.
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, on_term)
