@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: demo setup dev etcd browser slurm lint test simulate faults bench pin
+.PHONY: demo setup dev etcd browser slurm lint test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -72,6 +72,23 @@ simulate: dev  ## Run SEEDS seeds of the fault simulator from FIRST on, on every
 
 faults: dev etcd  ## 500 faults on real processes. Needs Linux, iproute2 and nftables. Try FAULTS=--help.
 	$(BIN)/python -m tests.faults.campaign $(FAULTS)
+
+# A copy of the package with its own native modules, so that the ordinary build stays as it is.
+SANITISED := build/sanitised
+SANITISERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
+$(SANITISED)/.built: $(NATIVE) | $(BIN)/uv
+	rm -rf $(SANITISED) && mkdir -p $(SANITISED)/source
+	tar --exclude='*.so' -c setup.py pyproject.toml README.md src/bondchain | tar -C $(SANITISED)/source -x
+	CFLAGS="$(SANITISERS)" LDFLAGS="$(SANITISERS)" \
+		$(BIN)/pip install --quiet --no-deps --target $(SANITISED) ./$(SANITISED)/source
+	@touch $@
+
+# Python's own allocator would hide small overruns, and Python never frees everything, so leaks are not sought.
+fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under sanitisers. Try FUZZ=--help.
+	tar -C src --exclude='*.so' --exclude=__pycache__ -c bondchain | tar -C $(SANITISED) -x
+	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
+		ASAN_OPTIONS=detect_leaks=0 UBSAN_OPTIONS=print_stacktrace=1 PYTHONMALLOC=malloc PYTHONPATH=$(SANITISED) \
+		$(BIN)/python -m tests.fuzz --processes $$(nproc) $(FUZZ)
 
 ROWS ?= gates lab small hotspot peers whole uneven compile readout series transport recovery nodes queue
 BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python

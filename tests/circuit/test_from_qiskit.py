@@ -171,3 +171,9 @@ def test_a_files_own_gate_is_not_qiskits_gate_of_that_name():
     assert state_of(compiled(QASM2 + for_qiskit + own_while))[0b1000] == pytest.approx(1)
     own_z = "OPENQASM 3; qubit[2] q; gate z a { U(pi, 0, 0) a; } z q[0]; ctrl @ z q[0], q[1];"
     assert state_of(compiled(own_z))[0b11] == pytest.approx(1)
+    own_h = "gate h a { x a; } h q[0]; cx q[0],q[1];"
+    assert state_of(compiled(QASM2 + for_qiskit + own_h))[0b1100] == pytest.approx(1)
+
+
+def test_a_definition_that_fails_only_when_it_is_unfolded_is_refused():
+    assert "divide by zero" in refusal(QASM2 + "gate g(t) a { rx(1/t) a; } g(0) q[0];")

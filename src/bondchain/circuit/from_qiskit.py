@@ -4,6 +4,7 @@ An operation is known by its type, its matrix or its definition. Its name is for
 call anything `h` or `barrier`, and give one name to many gates.
 """
 
+import dataclasses
 import functools
 import io
 import math
@@ -63,6 +64,7 @@ _STANDARD_NAMES = {
     if isinstance(gate, QiskitGate)
 }
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
+_QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
 _OWN = " (as defined)"  # Follows the name of each gate that an OpenQASM 3 file defines.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
@@ -80,6 +82,10 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
     if version == 3:
         return _guarded(lambda: _load_qasm3(text), fix)
     legacy = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined]
+    if not defined.isdisjoint(library.GATES.keys() | {"ccx"}) and _QELIB1.search(text):
+        # Qiskit lets no file define a gate of qelib1.inc anew, so the others are built in, not included.
+        text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)
+        legacy = [dataclasses.replace(gate, builtin=gate.name != "delay") for gate in legacy]
     classical = qasm2.LEGACY_CUSTOM_CLASSICAL
     return _guarded(
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
@@ -95,9 +101,9 @@ def _load_qasm3(text: str) -> QuantumCircuit:
         try:
             tree = openqasm3.parse(text)
         except openqasm3.parser.QASM3ParsingError as error:
-            if str(error):
+            causes = getattr(error.__cause__, "args", None) or [None]
+            if (token := getattr(causes[0], "offendingToken", None)) is None:
                 raise
-            token = error.__cause__.args[0].offendingToken  # type: ignore[union-attr]
             raise ValueError(f"{token.line},0: unexpected `{token.text}`") from error
 
     class Rename(openqasm3.visitor.QASMVisitor[dict[str, str]]):
@@ -225,7 +231,7 @@ class _Walk:
                     self._call(BARRIER, [], [])
             case Measure():
                 self._measure(qubits, bits)
-            case Instruction(name="measure", definition=None) if bits:
+            case Instruction(name="measure") if bits and operation.definition is None:
                 self._measure(qubits, bits)  # Aer's way to measure many qubits. The name is all that it has.
             case Delay() | _U0Gate():
                 pass

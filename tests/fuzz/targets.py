@@ -1,0 +1,187 @@
+"""What is fuzzed. Each target makes one case from a seed, and raises if bondchain gets it wrong.
+
+A target returns a word for what happened, so that a run can show how many of its cases compared anything.
+"""
+
+import io
+import re
+from collections.abc import Callable, Iterator
+from contextlib import redirect_stderr
+from random import Random
+
+import numpy as np
+from qiskit import QuantumCircuit, qasm2, qasm3, qpy
+from qiskit.circuit import AnnotatedOperation, Barrier, BoxOp, ForLoopOp, Gate, Instruction
+from qiskit.quantum_info import Operator
+
+from bondchain.circuit.from_qiskit import load_qasm
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.mps.reference import run_reference
+from tests.circuit.programs import compiled, compiled_bytes, state_of
+from tests.fuzz import circuits, texts
+from tests.mps.oracles import dense
+from tests.mps.pairs import sites_of, with_spectrum
+from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
+
+COMPARED, REFUSED, NO_ANSWER = "compared", "refused", "Qiskit has no answer"
+LARGEST_ANGLE = 1e5  # Beyond it, the order in which an angle is rounded shows in the matrix.
+MOST_QUBITS = 7
+
+# The unitary of a circuit up to each barrier, and last of the whole circuit.
+Answer = list[np.ndarray]
+
+
+def objects(seed: int) -> str:
+    """A QuantumCircuit with misleading names, against its twin."""
+    circuit = _ask(lambda: circuits.random_circuit(seed, misleading=True))
+    answer = _ask(lambda: _answer(circuits.random_circuit(seed, misleading=False)))
+    return _compare(circuit, answer) if circuit is not None and answer else NO_ANSWER
+
+
+def exports(seed: int) -> str:
+    """What Qiskit writes as QPY or OpenQASM, against what Qiskit reads back."""
+    form = ["qpy", qasm2, qasm3][seed % 3]
+
+    def write_and_read() -> tuple[bytes, Answer]:
+        circuit = circuits.random_circuit(seed, misleading=False, only_gates=form != "qpy" and seed % 4 > 0)
+        if form == "qpy":
+            qpy.dump(circuit, file := io.BytesIO())
+            return file.getvalue(), _answer(qpy.load(io.BytesIO(file.getvalue()))[0])
+        text = form.dumps(circuit)
+        return text.encode(), _answer(_load(text, 2 if form is qasm2 else 3))
+
+    case = _ask(write_and_read)
+    return _compare(*case) if case else NO_ANSWER
+
+
+def awkward_texts(seed: int) -> str:
+    """OpenQASM with misleading names, comments and line endings, against its plain twin."""
+    version, plain, awkward = texts.twins(Random(seed), 2 + seed % 2)
+    answer = _ask(lambda: _answer(qasm3.loads(plain) if version == 3 else _load(plain, 2)))
+    return _compare(awkward.encode(), answer) if answer else NO_ANSWER
+
+
+def damaged_texts(seed: int) -> str:
+    """OpenQASM with a few wrong bytes is refused, or means what it means to Qiskit."""
+    rng = Random(seed)
+    version, _, text = texts.twins(rng, rng.choice([2, 2, 2, 3]), awkward_names=False)
+    data = texts.mutate(rng, text.encode())
+    try:
+        compiled_bytes(data)
+    except BadInput:
+        return REFUSED
+    if b"\n" not in data:  # Qiskit's OpenQASM 2 loader would take all that follows a comment for part of it.
+        data = data.replace(b"\r", b"\n")
+    answer = _ask(lambda: _answer(_load(data.decode(), version)))
+    return _compare(data, answer) if answer else NO_ANSWER
+
+
+def damaged_programs(seed: int) -> str:
+    """A program with a few wrong bytes is refused, or comes out as it was before."""
+    rng = Random(seed)
+    program = compiled_bytes("qreg q[5]; h q; cx q[0],q[3]; barrier q; rzz(1) q[1],q[2];", keep_barriers=True)
+    try:
+        assert compiled_bytes(texts.mutate(rng, program)) == program
+    except BadInput:
+        return REFUSED
+    return COMPARED
+
+
+def gates(seed: int) -> str:
+    """The kernel on a pair of any shape and spectrum, against an SVD. A few pairs take its largest routes."""
+    rng = Random(seed)
+    largest = rng.choices([8, 40, 130, 330], [50, 40, 9, 1])[0]
+    left, right = (rng.randint(1 + largest // 2 * (largest > 40), largest) for _ in range(2))
+    pair = with_spectrum(left, right, rng.choice(list(SPECTRA.values())), is_diagonal=rng.random() < 0.2)
+    truncation = Truncation(rng.randint(1, 2 * largest), rng.choice([0, 1e-24, 1e-14, 1e-14, 1e-10, 1e-3]))
+    assert_truncated_as_by_svd(*sites_of(pair), np.eye(4), truncation, threads=rng.choice([1, 1, 3]))
+    return COMPARED
+
+
+TARGETS = {
+    target.__name__: target
+    for target in (objects, exports, awkward_texts, damaged_texts, damaged_programs, gates)
+}
+
+
+def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
+    """The whole unitary with its phase, the one at each barrier, and the state that the kernel makes."""
+    *at_barriers, whole = answer
+    try:
+        program = compiled(source)
+        _assert_close(_unitary(program), whole)
+        _assert_close(_unitary(compiled(source, every_layers=1)), whole)
+        with_barriers = compiled(source, keep_barriers=True)
+        for layer, expected in zip(with_barriers.header.barrier_layers, at_barriers, strict=True):
+            _assert_close(_unitary(with_barriers, layer), expected)
+        _, sites = run_reference(program, Truncation(64))
+        np.testing.assert_allclose(dense(sites).ravel(), state_of(program), atol=1e-6)
+    except Exception as error:
+        error.add_note(f"The source: {source!r}" if isinstance(source, bytes) else str(source))
+        raise
+    return COMPARED
+
+
+def _assert_close(actual: np.ndarray, expected: np.ndarray) -> None:
+    assert actual.shape == expected.shape, "the numbers of qubits differ"
+    assert (error := abs(actual - expected).max()) < 1e-6, f"the unitary is off by {error:.2g}"
+
+
+def _unitary(program: Program, until_layer: float = np.inf) -> np.ndarray:
+    product = np.eye(size := 2**program.site_count, dtype=complex)
+    for layer, bond, matrix in program.gates():
+        if layer < until_layer:
+            product = (matrix @ product.reshape(2**bond, 4, -1)).reshape(size, size)
+    return product
+
+
+def _ask(question: Callable[[], object]):
+    """Qiskit's answer, or None. It may raise anything, down to Rust panics, which are not Exceptions."""
+    try:
+        with redirect_stderr(io.StringIO()):
+            return question()
+    except KeyboardInterrupt:
+        raise
+    except BaseException:
+        return None
+
+
+def _load(text: str, version: int) -> QuantumCircuit:
+    """Through our wrapper, which repairs how Qiskit binds names. `awkward_texts` checks those repairs."""
+    return load_qasm(text, version, set(re.findall(r"\bgate\s+(\w+)", re.sub("//.*", " ", text))))
+
+
+def _answer(circuit: QuantumCircuit) -> Answer:
+    assert 2 <= circuit.num_qubits <= MOST_QUBITS
+    product, answer = Operator(np.eye(2**circuit.num_qubits)), []
+    for operation, qubits in _flatten(circuit, list(range(circuit.num_qubits))):
+        if operation is None:
+            answer.append(product.reverse_qargs().data)
+        else:
+            product = product.compose(operation, qubits) if qubits else product * operation.data.item()
+    assert np.isfinite(product.data).all()
+    return [*answer, product.reverse_qargs().data]
+
+
+def _flatten(circuit: QuantumCircuit, wires: list[int]) -> Iterator[tuple[Operator | None, list[int]]]:
+    """Each gate's matrix and qubits, with None for a barrier."""
+    assert abs(circuit.global_phase) < LARGEST_ANGLE
+    yield Operator(np.array([[np.exp(1j * float(circuit.global_phase))]])), []
+    for item in circuit.data:
+        operation, qubits = item.operation, [wires[circuit.find_bit(bit).index] for bit in item.qubits]
+        is_block = type(operation) in (Gate, Instruction) or type(operation).__name__ == "_DefinedGate"
+        if isinstance(operation, Barrier):
+            yield None, qubits
+        elif isinstance(operation, BoxOp | ForLoopOp):
+            for _ in operation.params[0] if isinstance(operation, ForLoopOp) else [0]:
+                yield from _flatten(operation.blocks[0], qubits)
+        elif is_block:
+            yield from _flatten(operation.definition, qubits)
+        else:
+            if not isinstance(operation, AnnotatedOperation):
+                assert all(
+                    abs(angle) < LARGEST_ANGLE for angle in operation.params if isinstance(angle, float)
+                )
+            yield Operator(operation), qubits

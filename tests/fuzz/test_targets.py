@@ -1,0 +1,20 @@
+"""A short run of the fuzzer, on fixed seeds. `make fuzz` is the long one."""
+
+import pytest
+
+from tests.fuzz.targets import COMPARED, REFUSED, TARGETS
+
+SEEDS = range(60)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("name", TARGETS)
+def test_a_few_seeds(name):
+    outcomes = []
+    for seed in SEEDS:
+        try:
+            outcomes.append(TARGETS[name](seed))
+        except Exception as error:
+            error.add_note(f"To replay it: python -m tests.fuzz --target {name} --seed {seed}")
+            raise
+    assert outcomes.count(COMPARED) + outcomes.count(REFUSED) > len(SEEDS) / 2, "too few cases test anything"
