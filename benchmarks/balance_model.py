@@ -21,7 +21,8 @@ from dataclasses import dataclass, field
 import numpy as np
 import workloads
 
-from bondchain.mps.gate import Truncation, gate_cost_s
+from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.protocol.balancer import Balancer, Chain, Move, Worker
 from bondchain.protocol.layout import Layout, Range

@@ -20,8 +20,10 @@ import peers
 import workloads
 from scipy.stats import unitary_group
 
-from bondchain.mps.gate import Truncation, apply_gate, gate_cost_s, single_threaded
+from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.gate import Truncation, apply_gate, single_threaded
 from bondchain.mps.site import Site, zero_site
+from bondchain.mps.tensor import BlockTensor
 
 # Qubits and layers for each cap, so that most of the time goes to gates at the cap.
 SIZES = {
@@ -64,7 +66,10 @@ def spread(values):
 def saturated_gate(bond, rng):
     schmidt = np.exp(-2 * np.arange(bond) / bond)
     tensors = rng.normal(size=(2, bond, 2, 2 * bond)).view(complex) / (4 * bond) ** 0.5
-    sites = [Site(index, tensor, schmidt / np.linalg.norm(schmidt)) for index, tensor in enumerate(tensors)]
+    sites = [
+        Site(index, BlockTensor.from_dense(tensor), schmidt / np.linalg.norm(schmidt))
+        for index, tensor in enumerate(tensors)
+    ]
     return *sites, unitary_group.rvs(4, 1, rng), 0, Truncation(bond)
 
 
@@ -107,14 +112,16 @@ def compare_with_peers(options):
 
 def apply_by_svd(left, right, matrix, layer, truncation):
     """The same update with NumPy's SVD, as the textbook has it."""
-    a, b = len(left.tensor), right.tensor.shape[2]
+    a, b = len(left.schmidt), right.tensor.shape[2]
     pair = (matrix @ np.tensordot(left.tensor, right.tensor, 1).reshape(a, 4, b)).reshape(2 * a, 2 * b)
     _, values, rows = np.linalg.svd(pair * np.repeat(left.schmidt, 2)[:, None], full_matrices=False)
     tails = np.cumsum(values[::-1] ** 2)[::-1]
     kept = min(truncation.max_bond, np.sum(tails > truncation.cutoff * tails[0]))
     norm, rows = np.linalg.norm(values[:kept]), rows[:kept]
-    new_left = Site(left.index, (pair @ rows.conj().T / norm).reshape(a, 2, kept), left.schmidt)
-    return new_left, Site(right.index, rows.reshape(kept, 2, b), values[:kept] / norm)
+    new_left = Site(
+        left.index, BlockTensor.from_dense((pair @ rows.conj().T / norm).reshape(a, 2, kept)), left.schmidt
+    )
+    return new_left, Site(right.index, BlockTensor.from_dense(rows.reshape(kept, 2, b)), values[:kept] / norm)
 
 
 def fidelity(options):

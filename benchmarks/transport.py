@@ -13,6 +13,7 @@ import numpy as np
 import zmq
 
 from bondchain.mps.site import Site, read_sites, write_sites
+from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.files import Want
 from bondchain.protocol.messages import Envelope, Packet, Traveller
 from bondchain.runtime.disk import Disk, FileSystem
@@ -58,7 +59,11 @@ def main() -> None:
     inbox, outbox, peer = open_post(keys, here)
     print("bond  MiB      round trip ms  CPU ms a side  saved twice and loaded, ms")
     for bond in bonds:
-        site = Site(0, np.random.default_rng().normal(size=(bond, 2, 2 * bond)).view(complex), np.ones(bond))
+        site = Site(
+            0,
+            BlockTensor.from_dense(np.random.default_rng().normal(size=(bond, 2, 2 * bond)).view(complex)),
+            np.ones(bond),
+        )
         message = Envelope("r1", 1, 1, "n0", 1, "n1", 1, Packet(1, 1, Traveller(site), True, 0, (), 0))
         times, began_cpu_s = [], time.process_time()
         for _ in range(max(3, min(2000, 2**29 // site.tensor.nbytes))):

@@ -12,3 +12,4 @@ as strict as before. New faults and new tests need no entry.
 | `test_recovery.py`, "waits for both holders until they are declared gone" | Its checkpoint now takes 70 s to compute, where it took one; its steps, its wait of 60 s and its assertions are the same | It required a run to wait for a checkpoint that was cheap to compute again, which is [no longer promised](retiring-checkpoints.md). `test_saving.py` holds the cheap case | Not yet |
 | The simulator's observer, "nothing saved is lost"; the checker's `nothing_saved_is_lost` | Each also accepts a retirement that says `out_of_reach_s`, if the wait was real and longer than computing again (`waits.py`; `_retired_for_being_out_of_reach`). Any other retirement is judged as before | The same change of promise. A planted bug and two forged records show that a retirement which comes too soon is caught | Not yet |
 | The simulator's seeds, and the campaign | Five seeds in seven, and the campaign's odd seeds, name racks. Both have a new kind of fault, a lost rack, so a seed draws other faults than before | Racks are new | Not yet |
+| `site_digest` in `tests/faults/jobs.py`, and the witness | It hashes a site's `table` and `blocks` where the shard has those in place of `tensor` | Shards now hold [blocks](blocks.md), and docs/formats.md defines the digest over them. The comparison is still to the bit | Not yet |

@@ -20,7 +20,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
-from bondchain.mps.site import Site, zero_site
+from bondchain.mps.site import Site, stored_arrays, zero_site
 
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 
@@ -42,11 +42,17 @@ class Reference(NamedTuple):
     sites: dict[int, list[str]]  # Each site's digest, at each gate index where a layer begins.
 
 
-def site_digest(scalars: Mapping[str, Any], tensor: np.ndarray, schmidt: np.ndarray) -> str:
+def site_digest(scalars: Mapping[str, Any], shard: Mapping[str, np.ndarray]) -> str:
     """Written from docs/formats.md, so that it shares no mistake with the package."""
-    counts = [*(int(scalars[name]) for name in ("index", "clock", "layer", "history")), *tensor.shape]
+    index = int(scalars["index"])
+    stored = [shard[key] for name in ("tensor", "table", "blocks") if (key := f"{name}_{index}") in shard]
+    shape = stored[0].shape
+    if len(stored) == 2:
+        left_count, right_count, _, *sizes = stored[0].tolist()
+        shape = sum(sizes[:left_count]), 2, sum(sizes[left_count : left_count + right_count])
+    counts = [*(int(scalars[name]) for name in ("index", "clock", "layer", "history")), *shape]
     errors = [scalars["discarded"], scalars["log_fidelity"]]
-    arrays = np.array(counts, "<u8"), np.array(errors, "<f8"), tensor, schmidt
+    arrays = np.array(counts, "<u8"), np.array(errors, "<f8"), *stored, shard[f"schmidt_{index}"]
     return xxh3_128(b"".join(array.tobytes() for array in arrays)).hexdigest()
 
 
@@ -59,7 +65,12 @@ def reference(job: Job) -> Reference:
     """One pass of the reference's loop gives what `reference --until` would give at every layer."""
 
     def digests(sites: Sequence[Site]) -> list[str]:
-        return [site_digest(msgspec.structs.asdict(site), site.tensor, site.schmidt) for site in sites]
+        arrays = {
+            f"{name}_{s.index}": array
+            for s in sites
+            for name, array in (stored_arrays(s.tensor) | {"schmidt": s.schmidt}).items()
+        }
+        return [site_digest(msgspec.structs.asdict(site), arrays) for site in sites]
 
     def on_gate(done: int, sites: Sequence[Site]) -> None:
         if done in starts:

@@ -76,11 +76,7 @@ def _load(name: str, root: Path) -> dict[int, str] | None:
     if not is_intact(name, data):
         return None
     with np.load(BytesIO(data)) as shard:
-        return {
-            index: site_digest(row, shard[f"tensor_{index}"], shard[f"schmidt_{index}"])
-            for row in shard["sites"]
-            for index in [int(row["index"])]
-        }
+        return {int(row["index"]): site_digest(row, shard) for row in shard["sites"]}
 
 
 def _files(root: Path, kind: str) -> Iterator[str]:

@@ -7,10 +7,15 @@ import numpy as np
 from scipy.stats import unitary_group
 
 from bondchain.mps.site import SCALARS, TIMINGS, Site
+from bondchain.mps.tensor import BlockTensor
 
 
 def noise(rng, *shape):
     return rng.normal(size=shape) + 1j * rng.normal(size=shape)
+
+
+def dense_site(index, array, schmidt):
+    return Site(index, BlockTensor.from_dense(array), schmidt)
 
 
 def random_gate(a, m, b, decay=2.0):
@@ -19,7 +24,9 @@ def random_gate(a, m, b, decay=2.0):
 
     def site(index, left, right):
         schmidt = np.exp(-decay * np.arange(left) / left)
-        return Site(index, noise(rng, left, 2, right) / (4 * right) ** 0.5, schmidt / np.linalg.norm(schmidt))
+        return dense_site(
+            index, noise(rng, left, 2, right) / (4 * right) ** 0.5, schmidt / np.linalg.norm(schmidt)
+        )
 
     return site(0, a, m), site(1, m, b), unitary_group.rvs(4, 1, rng)
 
@@ -39,13 +46,16 @@ def with_spectrum(a, b, spectrum, is_diagonal=False):
 def sites_of(pair):
     """Two sites that contract to this matrix."""
     rows, columns = pair.shape
-    left = Site(0, pair.reshape(rows // 2, 2, columns), np.ones(rows // 2))
-    return left, Site(1, np.eye(columns).reshape(columns, 2, -1), np.ones(columns))
+    left = dense_site(0, pair.reshape(rows // 2, 2, columns), np.ones(rows // 2))
+    return left, dense_site(1, np.eye(columns).reshape(columns, 2, -1), np.ones(columns))
 
 
 def bits(sites):
     scalars = attrgetter(*(name for name in SCALARS.names if name not in TIMINGS))
-    return [(site.tensor.tobytes(), site.schmidt.tobytes(), *scalars(site)) for site in sites]
+    return [
+        (site.tensor.table, site.tensor.data.tobytes(), site.schmidt.tobytes(), *scalars(site))
+        for site in sites
+    ]
 
 
 def canonical_sites(vector):
@@ -54,7 +64,7 @@ def canonical_sites(vector):
     for index in reversed(range(len(vector).bit_length() - 1)):
         u, values, v = np.linalg.svd(rest.reshape(2**index, -1), full_matrices=False)
         kept = int((values > 1e-12).sum())
-        sites.insert(0, Site(index, v[:kept].reshape(kept, 2, -1).copy(), values[:kept].copy()))
+        sites.insert(0, dense_site(index, v[:kept].reshape(kept, 2, -1).copy(), values[:kept].copy()))
         rest = u[:, :kept] * values[:kept]
     return sites
 

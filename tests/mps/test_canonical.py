@@ -5,10 +5,10 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.reference import run_reference
-from bondchain.mps.site import Site
 from bondchain.mps.state import load_state, save_state
+from bondchain.mps.tensor import BlockTensor
 from tests.mps.oracles import brickwork, program_of
-from tests.mps.pairs import branching_state, canonical_sites, noise
+from tests.mps.pairs import branching_state, canonical_sites, dense_site, noise
 
 VECTOR = noise(np.random.default_rng(0), 64)
 EXACT = canonical_sites(VECTOR / np.linalg.norm(VECTOR))
@@ -40,14 +40,14 @@ def test_a_state_of_norm_zero_is_refused_whatever_truncation_it_declares(tmp_pat
 
 def test_a_state_in_another_gauge_is_refused(tmp_path):
     """The same state, with every site normalised, but the Schmidt values now weigh the wrong vectors."""
-    left = replace(EXACT[2], tensor=EXACT[2].tensor[:, :, ::-1].copy())
-    right = replace(EXACT[3], tensor=EXACT[3].tensor[::-1].copy())
+    left = replace(EXACT[2], tensor=BlockTensor.from_dense(EXACT[2].tensor.dense()[:, :, ::-1]))
+    right = replace(EXACT[3], tensor=BlockTensor.from_dense(EXACT[3].tensor.dense()[::-1]))
     with pytest.raises(BadInput, match=r"far from right-canonical form: at site 3 .*\n  To fix"):
         reloaded(tmp_path, [*EXACT[:2], left, right, *EXACT[4:]])
 
 
 def test_rows_that_are_not_orthogonal_are_refused(tmp_path):
-    first = Site(0, np.eye(2, dtype=complex).reshape(1, 2, 2) / 2**0.5, np.ones(1))
-    second = Site(1, np.array([[1, 0], [0.6, 0.8]], complex).reshape(2, 2, 1), np.full(2, 0.5**0.5))
+    first = dense_site(0, np.eye(2, dtype=complex).reshape(1, 2, 2) / 2**0.5, np.ones(1))
+    second = dense_site(1, np.array([[1, 0], [0.6, 0.8]], complex).reshape(2, 2, 1), np.full(2, 0.5**0.5))
     with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
         reloaded(tmp_path, [first, second])

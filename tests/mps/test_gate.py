@@ -9,9 +9,11 @@ from msgspec.structs import replace
 from scipy.stats import unitary_group
 from threadpoolctl import threadpool_info, threadpool_limits
 
-from bondchain.mps.gate import Truncation, advance, apply_gate, gate_cost_s, matmul
+from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.gate import Truncation, advance, apply_gate, matmul
 from bondchain.mps.native import kernel
 from bondchain.mps.site import Site, zero_site
+from bondchain.mps.tensor import BlockTensor
 from tests.mps.oracles import brickwork, dense, program_of
 from tests.mps.pairs import bits, noise, random_gate, sites_of, with_spectrum
 
@@ -43,9 +45,9 @@ def assert_truncated_as_by_svd(left, right, matrix, truncation, threads=1):
     assert new_right.discarded == pytest.approx(tails[kept], abs=3e-15, rel=1e-13)
     assert new_right.log_fidelity == pytest.approx(np.log1p(-new_right.discarded), rel=1e-14, abs=0)
     assert np.allclose(new_right.schmidt**2, weights[:kept] / weights[:kept].sum(), rtol=0, atol=1e-14)
-    rows = new_right.tensor.reshape(kept, 2 * b)
+    rows = new_right.tensor.dense().reshape(kept, 2 * b)
     assert np.allclose(rows @ rows.conj().T, np.eye(kept), rtol=0, atol=1e-12)
-    state = (new_left.tensor * left.schmidt[:, None, None]).reshape(2 * a, kept) @ rows
+    state = (new_left.tensor.dense() * left.schmidt[:, None, None]).reshape(2 * a, kept) @ rows
     assert np.linalg.norm(state) == pytest.approx(1, abs=1e-13)
     lost = np.linalg.norm(pair - state * np.vdot(state, pair)) ** 2
     assert lost <= tails[kept] * (1 + 1e-12) + (1e-15 if tails[kept] > 1e-15 or blur == 1e-15 else 1e-23)
@@ -156,7 +158,12 @@ def test_bits_depend_neither_on_alignment_nor_on_the_callers_blas_threads(bond, 
     *sites, matrix = random_gate(bond, bond, bond, decay=40)
     expected = bits(apply_gate(*sites, matrix, 0, Truncation(bond, cutoff)))
     for by in (1, 8, 16, 24):
-        moved = [replace(s, tensor=shifted(s.tensor, by), schmidt=shifted(s.schmidt, by)) for s in sites]
+        moved = [
+            replace(
+                s, tensor=replace(s.tensor, data=shifted(s.tensor.data, by)), schmidt=shifted(s.schmidt, by)
+            )
+            for s in sites
+        ]
         with threadpool_limits(2, "blas"):
             pools = threadpool_info()
             assert (
@@ -188,8 +195,8 @@ def test_a_state_that_is_not_finite_is_an_error(value):
 
 def test_a_state_that_truncation_has_wiped_out_counts_as_all_discarded():
     left, right, matrix = random_gate(3, 2, 3)
-    left, right = replace(left, tensor=left.tensor * [1, 0]), replace(right, tensor=right.tensor.copy())
-    right.tensor[0] = 0
+    left = replace(left, tensor=BlockTensor.from_dense(left.tensor.dense() * [1, 0]))
+    right = replace(right, tensor=BlockTensor.from_dense(right.tensor.dense() * [[[0]], [[1]]]))
     left, right = apply_gate(left, right, matrix, 0, Truncation(4))
     assert right.discarded == 1 and -1000 < right.log_fidelity < -100
     assert np.isfinite(left.tensor).all() and right.schmidt.tolist() == [1]

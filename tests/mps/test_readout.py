@@ -15,8 +15,10 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import string_strands
 from bondchain.mps.readout import Point, Reader, Request, read
 from bondchain.mps.reference import run_reference
-from bondchain.mps.site import Site, zero_site
+from bondchain.mps.site import zero_site
+from bondchain.mps.tensor import BlockTensor
 from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values
+from tests.mps.pairs import dense_site
 
 QUBITS = 11
 
@@ -31,7 +33,7 @@ def truncated():
     """Far from canonical: reading one site with its Schmidt values would be wrong."""
     program, sites = evolved(QUBITS, 14, 5)
     state = dense(sites)
-    local = [np.einsum("a,asb,s->", s.schmidt**2, abs(s.tensor) ** 2, [1, -1]) for s in sites]
+    local = [np.einsum("a,asb,s->", s.schmidt**2, abs(s.tensor.dense()) ** 2, [1, -1]) for s in sites]
     assert max(abs(local[q] - mean(state, f"Z{q}")) for q in range(QUBITS)) > 1e-2
     return lambda **wanted: read(Reader(program, Request(**wanted)), program.depth, sites), state
 
@@ -121,7 +123,7 @@ def test_a_long_chain_neither_overflows_nor_underflows():
     count, program = 3000, program_of(3000, [])
     plus = np.full((1, 2, 1), 3.0 + 0j)
     request = Request(("X0 X2999",), amplitudes=("01" * (count // 2),), shots=4)
-    point = read(Reader(program, request), 0, [Site(index, plus, np.ones(1)) for index in range(count)])
+    point = read(Reader(program, request), 0, [dense_site(index, plus, np.ones(1)) for index in range(count)])
     assert point.observables["X0 X2999"] == pytest.approx(1)
     (amplitude,) = point.amplitudes.values()
     assert complex(amplitude) == 0
@@ -146,7 +148,9 @@ def test_empty_bond_states_and_a_vanished_state_give_finite_numbers():
     for last, z, spectrum in ((ghz[:, :, :1], 1, [1, 0]), (ghz[:, :, 1:], 0, [0, 0])):
         tensors = ghz[:1], ghz, last
         point = read(
-            reader, 0, [Site(i, tensor.copy(), np.ones(len(tensor))) for i, tensor in enumerate(tensors)]
+            reader,
+            0,
+            [dense_site(i, tensor.copy(), np.ones(len(tensor))) for i, tensor in enumerate(tensors)],
         )
         assert (point.observables["Z1"], point.spectra[0], point.entropies) == (z, spectrum, [0, 0])
         assert point.amplitudes["111"].log_magnitude is None and point.wiped_out == (z == 0)
@@ -252,6 +256,11 @@ def test_the_digest_covers_arrays_history_and_error_but_not_timings():
         return read(reader, 4, [*sites[:3], replace(sites[3], **changes), sites[4]]).state_digest
 
     assert digest(cpu_s=9.0, path_s=9.0) == digest()
-    changes = {"tensor": -sites[3].tensor, "schmidt": sites[3].schmidt[::-1], "clock": 99, "layer": 99}
+    changes = {
+        "tensor": BlockTensor.from_dense(-sites[3].tensor.dense()),
+        "schmidt": sites[3].schmidt[::-1],
+        "clock": 99,
+        "layer": 99,
+    }
     changes |= {"history": 1, "discarded": 0.75, "log_fidelity": -9.0}
     assert len({digest(), *(digest(**{name: value}) for name, value in changes.items())}) == len(changes) + 1

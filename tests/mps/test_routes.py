@@ -21,19 +21,19 @@ from bondchain.mps import gate
 from bondchain.mps.fingerprint import noise
 from bondchain.mps.gate import Truncation, apply_gate, matmul
 from bondchain.mps.native import kernel, load
-from bondchain.mps.site import Site
+from tests.mps.pairs import dense_site
 
 PINS = Path(__file__).parent / "data/route_digests.json"
 FUSING_BUILDS = [build for build in kernel.builds() if build != "portable" or platform.machine() != "x86_64"]
 
 
 def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0):
-    left = Site(0, noise(a, 2, m, seed=1) * scale, np.cumprod(np.full(a, decay)))
-    right = Site(1, noise(m, 2, b, seed=2), np.ones(m))
+    left = dense_site(0, noise(a, 2, m, seed=1) * scale, np.cumprod(np.full(a, decay)))
+    right = dense_site(1, noise(m, 2, b, seed=2), np.ones(m))
     matrix = noise(4, 4) if matrix is None else matrix
     left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff), threads=2)
     errors = np.array([right.discarded, right.discarded_amplitude, right.log_fidelity])
-    return left.tensor, right.tensor, right.schmidt, errors
+    return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
 
 
 ROUTES = {

@@ -14,6 +14,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.reference import run_reference
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.state import check_destination, load_state, read_start_shard, save_state, stream_state
+from bondchain.mps.tensor import BlockTensor
 from tests.mps.oracles import brickwork, program_of
 
 GATES = brickwork(8, 12)
@@ -72,6 +73,8 @@ def test_saving_overwrites_nothing_and_leaves_no_half(tmp_path):
 
 
 def changed(**changes):
+    if "array" in changes:
+        changes["tensor"] = BlockTensor.from_dense(changes.pop("array"))
     return [*SITES[:3], replace(SITES[3], **changes), *SITES[4:]]
 
 
@@ -86,14 +89,13 @@ def changed(**changes):
         ([[*SITES, zero_site(8)]], "9 qubits, but the circuit has 8"),
         ([[*SITES, zero_site(2**63)]], "lacks site 8"),
         ([[*SITES[:3], zero_site(3), *SITES[4:]]], "site 3 does not fit"),
-        ([changed(tensor=SITES[3].tensor * np.nan)], "not finite"),
+        ([changed(array=SITES[3].tensor.dense() * np.nan)], "not finite"),
         ([changed(schmidt=-SITES[3].schmidt)], "out of range"),
         ([changed(discarded=np.inf)], "not finite"),
         ([changed(log_fidelity=1.0)], "out of range"),
-        ([changed(tensor=SITES[3].tensor * 2)], "not normalised"),
+        ([changed(array=SITES[3].tensor.dense() * 2)], "not normalised"),
         ([changed(schmidt=np.ones(1))], "1 Schmidt values"),
-        ([changed(tensor=SITES[3].tensor.real)], "wrong type or shape"),
-        ([changed(tensor=SITES[3].tensor[0])], "wrong type or shape"),
+        ([changed(tensor=replace(SITES[3].tensor, data=SITES[3].tensor.data.real))], "wrong type or shape"),
     ],
 )
 def test_an_unsound_state_is_refused(tmp_path, shards, message):
@@ -137,8 +139,10 @@ def npy_header(descr, shape):
         ("tensor_3.npy", npy_header("<c16", (2**80, 2, 1))),
         ("sites.npy", npy_header("|V0", (2**60,))),
         ("sites.npy", npy_header("|O", (1,)) + b"cos\nabort\n(tR."),
+        ("tensor_3.npy", npy_header("<c16", (2, 4)) + bytes(128)),
+        ("tensor_3.npy", npy_header("<c16", (4, 1, 4)) + bytes(256)),
     ],
-    ids=["zip bomb", "huge", "overflowing", "empty items", "pickle"],
+    ids=["zip bomb", "huge", "overflowing", "empty items", "pickle", "two legs", "no qubit"],
 )
 def test_bombs_are_refused(arguments):
     with pytest.raises(BadInput, match="upload is not a sound shard"):
@@ -155,5 +159,7 @@ def test_damage_is_refused_or_harmless():
         except BadInput:
             refused += 1
         else:
-            assert [site.tensor.tobytes() for site in sites] == [site.tensor.tobytes() for site in SITES]
+            assert [site.tensor.data.tobytes() for site in sites] == [
+                site.tensor.data.tobytes() for site in SITES
+            ]
     assert refused > 1000

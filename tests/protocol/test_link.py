@@ -3,6 +3,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from bondchain.mps.site import Site, zero_site
+from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.link import ASK_AFTER_S, SLOWEST_BYTES_PER_S, Link
 from bondchain.protocol.messages import Traveller
 
@@ -49,7 +50,7 @@ def test_silence_brings_a_question_and_never_the_parcel_again():
 def test_a_large_site_gets_time_before_its_link_is_called_silent():
     sender, tensor = Link(), np.zeros((500, 2, 500), complex)
     assert sender.unanswered_s(50.0) == 0
-    sender.send(Traveller(Site(0, tensor, np.ones(500))), 50.0)
+    sender.send(Traveller(Site(0, BlockTensor.from_dense(tensor), np.ones(500))), 50.0)
     due_s = 50.0 + tensor.nbytes / SLOWEST_BYTES_PER_S
     assert (sender.unanswered_s(due_s - 1), sender.unanswered_s(due_s + 3)) == (0, 3)
 

@@ -2,6 +2,7 @@ import numpy as np
 import zmq
 
 from bondchain.mps.site import Site
+from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.messages import Envelope, Packet, Traveller
 from bondchain.runtime.keys import CurveKeys
 from bondchain.runtime.wire import Inbox, Network, Outbox
@@ -16,11 +17,20 @@ def envelope(site: Site) -> Envelope:
 
 def test_a_site_of_many_frames_arrives_bit_for_bit():
     inbox, rng = Inbox(Network(KEYS), HOST, HOST, 0), np.random.default_rng(0)
-    site = Site(3, rng.normal(size=(200, 2, 302)).view(complex), rng.random(200), history=2**64 - 1)
+    site = Site(
+        3,
+        BlockTensor.from_dense(rng.normal(size=(200, 2, 302)).view(complex)),
+        rng.random(200),
+        history=2**64 - 1,
+    )
     outbox = Outbox(Network(KEYS))
     outbox.send(inbox.address, envelope(site))
     arrived = inbox.receive(60).packet.parcel.site
-    assert arrived.tensor.tobytes() == site.tensor.tobytes() and arrived.tensor.shape == (200, 2, 151)
+    assert arrived.tensor.data.tobytes() == site.tensor.data.tobytes() and arrived.tensor.shape == (
+        200,
+        2,
+        151,
+    )
     assert (arrived.schmidt.tobytes(), arrived.history) == (site.schmidt.tobytes(), site.history)
 
 

@@ -46,9 +46,9 @@ class FormCheck:
         self._empty_bonds: list[int] = []
 
     def add(self, site: Site) -> None:
-        a, _, b = site.tensor.shape
-        weights, rows = site.schmidt**2, site.tensor.reshape(a, 2 * b)
-        weighted = site.schmidt[:, None, None] * site.tensor
+        (a, _, b), tensor = site.tensor.shape, site.tensor.dense()
+        weights, rows = site.schmidt**2, tensor.reshape(a, 2 * b)
+        weighted = site.schmidt[:, None, None] * tensor
         wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
         self._note_stray(site.index, wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a))
         self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))

@@ -34,6 +34,7 @@ def _normalised_tensors(folder: Path) -> list[Array]:
     """Truncation lets the norm drift. Mend it site by site, as the whole may not fit in a float."""
     left, tensors = np.ones((1, 1), complex), []
     for site in load_state(folder):
-        left, factor = rescaled(close_left(left_half(left, site.tensor, 1), site.tensor, 1))
-        tensors.append(site.tensor * np.sqrt(factor))
+        tensor = site.tensor.dense()
+        left, factor = rescaled(close_left(left_half(left, tensor, 1), tensor, 1))
+        tensors.append(tensor * np.sqrt(factor))
     return tensors

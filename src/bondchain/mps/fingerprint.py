@@ -19,9 +19,10 @@ from bondchain.mps.code_digest import code_digest
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import blas_versions, kernel, single_threaded
 from bondchain.mps.site import Array, Site
+from bondchain.mps.tensor import BlockTensor
 
 # These compute no bit of a site or a point. Any other module here counts, so a new one cannot be forgotten.
-MODULES_WITHOUT_ARITHMETIC = {"export", "memory", "reference", "result", "state"}
+MODULES_WITHOUT_ARITHMETIC = {"cost", "export", "memory", "reference", "result", "state"}
 # Outer bonds and a cutoff. With no cutoff, the gate is split by LAPACK.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
 
@@ -48,10 +49,10 @@ def noise(*shape: int, seed: int = 0) -> Array:
 
 def _test_gates() -> Iterator[Array]:
     for a, b, cutoff in SELF_TEST_GATES:
-        left = Site(0, noise(a, 2, b), np.cumprod(np.full(a, 0.9 if cutoff else 0.1)))
-        right = Site(1, noise(b, 2, b), np.ones(b))
+        left = Site(0, BlockTensor.from_dense(noise(a, 2, b)), np.cumprod(np.full(a, 0.9 if cutoff else 0.1)))
+        right = Site(1, BlockTensor.from_dense(noise(b, 2, b)), np.ones(b))
         for site in apply_gate(left, right, noise(4, 4), 0, Truncation(2 * b, cutoff)):
-            yield from (site.tensor, site.schmidt)
+            yield from (site.tensor.data, site.schmidt)
 
 
 def _test_libraries() -> Iterator[Array]:

@@ -5,30 +5,18 @@ arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how
 """
 
 from collections.abc import Sequence
-from typing import TypeVar
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
+from bondchain.mps.cost import COST_TERMS_S
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Page, Program
 from bondchain.mps.site import Array, Site
+from bondchain.mps.tensor import BlockTensor
 
-__all__ = [
-    "Truncation",
-    "advance",
-    "apply_gate",
-    "gate_cost_s",
-    "matmul",
-    "single_threaded",
-    "workspace_bytes",
-]
-
-GRAM_RESOLUTION = 1e-14  # A lower cutoff can call for a true SVD. See kernel/gate.c.
-COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. `benchmarks/kernel.py gates` checks them.
-
-T = TypeVar("T", float, Array)
+__all__ = ["Truncation", "advance", "apply_gate", "matmul", "single_threaded"]
 
 
 class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
@@ -76,30 +64,19 @@ def _run(
     settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads
     with single_threaded():
         changes = kernel.advance(
-            tuple(map(astuple, sites)),
+            tuple((site.index, site.tensor.dense(), *astuple(site)[2:]) for site in sites),
             tuple(map(astuple, pages)),
             until_layer,
             settings,
             budget_s,
             COST_TERMS_S,
         )
-    return [Site(*fields) if fields else site for site, fields in zip(sites, changes, strict=True)]
+    return [
+        Site(fields[0], BlockTensor.from_dense(fields[1]), *fields[2:]) if fields else site
+        for site, fields in zip(sites, changes, strict=True)
+    ]
 
 
 def matmul(a: Array, b: Array, threads: int = 1) -> Array:
     """The product of two complex matrices. Its bits depend neither on `threads` nor on their strides."""
     return kernel.matmul(a, b, threads)
-
-
-def gate_cost_s(left_bond: T, right_bond: T) -> T:
-    """A model of a gate's time on a typical core, from its two outer bonds. Works on arrays too."""
-    constant_s, square_s, cube_s = COST_TERMS_S
-    smaller = (left_bond + right_bond - abs(left_bond - right_bond)) / 2
-    cost_s: T = constant_s + left_bond * right_bond * (square_s + cube_s * smaller)
-    return cost_s
-
-
-def workspace_bytes(left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLUTION) -> int:
-    """The most memory that one gate needs beyond its two sites: scratch, and the two new sites."""
-    side = 2 * max(left_bond, right_bond)
-    return 16 * side * (side * (6 if cutoff >= GRAM_RESOLUTION else 11) + 1024)

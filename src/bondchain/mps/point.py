@@ -14,7 +14,7 @@ from bondchain.mps import lanes
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.program import Header
 from bondchain.mps.request import Quantities
-from bondchain.mps.site import TALLIES, Array, Site
+from bondchain.mps.site import TALLIES, Array, Site, stored_arrays
 
 MAX_LANE_STEPS = 2**20  # Each has two pieces waiting for it. A full table of 1,500 qubits takes 142,000.
 
@@ -56,7 +56,7 @@ class Summary(Struct, frozen=True, array_like=True, gc=False):
 
     @classmethod
     def of(cls, site: Site) -> "Summary":
-        return cls(len(site.tensor), tuple(float(getattr(site, name)) for name in TALLIES))
+        return cls(len(site.schmidt), tuple(float(getattr(site, name)) for name in TALLIES))
 
 
 def tally_columns(summaries: Sequence[Summary]) -> dict[str, list[float]]:
@@ -68,7 +68,8 @@ def site_digest(site: Site) -> bytes:
     """A hash of the site's arrays, its history and its truncation error, as docs/formats.md lays down."""
     counts = site.index, site.clock, site.layer, site.history, *site.tensor.shape
     digest = xxhash.xxh3_128(struct.pack("<7Q2d", *counts, site.discarded, site.log_fidelity))
-    digest.update(np.ascontiguousarray(site.tensor, "<c16").data)
+    for array in stored_arrays(site.tensor).values():
+        digest.update(np.ascontiguousarray(array).data)
     digest.update(np.ascontiguousarray(site.schmidt, "<f8").data)
     return digest.digest()
 

@@ -31,6 +31,7 @@ from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest,
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Quantities, Request, parse_request, series_layers
 from bondchain.mps.site import Array, Site
+from bondchain.mps.tensor import BlockTensor
 
 __all__ = ["Piece", "Point", "Reader", "Request", "read"]
 
@@ -195,7 +196,7 @@ class _Reading:
             pieces.append(_site_piece(layer, site, f"{self._name} digest"))
         for kind, sites, end in (("left", self._left_sites, 0), ("right", self._right_sites, -1)):
             if index in sites:
-                pieces.append(Piece(layer, index, f"{self._name} {kind}", 0, (site.tensor,)))
+                pieces.append(Piece(layer, index, f"{self._name} {kind}", 0, (site.tensor.dense(),)))
                 if index == sites[end]:
                     pieces.append(Piece(layer, index, f"{self._name} {kind}", 1, one, msgpack.encode(1)))
         return pieces
@@ -388,12 +389,15 @@ def _merge(pieces: Sequence[Piece]) -> dict[int, bytes]:
 
 def _site_piece(layer: int, site: Site, step: str) -> Piece:
     _, tensor, schmidt, clock, site_layer, history, *numbers = astuple(site)
-    data = msgpack.encode([int(clock), int(site_layer), int(history), *map(float, numbers)])
-    return Piece(layer, site.index, step, 0, (tensor, schmidt), data)
+    data = msgpack.encode(
+        [tensor.shape, tensor.table, int(clock), int(site_layer), int(history), *map(float, numbers)]
+    )
+    return Piece(layer, site.index, step, 0, (tensor.data, schmidt), data)
 
 
 def _site_from(piece: Piece) -> Site:
-    return Site(piece.site, piece.arrays[0], piece.arrays[1], *msgpack.decode(piece.data))
+    (entries, schmidt), ((left, _, right), table, *scalars) = piece.arrays, msgpack.decode(piece.data)
+    return Site(piece.site, BlockTensor((left, 2, right), table, entries), schmidt, *scalars)
 
 
 def _tidy(piece: Piece) -> Piece:

@@ -12,8 +12,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
+from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.fingerprint import fingerprint
-from bondchain.mps.gate import Truncation, apply_gate, single_threaded, workspace_bytes
+from bondchain.mps.gate import Truncation, apply_gate, single_threaded
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Point, Reader, read

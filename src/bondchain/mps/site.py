@@ -7,19 +7,21 @@ To add one, list it here and in kernel/module.c: shards, readings and saved stat
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import IO, Any
 
 import numpy as np
 from msgspec import Struct
+
+from bondchain.mps.tensor import TABLE_TYPE, BlockTensor
 
 Array = np.ndarray
 
 
 class Site(Struct, frozen=True, eq=False, gc=False):
     index: int
-    tensor: Array  # B[left, 2, right], complex128, C order. Never written to.
-    schmidt: Array  # Of the left bond.
+    tensor: BlockTensor  # B[left, 2, right].
+    schmidt: Array  # Of the left bond. They descend within each sector.
     clock: int = 0  # How many of its gates the site has had.
     layer: int = 0  # One more than the layer of its last gate.
     history: int = 0  # A running hash of those gates: see program.extend_history.
@@ -34,7 +36,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
 def zero_site(index: int, start_bits: str = "") -> Site:
     """The qubit before any gate: in |0>, unless its character of `start_bits` is 1."""
     amplitudes = [0, 1] if start_bits[index : index + 1] == "1" else [1, 0]
-    return Site(index, np.array(amplitudes, complex).reshape(1, 2, 1), np.ones(1))
+    return Site(index, BlockTensor.from_dense(np.reshape(amplitudes, (1, 2, 1))), np.ones(1))
 
 
 _STORED_AS = {int: "<u8", float: "<f8"}
@@ -55,10 +57,22 @@ def scalar_fields(table: Array) -> list[dict[str, Any]]:
     return rows
 
 
+def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
+    """A tensor as a shard holds it: as a plain array if `from_dense` gives it back, or else by blocks."""
+    left_sizes, right_sizes, _ = tensor.pattern
+    if len(left_sizes) == len(right_sizes) == 1:
+        whole = tensor.data.reshape(tensor.shape) if tensor.fill == 1 else tensor.dense()
+        if whole.dtype == tensor.data.dtype and BlockTensor.from_dense(whole).table == tensor.table:
+            return {"tensor": whole}
+    return {"table": np.frombuffer(tensor.table, TABLE_TYPE), "blocks": tensor.data}
+
+
 def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
     """Write a shard: a NumPy .npz archive, described in docs/formats.md."""
     table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
-    arrays = {f"tensor_{site.index}": site.tensor for site in sites}
+    arrays = {
+        f"{name}_{site.index}": array for site in sites for name, array in stored_arrays(site.tensor).items()
+    }
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
@@ -67,7 +81,14 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
     """Read a shard, or only those of its sites that are wanted."""
     with np.load(file) as shard:
         return [
-            Site(tensor=shard[f"tensor_{row['index']}"], schmidt=shard[f"schmidt_{row['index']}"], **row)
+            Site(tensor=_read_tensor(shard, row["index"]), schmidt=shard[f"schmidt_{row['index']}"], **row)
             for row in scalar_fields(shard["sites"])
             if wanted is None or row["index"] in wanted
         ]
+
+
+def _read_tensor(shard: Mapping[str, Array], index: int) -> BlockTensor:
+    try:
+        return BlockTensor.from_dense(shard[f"tensor_{index}"])
+    except KeyError:
+        return BlockTensor.from_table(shard[f"table_{index}"].tobytes(), shard[f"blocks_{index}"])

@@ -27,10 +27,14 @@ from bondchain.mps.site import (
     scalar_fields,
     write_sites,
 )
+from bondchain.mps.tensor import TABLE_TYPE, BlockTensor
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
 _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
+_LONGEST_TABLE = 2**17  # Enough for a bond of 16,384 in sectors of size 1.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
+_OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
+_ENTRY_TYPES = ["<c16", "<c8"]
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
 # What zipfile and NumPy raise for bytes that are not what they claim to be.
 _DAMAGE = (
@@ -129,26 +133,26 @@ class ChainCheck:
 
     def __init__(self, name: str, header: Header | None = None) -> None:
         self._name, self._header = name, header
-        self._shapes: dict[int, tuple[int, ...]] = {}
+        self._sectors: dict[int, tuple[tuple[int, ...], ...]] = {}  # Their sizes, on each site's two bonds.
 
     def add(self, sites: Iterable[Site]) -> None:
         for site in sites:
-            if site.index in self._shapes:
+            if site.index in self._sectors:
                 raise BadInput(f"{self._name} holds site {site.index} twice.", _FIX)
-            self._shapes[site.index] = site.tensor.shape
+            self._sectors[site.index] = site.tensor.pattern[:2]
             is_spare = self._header and self._header.qubit_count <= site.index < self._header.site_count
-            if is_spare and (len(site.tensor) > 1 or abs(site.tensor[:, 1]).max() > 1e-12):
+            if is_spare and (len(site.schmidt) > 1 or abs(site.tensor.dense()[:, 1]).max() > 1e-12):
                 raise BadInput(f"{self._name} is a state of more qubits than the circuit has.")
 
     def finish(self) -> None:
-        count, bond = len(self._shapes), 1
+        count, bond = len(self._sectors), _OUTER_BOND
         for index in range(count):
-            if index not in self._shapes:
+            if index not in self._sectors:
                 raise BadInput(f"{self._name} lacks site {index}.", _FIX)
-            if self._shapes[index][0] != bond:
+            if self._sectors[index][0] != bond:
                 raise BadInput(f"in {self._name}, site {index} does not fit the bond on its left.", _FIX)
-            bond = self._shapes[index][2]
-        if bond != 1 or count < 2:
+            bond = self._sectors[index][1]
+        if bond != _OUTER_BOND or count < 2:
             raise BadInput(f"{self._name} lacks site {count}.", _FIX)
         if self._header and count != self._header.site_count:
             raise BadInput(
@@ -200,18 +204,33 @@ def _read_array(archive: zipfile.ZipFile, name: str, dtypes: Sequence[Any], dime
     return np.ascontiguousarray(array)
 
 
+def _read_tensor(archive: zipfile.ZipFile, index: int) -> BlockTensor:
+    if f"tensor_{index}.npy" in archive.NameToInfo:
+        array = _read_array(archive, f"tensor_{index}", _ENTRY_TYPES, 3)
+        if array.shape[1] != 2:
+            raise ValueError(f"tensor_{index} has the wrong type or shape")
+        return BlockTensor.from_dense(array)
+    table = _read_array(archive, f"table_{index}", [TABLE_TYPE], 1)
+    if len(table) > _LONGEST_TABLE:
+        raise ValueError(f"table_{index} lists more blocks than any state has")
+    tensor = BlockTensor.from_table(table.tobytes(), _read_array(archive, f"blocks_{index}", _ENTRY_TYPES, 1))
+    if tensor.fill < 1 and (dense_bytes := tensor.nbytes / tensor.fill) > SHARD_BYTES:
+        ensure_room(int(4 * dense_bytes))  # A few small blocks can claim any shape, and checks unpack it.
+    return tensor
+
+
 def _read_site(archive: zipfile.ZipFile, row: dict[str, Any]) -> Site:
     index = row["index"]
     tallies = {name: row[name] for name in TALLIES if name in row and name not in TIMINGS}
-    tensor = _read_array(archive, f"tensor_{index}", ["<c16"], 3)
+    tensor = _read_tensor(archive, index)
     schmidt = _read_array(archive, f"schmidt_{index}", ["<f8"], 1)
-    if tensor.shape[:2] != (len(schmidt), 2):
+    if tensor.shape[0] != len(schmidt):
         raise ValueError(f"site {index} has shape {tensor.shape} and {len(schmidt)} Schmidt values")
     errors = np.array([-value if name == "log_fidelity" else value for name, value in tallies.items()])
-    if not all(np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor), schmidt, errors)):
+    if not all(np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor.data), schmidt, errors)):
         raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
     # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
-    norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor) ** 2, axis=(1, 2)))
+    norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
     if not np.allclose(norms, 1, rtol=0, atol=1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", CANONICAL_FIX)
     return Site(index, tensor, schmidt, **tallies)

@@ -12,10 +12,11 @@ from itertools import accumulate
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.gate import Truncation, gate_cost_s, workspace_bytes
+from bondchain.mps.cost import gate_cost_s, site_bytes, workspace_bytes
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
-from bondchain.protocol.forecast import Chain, Forecaster, site_bytes, transfer_cpu_s
+from bondchain.protocol.forecast import Chain, Forecaster, transfer_cpu_s
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.partition import Partitioner
 
@@ -133,7 +134,7 @@ class Balancer:
         typical = float(np.median(speeds))
         cores = speeds / typical * [worker.threads for worker in workers]
         forecast = self._forecaster.forecast(chain, float(cores.sum()))
-        sizes = site_bytes(chain.bonds)
+        sizes = site_bytes(chain.bonds[:-1], chain.bonds[1:])
         cut_costs_s = 2 * forecast.gates * transfer_cpu_s(sizes[1:])
         enough_s = SPARSEST * forecast.span_s
         work_s = np.append(forecast.work_s, 0)

@@ -14,7 +14,7 @@ one after another, so a hot spot can use only so many cores:
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.gate import gate_cost_s
+from bondchain.mps.cost import gate_cost_s, site_bytes
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
 
@@ -39,11 +39,6 @@ class Forecast(Struct, frozen=True):
     work_s: Array  # For each bond.
     span_s: float  # How long the work takes on the given cores, or along its critical path.
     left_s: float  # The same for the rest of the run, if it goes on like this.
-
-
-def site_bytes(bonds: Array) -> Array:
-    """The size of each site's tensor."""
-    return np.asarray(32.0 * bonds[:-1] * bonds[1:])
 
 
 def transfer_cpu_s(size_bytes: Array) -> Array:
@@ -108,7 +103,7 @@ class Forecaster:
             bonds = np.where(started, bonds, np.maximum(bonds, typical))
         cost_s = gate_cost_s(bonds[:-2], bonds[2:])
         beside_s = np.pad(cost_s, 1)
-        trip_s = round_trip_s(site_bytes(bonds)[1:])
+        trip_s = round_trip_s(site_bytes(bonds[1:-1], bonds[2:]))
         return cost_s, cost_s + np.maximum(beside_s[:-2], beside_s[2:]) + trip_s
 
     def _gates_below(self, layers: Array) -> Array:

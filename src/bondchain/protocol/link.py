@@ -87,5 +87,5 @@ class Link:
 
 
 def _size_bytes(parcel: Parcel) -> int:
-    arrays = parcel.piece.arrays if isinstance(parcel, Carried) else (parcel.site.tensor,)
+    arrays = parcel.piece.arrays if isinstance(parcel, Carried) else (parcel.site.tensor.data,)
     return sum(array.nbytes for array in arrays)

@@ -10,7 +10,8 @@ from bisect import bisect_right
 from collections import deque
 from collections.abc import Callable, Iterator
 
-from bondchain.mps.gate import Truncation, advance, gate_cost_s, workspace_bytes
+from bondchain.mps.cost import pair_cost_s, workspace_bytes
+from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Piece, Point, Reader
 from bondchain.mps.site import Site
@@ -169,11 +170,13 @@ class Segment:
     def _gate_task(self, layer: int, bond: int, threads: int, share: int) -> Task:
         resting, until_layer = self._resting, self._next_stop(layer)
         left, right = resting[bond].site.tensor.shape[0], resting[bond + 1].site.tensor.shape[2]
-        cost_s = gate_cost_s(left, right)
+        cost_s = pair_cost_s(resting[bond].site.tensor, resting[bond + 1].site.tensor)
         budget_s = self._budget_s(bond, cost_s * len(self._owned) / 2 / threads)
         # A row of w sites can run about w * w / 4 gates before its ends need their other neighbours.
         width = min(int((4 * budget_s / cost_s) ** 0.5), len(self._owned) // threads + 1)
-        first, last = self._row_around(layer, bond, width, largest=max(8 * left * right, 512))
+        first, last = self._row_around(
+            layer, bond, width, largest=max(int(8 * left * right * resting[bond].site.tensor.fill), 512)
+        )
         block = [resting.pop(index) for index in range(first, last + 1)]
         self._in_tasks.update(zip(range(first, last + 1), block, strict=True))
         sites = [traveller.site for traveller in block]
@@ -214,7 +217,7 @@ class Segment:
 
         def may_join(index: int) -> bool:
             other = self._resting.get(index)
-            if other is None or other.layer >= until_layer or other.site.tensor.size > largest:
+            if other is None or other.layer >= until_layer or other.site.tensor.data.size > largest:
                 return False
             return other.layer >= layer or self._next_stop(other.layer) == until_layer
 
@@ -270,5 +273,5 @@ def _cost_of_advance_s(before: list[Site], after: list[Site]) -> float:
     cost_s, gates = 0.0, 0
     for old, new, following in zip(before, after, after[1:], strict=False):
         gates = new.clock - old.clock - gates
-        cost_s += gates * gate_cost_s(len(new.tensor), following.tensor.shape[2])
+        cost_s += gates * pair_cost_s(new.tensor, following.tensor)
     return cost_s

@@ -1,0 +1,44 @@
+"""What a gate costs in time and memory, and what a site weighs. All functions work on arrays too.
+
+They need only bonds and a *fill*: the share of a tensor's entries that its blocks hold (`BlockTensor.fill`).
+That one number stands for all the sectors, because it is also the share of a bond that a typical sector has.
+It is 1 with no symmetry, 0.5 with Z2, and about 0.22 with U(1). For a gate, take the mean of its two sites'.
+"""
+
+from typing import TypeVar
+
+from bondchain.mps.tensor import Array, BlockTensor
+
+GRAM_RESOLUTION = 1e-14  # A lower cutoff can call for a true SVD. See kernel/split.c.
+COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. `benchmarks/kernel.py gates` checks them.
+
+T = TypeVar("T", float, Array)
+
+
+def gate_cost_s(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
+    """A gate's time on a typical core, from its two outer bonds. kernel/module.c has the same formula."""
+    constant_s, square_s, cube_s = COST_TERMS_S
+    smaller = (left_bond + right_bond - abs(left_bond - right_bond)) / 2
+    cost_s: T = constant_s + left_bond * right_bond * fill * (square_s + cube_s * smaller * fill)
+    return cost_s
+
+
+def pair_cost_s(left: BlockTensor, right: BlockTensor) -> float:
+    """The time of a gate on these two tensors."""
+    return gate_cost_s(left.shape[0], right.shape[2], (left.fill + right.fill) / 2)
+
+
+def workspace_bytes(
+    left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLUTION, fill: float = 1.0
+) -> int:
+    """The most memory that one gate needs beyond its two sites: scratch, and the two new sites.
+
+    A gate that breaks the symmetry needs as much as if there were none, whatever the fill of its sites.
+    """
+    side = 2 * max(left_bond, right_bond)
+    return int(16 * side * (side * fill * (6 if cutoff >= GRAM_RESOLUTION else 11) + 1024))
+
+
+def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
+    size: T = 32.0 * left_bond * right_bond * fill
+    return size
