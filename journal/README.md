@@ -6,6 +6,9 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [update-rule.md](update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](equal-bits.md) | Equal bits, not close numbers |
+| [fingerprint.md](fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
+| [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
+| [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [kernel.md](kernel.md) | A native kernel for the gate |
 | [compiling.md](compiling.md) | Compile shapes, not statements |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |

@@ -33,7 +33,7 @@ At 100 qubits and up to 600 layers, restoring canonical form in each layer cut t
 - Observables cannot be read from one site (see [readout.md](readout.md)).
 - With a tiny cap, truncations on both sides of a bond can keep parts of the state that do not overlap, and then a
   later gate finds nothing. The first version raised an error there. Now the gate counts all the weight as
-  discarded and goes on from |00⟩, so the fidelity estimate says what has happened.
+  discarded and goes on from |00⟩, and the result says so (see [wiped-out-states.md](wiped-out-states.md)).
 
 ## Which factorisation
 

@@ -1,9 +1,12 @@
+import os
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
+from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 import bondchain
 from bondchain.mps import fingerprint as module
@@ -20,6 +23,18 @@ DRY_SETUP = (
     "runpy.run_path('setup.py');"
     "print(dict(fake.Extension.call_args.kwargs['define_macros'])['SOURCE_DIGEST'])"
 )
+AVX512_FEATURES = [name for name in __cpu_dispatch__ if re.search("512|V4", name) and __cpu_features__[name]]
+READ_EVERYTHING = """
+from bondchain.mps.fingerprint import fingerprint, noise
+from bondchain.mps.readout import Reader, Request, read
+from bondchain.mps.site import Site
+from tests.mps.oracles import program_of
+
+bonds, strings = [1, *[12] * 39, 1], tuple(f"{number**4:040b}" for number in range(500))
+sites = [Site(i, noise(bonds[i], 2, bonds[i + 1], seed=i), abs(noise(bonds[i]).real)) for i in range(40)]
+request = Request(correlations=("XY",), entropies=True, spectra=(9,), amplitudes=strings, shots=9, seed=1)
+print(fingerprint(), read(Reader(program_of(40, []), request), 0, sites))
+"""
 
 
 @pytest.fixture
@@ -71,3 +86,12 @@ def test_the_readouts_python_counts(tree, monkeypatch, name, text, matters):
     monkeypatch.setattr(module, "__file__", str(tree / "src/bondchain/mps/fingerprint.py"))
     append(tree / "src/bondchain/mps" / name, text)
     assert (fingerprint() != before) == matters
+
+
+@pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")
+def test_numpys_register_width_changes_neither_the_fingerprint_nor_a_reading():
+    def output(disabled):
+        environment = os.environ | {"NPY_DISABLE_CPU_FEATURES": " ".join(disabled)}
+        return subprocess.check_output([sys.executable, "-c", READ_EVERYTHING], cwd=ROOT, env=environment)
+
+    assert output(AVX512_FEATURES) == output([])

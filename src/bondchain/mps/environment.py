@@ -10,6 +10,8 @@ Each crosses a site in two products. What lies between the two, a *half*, has a 
 product of a left half with a right half is <psi|psi>. So local observables need no further products.
 """
 
+import math
+
 import numpy as np
 
 from bondchain.mps.gate import matmul, single_threaded
@@ -70,7 +72,8 @@ def schmidt_values(left: Array, right: Array) -> Array:
 
 def entropy_bits(schmidt: Array) -> float:
     weights = schmidt[schmidt > 1e-150] ** 2
-    return max(0.0, -float(np.sum(weights * np.log2(weights))))
+    # NumPy's logarithms round differently with AVX-512 than without.
+    return max(0.0, -math.fsum(weight * math.log2(weight) for weight in weights.tolist()))
 
 
 def _factor(environment: Array) -> Array:

@@ -8,6 +8,7 @@ fingerprint has three parts, each for one thing that bits depend on:
 - the processor and the compiler, by a self-test. Their names would keep apart machines that agree.
 """
 
+import math
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -36,7 +37,7 @@ def fingerprint() -> str:
     names = kernel.source_digest(), python_digest, np.__version__, scipy.__version__, *blas_versions()
     digest = xxhash.xxh3_64(" ".join(names).encode())
     with single_threaded():
-        for array in (*_test_gates(), *_test_libraries()):
+        for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):
             digest.update(array.tobytes())
     return digest.hexdigest()
 
@@ -64,3 +65,11 @@ def _test_libraries() -> Iterator[Array]:
     left, right = wide @ wide.conj().T, tall.conj().T @ tall
     yield environment.schmidt_values(left, right)
     yield np.array(environment.overlap(wide, tall))
+
+
+def _test_c_library() -> Iterator[Array]:
+    """Amplitudes and entropies need these functions, whose last bits differ from one C library to another."""
+    numbers = (noise(1000).real + 0.6).tolist()
+    for function in (math.log, math.log2, math.exp, math.cos, math.sin):
+        yield np.array(list(map(function, numbers)))
+    yield np.array(list(map(math.atan2, numbers, reversed(numbers))))

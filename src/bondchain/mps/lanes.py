@@ -235,7 +235,10 @@ class Amplitude(Struct, frozen=True):
 
 
 class AmplitudeLane:
-    """Carries, for each bit string, the logarithm of its left vector's length, and its direction."""
+    """Carries, for each bit string, the logarithm of its left vector's length, and its direction.
+
+    Logarithms and angles come from `math`, because NumPy's round differently with AVX-512 than without.
+    """
 
     def __init__(self, site_count: int, strings: Sequence[str]) -> None:
         self.sites, self._strings = range(site_count), strings
@@ -246,11 +249,13 @@ class AmplitudeLane:
         count = len(self._strings)
         logs, vectors = cargo or (np.zeros(count), np.ones((count, 1), complex))
         vectors = left_half(vectors, frame.tensor, threads)[np.arange(count), self._bits[:, frame.index]]
-        with np.errstate(divide="ignore"):  # The factors multiply up to 1 / <psi|psi>.
-            return logs + np.log(_normalise_rows(vectors) * math.sqrt(frame.factor)), vectors
+        lengths = _normalise_rows(vectors) * math.sqrt(frame.factor)  # The factors make up 1 / <psi|psi>.
+        steps = [math.log(length) if length else -math.inf for length in lengths.tolist()]
+        return logs + np.array(steps), vectors
 
     def finish(self, cargo: Cargo) -> bytes:
-        return np.array([cargo[0], np.angle(cargo[1][:, 0])]).tobytes()
+        phases = [math.atan2(last.imag, last.real) for last in cargo[1][:, 0].tolist()]
+        return np.array([cargo[0], phases]).tobytes()
 
     def amplitudes(self, found: bytes) -> dict[str, Amplitude]:
         logs, phases = np.frombuffer(found).reshape(2, -1).tolist()
