@@ -25,13 +25,15 @@ DRY_SETUP = (
 )
 AVX512_FEATURES = [name for name in __cpu_dispatch__ if re.search("512|V4", name) and __cpu_features__[name]]
 READ_EVERYTHING = """
+import numpy as np
+
 from bondchain.mps.fingerprint import fingerprint, noise
 from bondchain.mps.readout import Reader, Request, read
-from bondchain.mps.site import Site
 from tests.mps.oracles import program_of
+from tests.mps.pairs import dense_site
 
 bonds, strings = [1, *[12] * 39, 1], tuple(f"{number**4:040b}" for number in range(500))
-sites = [Site(i, noise(bonds[i], 2, bonds[i + 1], seed=i), abs(noise(bonds[i]).real)) for i in range(40)]
+sites = [dense_site(i, noise(bonds[i], 2, bonds[i + 1], seed=i), np.ones(bonds[i])) for i in range(40)]
 request = Request(correlations=("XY",), entropies=True, spectra=(9,), amplitudes=strings, shots=9, seed=1)
 print(fingerprint(), read(Reader(program_of(40, []), request), 0, sites))
 """
