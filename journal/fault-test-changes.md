@@ -13,3 +13,4 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's observer, "nothing saved is lost"; the checker's `nothing_saved_is_lost` | Each also accepts a retirement that says `out_of_reach_s`, if the wait was real and longer than computing again (`waits.py`; `_retired_for_being_out_of_reach`). Any other retirement is judged as before | The same change of promise. A planted bug and two forged records show that a retirement which comes too soon is caught | Not yet |
 | The simulator's seeds, and the campaign | Five seeds in seven, and the campaign's odd seeds, name racks. Both have a new kind of fault, a lost rack, so a seed draws other faults than before | Racks are new | Not yet |
 | `site_digest` in `tests/faults/jobs.py`, and the witness | It hashes a site's `table` and `blocks` where the shard has those in place of `tensor` | Shards now hold [blocks](blocks.md), and docs/formats.md defines the digest over them. The comparison is still to the bit | Not yet |
+| The simulator's seeds | Two workloads in three ask for at most 1 s or 4 s of unsaved work. Their runs that name no interval are saved more often | With the default of 300 s no simulated run would ever take a checkpoint from [retained values](unsaved-work.md) | Not yet |

@@ -180,6 +180,8 @@ class Observer:
     def _check_plan(self, before, run):
         plan, workload, saved = run.plan, self.workloads[run.spec.key], self.ledger.saved[run.id]
         self._plans[run.id, plan.version] = plan
+        if plan.mark and plan.mark.from_retained and plan.mark.serial > before.mark:
+            self._world.tally["checkpoints named at a layer of retained values"] += 1
         owned = [site for part in plan.layout.ranges for site in range(part.start, part.stop)]
         require(owned == list(range(workload.site_count)), "one owner", plan.layout)
         require(self._layouts.setdefault((run.id, plan.epoch), plan.layout) == plan.layout, "one owner", plan)

@@ -18,6 +18,9 @@ class Scene(Cluster):
     def submit(self, qubit_count=8, depth=60, checkpoint_every_s=1.0, keep_state=False):
         workload = Workload(qubit_count, brickwork(qubit_count, depth), Request())
         tuning = Tuning(checkpoint_every_s=checkpoint_every_s, balance=False, run_ahead_layers=8)
+        self.submit_workload(workload, tuning, keep_state)
+
+    def submit_workload(self, workload, tuning, keep_state=False):
         self._researcher = Researcher(self, workload, tuning=tuning, keep_state=keep_state)
         self.world.spawn(self._researcher.story())
 

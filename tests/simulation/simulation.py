@@ -168,6 +168,9 @@ def _draw_researchers(cluster, node_count, trouble_s):
             checkpoint_every_s=world.pick(None, 0.1, 0.5, 1.0, 2.0),
             balance=world.chance(0.3),
             run_ahead_layers=world.pick(1, 2, 4, 8, None),
+            max_unsaved_s=(300.0, 1.0, 4.0)[
+                workload.gate_count % 3
+            ],  # Short bounds bring retained values in.
         )
         researcher = Researcher(cluster, workload, world.pick("ada", "bo", "cy"), tuning, world.chance(0.25))
         begin_s = world.random.uniform(0, trouble_s / 2) if number else 0.0

@@ -1,6 +1,13 @@
 """Checkpoints keep coming, their copies are far apart, and no run waits for what it can compute again."""
 
+import pytest
+
+from bondchain.mps.request import Request
+from bondchain.protocol.commands import Declare
+from bondchain.protocol.ledger import Tuning
+from tests.simulation.people import insist
 from tests.simulation.scripted import scene
+from tests.simulation.workloads import Workload, brickwork
 
 
 def holders_without_the_leader(cluster):
@@ -130,3 +137,27 @@ def test_status_warns_of_too_much_unsaved_work_and_says_why():
         )
         cluster.until(lambda: cluster.saved.manifests)
         assert cluster.status().warnings == ()
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing happens", "a cheap machine is drained", "the leader dies"])
+def test_checkpoints_keep_coming_when_cheap_sites_are_far_ahead_of_a_hot_spot(meanwhile):
+    """No gate joins sites 0-3 to the rest. Their machine suddenly needs some ten seconds for a layer."""
+    places = [(layer, bond) for layer, bond in brickwork(12, 400) if bond != 3]
+    with scene(gate_s=0.002) as cluster:
+        cluster.submit_workload(Workload(12, places, Request(), max_bond=1024), Tuning(balance=False))
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        for process in cluster.living():
+            process.machine.slowness = 2500 if process.machine.name == "m0" else 1
+        cluster.world.run_for(30)
+        progress = cluster.leader().core.term.conductors["r1"].progress
+        assert progress.front - progress.slowest > 100
+        if meanwhile == "a cheap machine is drained":
+            cluster.world.spawn(insist(cluster, Declare("m2", "draining")))
+        if meanwhile == "the leader dies":
+            cluster.crash(cluster.leader())
+        for _ in range(2):
+            count = cluster.run.checkpoint_count
+            cluster.until(lambda count=count: cluster.run.checkpoint_count > count, within_s=200)
+        assert cluster.run.attempt == 1 and cluster.status().warnings == ()
+        cluster.machines["m0"].slowness = 1
+        cluster.finish()

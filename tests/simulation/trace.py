@@ -3,7 +3,7 @@
 from bondchain.protocol.commands import Submit
 from bondchain.protocol.coordinator import Ask, Commit, Committed, Deposed, Elected
 from bondchain.protocol.effects import Done, Job, Send
-from bondchain.protocol.messages import Envelope, Orders, Report, Traveller
+from bondchain.protocol.messages import Envelope, OldValues, Orders, Report, Traveller
 from bondchain.protocol.node import Quit
 
 
@@ -53,6 +53,8 @@ def _packet(packet):
     parcel, acknowledged = packet.parcel, f"ack={packet.received}"
     if parcel is None:
         return acknowledged
+    if isinstance(parcel, OldValues):
+        return f"#{packet.number} {len(parcel.sites)} old values at layer {parcel.layer} {acknowledged}"
     if isinstance(parcel, Traveller):
         return f"#{packet.number} site={parcel.site.index} clock={parcel.site.clock} {acknowledged}"
     return f"#{packet.number} {parcel.piece.step!r} site={parcel.piece.site} {acknowledged}"

@@ -6,10 +6,11 @@ from statistics import median
 
 from bondchain.mps.program import Program
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S, Errands, describe_copies
-from bondchain.protocol.ledger import Draft, Manifest, Mark, Run, Saved, Shard, Tuning
+from bondchain.protocol.ledger import Draft, Manifest, Mark, Plan, Run, Saved, Shard, Tuning
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.roster import Roster
+from bondchain.protocol.run_ahead import RunAhead
 
 KEPT_MANIFESTS = 2
 SHORTEST_INTERVAL_S = 10.0
@@ -23,30 +24,64 @@ RETRY_AFTER_ERROR_S = 2.0
 
 
 class Checkpoints:
-    def __init__(self, program: Program, readings: Sequence[int], roster: Roster, errands: Errands) -> None:
+    def __init__(
+        self, program: Program, readings: Sequence[int], roster: Roster, errands: Errands, run_ahead: RunAhead
+    ) -> None:
         self._program, self._readings, self._roster, self._errands = program, readings, roster, errands
+        self._run_ahead = run_ahead
+        self._proposed: Mark | None = None  # The newest that was drafted, until it is seen committed.
         self._named_s = roster.clock.now_s
         self._not_before_s = 0.0
         self._passed_s: float | None = None  # Since when every site has been past the mark.
         self._passed_computed_s: float | None = None  # The same moment, on the run's work clock.
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
+        self._has_lacked_values = False  # Retained values were missing, so the next must do without.
         self._problem = ""  # Why the last checkpoint failed, if it did.
         self._misses = 0
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
 
-    def name(self, draft: Draft, progress: Progress, at_once: bool) -> None:
-        """Name the next checkpoint, if one is due. The horizon cannot be missed, but nearer is sooner."""
+    def name(self, draft: Draft, reports: dict[str, RunReport], progress: Progress, at_once: bool) -> None:
+        """Choose the layer of the next checkpoint, if one is due.
+
+        Usually the layer must be ahead of every site when the nodes hear of it. No site may pass the horizon,
+        so that layer always works, but a nearer one is saved sooner. We try a near one first, and double the
+        distance after a miss. If the slowest site is too far behind, or falls so far behind later, a layer at
+        which old values were retained is taken instead.
+        """
         assert draft.run.plan is not None
-        now_s, every_s = self._roster.clock.now_s, self._interval_s(draft.run.spec.tuning)
-        is_due = now_s >= self._not_before_s and (at_once or now_s - self._named_s >= every_s)
-        if draft.run.plan.mark or not is_due:
+        now_s, pending = self._roster.clock.now_s, draft.run.plan.mark
+        if pending:
+            if not pending.from_retained and (nearer := self._nearer(pending.layer, reports, progress)):
+                self._propose(draft, nearer, from_retained=True)
+            return
+        every_s = self._interval_s(draft.run.spec.tuning)
+        if now_s < self._not_before_s or not (at_once or now_s - self._named_s >= every_s):
             return
         lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
         layer = min(progress.front + lead, progress.horizon)
-        if layer > (draft.saved.manifests[0].layer if draft.saved.manifests else -1 if at_once else 0):
-            self._named_s, self._passed_s, self._passed_computed_s = now_s, None, None
-            draft.update(mark=draft.run.mark + 1)
-            draft.replan(mark=Mark(draft.run.mark, layer))
+        nearer = self._nearer(layer, reports, progress)
+        manifests = draft.saved.manifests
+        if (nearer or layer) > (manifests[0].layer if manifests else -1 if at_once else 0):
+            self._propose(draft, nearer or layer, from_retained=bool(nearer))
+
+    def lowest_needed_layer(self, plan: Plan, progress: Progress) -> int:
+        """Nodes may let go of old values below this. They hear of a checkpoint only once it is committed."""
+        proposed = self._proposed
+        if proposed and proposed.from_retained and plan.mark != proposed:
+            return min(proposed.layer, progress.slowest)
+        self._proposed = None
+        return progress.slowest
+
+    def _nearer(self, layer: int, reports: dict[str, RunReport], progress: Progress) -> int | None:
+        if self._has_lacked_values:
+            return None
+        return self._run_ahead.nearer_layer(layer, progress.layers, reports.values())
+
+    def _propose(self, draft: Draft, layer: int, from_retained: bool) -> None:
+        self._named_s, self._passed_s, self._passed_computed_s = self._roster.clock.now_s, None, None
+        draft.update(mark=draft.run.mark + 1)
+        self._proposed = Mark(draft.run.mark, layer, from_retained)
+        draft.replan(mark=self._proposed)
 
     def collect(self, draft: Draft, reports: dict[str, RunReport], progress: Progress) -> bool:
         """Commit the named checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
@@ -72,6 +107,7 @@ class Checkpoints:
             limit_s = 3 * roster.grace_s + progress.state_bytes / len(plan.members) / SLOWEST_COPY_BYTES_PER_S
             if self._passed_s is not None and now_s - self._passed_s > limit_s * 2**self._timeouts:
                 self._timeouts = min(self._timeouts + 1, 8)
+                self._has_lacked_values = mark.from_retained and not whole
                 return self._drop(draft, f"its shards did not reach {roster.copy_count} machines in time")
             return False
         if any(draft.saved.read_through < layer < mark.layer for layer in self._readings):
@@ -80,7 +116,7 @@ class Checkpoints:
         computed_s = self._passed_computed_s or progress.work.computed_s
         self._commit(draft, mark, [shard for _, shard in shards], copies, computed_s)
         self._writes_s.append(max(report.write_s for report in reports.values()))
-        self._problem = ""
+        self._problem, self._has_lacked_values = "", False
         self._misses = max(0, self._misses - 1)
         if self._passed_s is None or now_s - self._passed_s < roster.grace_s * 2**self._timeouts:
             self._timeouts = max(0, self._timeouts - 1)  # Half the time would have been ample.

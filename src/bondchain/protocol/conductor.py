@@ -20,6 +20,7 @@ from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
 from bondchain.protocol.roster import Roster
+from bondchain.protocol.run_ahead import RunAhead
 from bondchain.protocol.scheduler import Claim
 from bondchain.protocol.timeline import Frame, Timeline, cuts_of, encode_frames, profile
 from bondchain.protocol.watch import Trouble, Watch, why_nothing_is_saved, why_sites_are_missing
@@ -63,7 +64,8 @@ class Conductor:
         self.timeline = Timeline(frames)
         self.trouble: Trouble | None = None
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
-        self._checkpoints = Checkpoints(program, readings, roster, self.errands)
+        self.run_ahead = RunAhead(run.spec)
+        self._checkpoints = Checkpoints(program, readings, roster, self.errands, self.run_ahead)
         self._trouble_since_s = 0.0
         self._restart_reason = "resumed"
         self._suspending = False
@@ -97,12 +99,24 @@ class Conductor:
             return
         progress, wall_s = self.progress, self._roster.clock.wall_s
         progress.absorb(reports_on(run, self._roster), self._roster.clock.now_s)
-        progress.work.advance(self._roster.clock.now_s, is_computing=self.trouble is None)
+        progress.work.advance(self._roster.clock.now_s, self.trouble is None, progress.slowest)
+        self._revise_run_ahead(run.plan)
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
         if not self._suspending:
-            progress.advance_horizon(run.spec.tuning.run_ahead_layers, unsaved, len(run.plan.members))
+            progress.advance_horizon(
+                run.spec.tuning.run_ahead_layers,
+                unsaved,
+                len(run.plan.members),
+                self.run_ahead.most_lead_layers,
+            )
         if self.timeline.due(wall_s):
             self.timeline.add(self._frame(run.plan))
+
+    def _revise_run_ahead(self, plan: Plan) -> None:
+        progress, nodes = self.progress, self._roster.nodes
+        owners = [nodes[name].identity for name in plan.layout.by_node if name in nodes]
+        needed_from = self._checkpoints.lowest_needed_layer(plan, progress)
+        self.run_ahead.revise(owners, progress.work.layers_per_s, progress.state_bytes, needed_from)
 
     def horizon(self, plan: Plan) -> int:
         return self.progress.horizon if plan.attempt == self._attempt else 0
@@ -190,7 +204,7 @@ class Conductor:
             draft.record("suspended")
         elif is_loaded:
             self._rebalance(draft, plan, workers)
-            self._checkpoints.name(draft, progress, at_once=self._suspending or must_save)
+            self._checkpoints.name(draft, reports, progress, at_once=self._suspending or must_save)
         if lacks_machine or (must_save and len(roster.homes()) < roster.copy_count):
             return Trouble(why_nothing_is_saved(roster))
         return None
@@ -240,6 +254,7 @@ class Conductor:
             return self._out_of_reach(saved, absent, fallback)
         if serial:
             saved.manifests[0].assert_whole(self._program.site_count)
+        self.run_ahead.retention = None  # It was about the layers of the last attempt.
         draft.update(computed_s=_saved_computed_s(saved))
         self._begin_progress(layer, shards, draft.run.computed_s)
         move = self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, None)

@@ -71,7 +71,8 @@ class Dispatcher:
         saved, reports = ledger.saved[run.id], reports_on(run, self._roster)
         horizon = conductor.horizon(plan) if conductor else 0
         patience_s = conductor.watch.patience_s if conductor else self._roster.grace_s
-        brief = Assignment(run.id, horizon, saved.read_through, patience_s)
+        retention = conductor.run_ahead.retention if conductor else None
+        brief = Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
         for name, member in plan.members.items():
             if name in reports or not member.loads[1]:

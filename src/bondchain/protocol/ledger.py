@@ -91,6 +91,7 @@ class Mark(Struct, frozen=True):
 
     serial: int
     layer: int
+    from_retained: bool = False  # Sites that are past the layer give the values that were retained there.
 
 
 class Plan(Struct, frozen=True):

@@ -7,7 +7,7 @@ that evidence. A link needs no bound of its own: a site is in at most one link, 
 
 from dataclasses import dataclass
 
-from bondchain.protocol.messages import Carried, Packet, Parcel
+from bondchain.protocol.messages import Carried, OldValues, Packet, Parcel
 
 ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small packet.
 SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called silent.
@@ -87,5 +87,7 @@ class Link:
 
 
 def _size_bytes(parcel: Parcel) -> int:
+    if isinstance(parcel, OldValues):
+        return sum(site.tensor.nbytes for site in parcel.sites)
     arrays = parcel.piece.arrays if isinstance(parcel, Carried) else (parcel.site.tensor.data,)
     return sum(array.nbytes for array in arrays)

@@ -15,6 +15,14 @@ from bondchain.protocol.ledger import Inputs, Plan, SavedPoint, Shard
 Stamp = tuple[int, int]  # A leader's term and a serial within it. Later orders have greater stamps.
 
 
+class Retention(Struct, frozen=True):
+    """Which old values of sites a node retains. See retained.py."""
+
+    every_layers: int = 0  # Those at multiples of this; with 0, none.
+    from_layer: int = 0  # Those below are no longer needed.
+    most_bytes: int = 0
+
+
 class Assignment(Struct, frozen=True):
     """A node's part in one run."""
 
@@ -26,6 +34,7 @@ class Assignment(Struct, frozen=True):
     plan: Plan | None = None
     inputs: Inputs | None = None
     shards: tuple[Shard, ...] = ()
+    retention: Retention | None = None  # None, as from a leader that is new, changes nothing.
 
 
 class Chores(Struct, frozen=True):
@@ -83,6 +92,7 @@ class RunReport(Struct, frozen=True, eq=False):
     shards: tuple[Shard, ...]
     missed: bool
     write_s: float
+    retained: dict[int, int]  # By layer: of how many sites the old value is retained here.
     points: tuple[SavedPoint, ...]  # Written here, and not yet known to be saved.
     traffic: dict[str, tuple[int, int]]  # Parcels sent to each peer and received from it.
     unanswered_s: dict[str, float]
@@ -112,6 +122,7 @@ class Traveller(Struct, eq=False, gc=False, tag=True):
     site: Site
     read_count: int = 0  # How many of the attempt's readings it has been given to.
     mark: int = 0  # The serial of the last checkpoint that it was given to, or missed.
+    retained_through: int = 0  # The last layer at which its value was due to be retained.
     # Its next gate, looked up by whoever holds it.
     layer: int = 0
     bond: int = 0
@@ -121,7 +132,14 @@ class Carried(Struct, frozen=True, eq=False, tag=True):
     piece: Piece
 
 
-Parcel = Traveller | Carried
+class OldValues(Struct, frozen=True, eq=False, tag=True):
+    """Retained values of sites at one layer, handed on by a node that leaves the attempt."""
+
+    layer: int
+    sites: tuple[Site, ...]
+
+
+Parcel = Traveller | Carried | OldValues
 
 
 class Packet(Struct, frozen=True, eq=False):

@@ -66,7 +66,7 @@ class Part:
             if self.segment:
                 self.segment.adopt(plan)
         if self.segment:
-            self.segment.raise_horizon(assignment.horizon)
+            self._pace(self.segment)
             self.segment.points.forget_through(assignment.read_through)
         self._try_to_load()
 
@@ -133,11 +133,18 @@ class Part:
             shards=tuple(snapshot.shards) if snapshot else (),
             missed=snapshot is not None and snapshot.missed,
             write_s=snapshot.write_s if snapshot else 0.0,
+            retained=segment.retained.counts() if segment else {},
             points=segment.points.written if segment else (),
             traffic={peer: (link.sent, link.received) for peer, link in links.items()},
             unanswered_s={peer: s for peer, link in links.items() if (s := link.unanswered_s(now_s))},
             failure=self._failure,
         )
+
+    def _pace(self, segment: Segment) -> None:
+        """What is to be retained must be known before sites may run further ahead."""
+        if self.assignment.retention:
+            segment.retained.follow(self.assignment.retention)
+        segment.raise_horizon(self.assignment.horizon)
 
     def _try_to_load(self) -> None:
         if self._load_at_s is None or self._host.clock.now_s < self._load_at_s:
@@ -167,7 +174,7 @@ class Part:
             self._send,
             self.fail,
         )
-        segment.raise_horizon(self.assignment.horizon)
+        self._pace(segment)
         for site in sites:
             segment.receive(Traveller(site))
         self._host.on_news()

@@ -82,10 +82,11 @@ class Progress:
             self.layers_per_s = (self.layers_per_s + (self.slowest - then_layer) / (now_s - then_s)) / 2
 
     def advance_horizon(
-        self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], node_count: int
+        self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], node_count: int, most_layers: int
     ) -> None:
         """Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory."""
-        ahead = run_ahead_layers or int(np.clip(self.layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
+        useful = int(np.clip(self.layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
+        ahead = run_ahead_layers or min(useful, most_layers)
         ahead = max(ahead, int(self.layers_per_s * LEAST_RUN_AHEAD_S))
         spare = min(64, 1 + READING_BYTES_PER_NODE * node_count // self.state_bytes)
         limit = unsaved_readings[min(spare, len(unsaved_readings) - 1)]

@@ -8,7 +8,8 @@ inside a task, or in a link. Pieces of a reading follow the same rule, to the ow
 import heapq
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from itertools import groupby
 
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
 from bondchain.mps.gate import Truncation, advance
@@ -18,7 +19,8 @@ from bondchain.mps.site import Site
 from bondchain.protocol.effects import Host, Task
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Carried, Parcel, Traveller
+from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
+from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
 
 # Small gates run in batches, to spread the cost of deciding.
@@ -44,6 +46,7 @@ class Segment:
         self._readings = [layer for layer in reader.layers if layer > plan.read_after]
         self.horizon = plan.start_layer
         self.snapshot: Snapshot | None = None
+        self.retained = RetainedSites()
         self.points = Points(run, host)
         self.finished_tasks = self.running_tasks = 0
         self.modelled_s = 0.0  # What the finished gates should have cost.
@@ -70,16 +73,19 @@ class Segment:
         return len(self._ready) + len(self._ready_steps)
 
     def held_bytes(self) -> int:
-        """The sites and the pieces of readings that are here."""
+        """The sites, their retained values and the pieces of readings that are here."""
         steps = [*self._gathering.values(), *self._ready_steps]
         site_bytes = sum(traveller.site.tensor.nbytes for traveller in self.travellers())
-        return site_bytes + sum(piece.nbytes for pieces in steps for piece in pieces)
+        piece_bytes = sum(piece.nbytes for pieces in steps for piece in pieces)
+        return site_bytes + self.retained.size_bytes + piece_bytes
 
     def adopt(self, plan: Plan) -> None:
         """Look again at all that rests here. A site that is inside a task moves when the task ends."""
         self._layout, self._owned = plan.layout, plan.layout.by_node.get(self._name, range(0))
         if plan.mark != (self.snapshot and self.snapshot.mark):
             self.snapshot = Snapshot(self._run, plan.mark, self._host) if plan.mark else None
+            if plan.mark and plan.mark.from_retained:
+                self._retain(plan.mark.layer, self.retained.take(plan.mark.layer))
         resting, steps = self._resting, [*self._gathering.values(), *self._ready_steps]
         self._resting, self._parked, self._ready = {}, set(), []
         self._gathering, self._ready_steps = {}, deque()
@@ -87,6 +93,8 @@ class Segment:
             self._place_pieces(pieces)
         for traveller in sorted(resting.values(), key=lambda traveller: traveller.layer):
             self._place(traveller)
+        for layer, sites in self.retained.take_all() if not self._owned else ():
+            self._retain(layer, sites)
 
     def raise_horizon(self, horizon: int) -> None:
         if horizon > self.horizon:
@@ -97,8 +105,10 @@ class Segment:
     def receive(self, parcel: Parcel) -> None:
         if isinstance(parcel, Carried):
             self._place_pieces([parcel.piece])
+        elif isinstance(parcel, OldValues):
+            self._retain(parcel.layer, parcel.sites)
         else:
-            self._place(Traveller(parcel.site, parcel.read_count, parcel.mark))
+            self._place(Traveller(parcel.site, parcel.read_count, parcel.mark, parcel.retained_through))
 
     def tick(self) -> None:
         self.points.tick()
@@ -144,11 +154,16 @@ class Segment:
         site, snapshot = traveller.site, self.snapshot
         if snapshot and traveller.mark < snapshot.mark.serial and traveller.layer >= snapshot.mark.layer:
             traveller.mark = snapshot.mark.serial
-            if site.layer > snapshot.mark.layer:
+            if snapshot.mark.from_retained and traveller.retained_through >= snapshot.mark.layer:
+                pass  # The node that retains its value gives that.
+            elif site.layer > snapshot.mark.layer:
                 snapshot.miss()
             else:
                 self._assert_at(site, snapshot.mark.layer)
                 snapshot.add(site)
+        for layer in self.retained.newly_reached(traveller, self.horizon):
+            if not (snapshot and snapshot.takes_retained(layer)):  # Or it has just been given.
+                self._retain(layer, [site])
         while traveller.read_count < len(self._readings):
             layer = self._readings[traveller.read_count]
             if layer > traveller.layer or layer > self.horizon:
@@ -156,6 +171,20 @@ class Segment:
             traveller.read_count += 1
             self._assert_at(site, layer)
             self._place_pieces(self._reader.begin(layer, site))
+
+    def _retain(self, layer: int, sites: Sequence[Site]) -> None:
+        """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""
+        if self.snapshot and self.snapshot.takes_retained(layer):
+            for site in sites:
+                self._assert_at(site, layer)
+                self.snapshot.add(site)
+        elif self._owned:
+            for site in sites:
+                self.retained.add(layer, site)
+        else:
+            in_order = sorted(sites, key=lambda site: site.index)
+            for owner, own in groupby(in_order, lambda site: self._layout.owner(site.index)):
+                self._send(owner, OldValues(layer, tuple(own)))
 
     def _assert_at(self, site: Site, layer: int) -> None:
         assert self._program.is_at(site, layer), f"site {site.index} has the wrong history for layer {layer}"
@@ -165,6 +194,8 @@ class Segment:
         stops = [self.horizon, *self._readings[(at := bisect_right(self._readings, layer)) : at + 1]]
         if self.snapshot and self.snapshot.mark.layer > layer:
             stops.append(self.snapshot.mark.layer)
+        if retained_layer := self.retained.next_layer(layer):
+            stops.append(retained_layer)
         return min(stops)
 
     def _gate_task(self, layer: int, bond: int, threads: int, share: int) -> Task:

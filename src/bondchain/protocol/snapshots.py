@@ -31,6 +31,9 @@ class Snapshot:
         self._gathered_bytes = 0
         self._first_s = 0.0
 
+    def takes_retained(self, layer: int) -> bool:
+        return self.mark.from_retained and self.mark.layer == layer
+
     def add(self, site: Site) -> None:
         if self.missed:
             return

@@ -1,0 +1,77 @@
+r"""The old values that a node retains of sites that run ahead, so that a checkpoint can be taken behind them.
+
+A checkpoint needs every site at one layer. When a hot spot appears, cheap sites are hundreds of layers past
+it before the leader can know, and the hot spot may need an hour to get where they are. So whoever holds a
+site at every so many layers retains that value until the slowest site has passed the layer too. Sites are
+immutable, so retaining one costs memory and no copying; and only cheap sites, which are small, get far ahead.
+
+    layer ^  ========.               .========   the sites now
+          |  - - - - -\- - - - - - -/- - - - -   retained
+          |  - - - - - \- - - - - -/ - - - - -   retained: the next checkpoint can be here
+          |             `========='              the hot spot
+          +----------------------------------> site
+
+Nothing depends on these values but the age of the newest checkpoint, so any of them may be dropped.
+run_ahead.py has the leader's side.
+"""
+
+from collections.abc import Iterator
+
+from bondchain.mps.site import Site
+from bondchain.protocol.messages import Retention, Traveller
+
+
+class RetainedSites:
+    def __init__(self) -> None:
+        self.rule = Retention()
+        self._by_layer: dict[int, list[Site]] = {}
+        self.size_bytes = 0
+
+    def counts(self) -> dict[int, int]:
+        return {layer: len(sites) for layer, sites in self._by_layer.items()}
+
+    def follow(self, rule: Retention) -> None:
+        self.rule = rule
+        for layer in [layer for layer in self._by_layer if layer < rule.from_layer]:
+            self.take(layer)
+
+    def next_layer(self, layer: int) -> int | None:
+        """The next layer above this one at which values are retained."""
+        every = self.rule.every_layers
+        return (layer // every + 1) * every if every else None
+
+    def newly_reached(self, traveller: Traveller, horizon: int) -> range:
+        """The layers at which this site's present value is due. Each is given once for each site."""
+        if not (every := self.rule.every_layers):
+            return range(0)
+        last = min(traveller.layer, horizon) // every * every
+        if last <= traveller.retained_through:
+            return range(0)
+        lowest = max(traveller.retained_through + 1, traveller.site.layer, self.rule.from_layer)
+        traveller.retained_through = last
+        return range(lowest + -lowest % every, last + 1, every)
+
+    def add(self, layer: int, site: Site) -> None:
+        if layer >= self.rule.from_layer:
+            self._by_layer.setdefault(layer, []).append(site)
+            self.size_bytes += site.tensor.nbytes
+        while self.size_bytes > self.rule.most_bytes:
+            self.take(min(self._by_layer, key=_worth))
+
+    def take(self, layer: int) -> list[Site]:
+        sites = self._by_layer.pop(layer, [])
+        self.size_bytes -= sum(site.tensor.nbytes for site in sites)
+        return sites
+
+    def take_all(self) -> Iterator[tuple[int, list[Site]]]:
+        for layer in sorted(self._by_layer):
+            yield layer, self.take(layer)
+
+
+def _worth(layer: int) -> tuple[int, int]:
+    """A layer is of use only if every node retains it, so nodes that lack room must all drop the same ones.
+
+    They drop the layers that are divisible by the lowest power of two, farthest first, which doubles the
+    spacing of the rest.
+    """
+    return layer & -layer, -layer
