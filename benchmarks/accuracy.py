@@ -36,7 +36,7 @@ def solve(circuit, max_bond: int, **options) -> tuple[bondchain.Result, np.ndarr
         result = bondchain.run(circuit, max_bond, save_state=folder, progress=False, **options)
         vector = np.ones((1, 1))
         for site in load_state(Path(folder)):
-            vector = np.tensordot(vector, site.tensor, 1).reshape(-1, site.tensor.shape[2])
+            vector = np.tensordot(vector, site.tensor.dense(), 1).reshape(-1, site.tensor.shape[2])
     return result, vector.ravel() / np.linalg.norm(vector)
 
 
