@@ -10,7 +10,7 @@ from bondchain.protocol.watch import why_nothing_is_saved, why_sites_are_missing
 def test_a_disk_is_not_blamed_while_a_new_keeper_lists_it():
     roster = Roster(Clock(), grace_s=10.0, copy_count=1, machines={"m0": Machine("", sentinel.keeper)})
     assert why_nothing_is_saved(roster) == "waiting for m0 to list the files on disk"
-    roster.machines["m0"].files = frozenset()
+    roster.machines["m0"].is_listed = roster.machines["m0"].is_complete = True
     assert "until a machine has a working disk" in why_nothing_is_saved(roster)
 
 

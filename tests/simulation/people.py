@@ -136,9 +136,9 @@ class Researcher:
 
     def _read_result(self, process, run, saved):
         def read(disk):
-            for name in run.input_names[:2]:
-                disk.open(name).close()
-            return [msgspec.msgpack.decode(disk.open(each.file).read(), type=Point) for each in saved.points]
+            names = [*run.program_and_request, *(each.file for each in saved.points)]
+            files = [disk.load(process.core.roster.sources(name)) for name in names]
+            return [msgspec.msgpack.decode(data, type=Point) for data in files[2:]]
 
         return [untimed(point) for point in self._on_disk(process, read) or ()]
 

@@ -32,7 +32,7 @@ def _words(thing):
                 + (each.failure.text if each.failure else "")
                 for each in thing.runs
             ]
-            files = [f"{len(thing.inventory.files or ())} files"] if thing.inventory else []
+            files = [f"{len(thing.inventory.added)} more files"] if thing.inventory else []
             return f"report of {thing.identity.name} echo={thing.echo} {'; '.join(runs + files)}"
         case Done():
             return f"{thing.job.label} " + (

@@ -100,6 +100,16 @@ def carry_out(
             return {note_key(key): value}, ""
 
 
+def run_named_by(command: Command, ledger: Ledger) -> Run | None:
+    """The only run that the command reads or changes, if it exists yet."""
+    match command:
+        case Submit(spec):
+            return ledger.find(spec.owner, spec.key)
+        case Cancel(name) | Retune(name) | Delete(name):
+            return ledger.runs.get(name)
+    return None
+
+
 def _find(ledger: Ledger, name: str, wall_s: float) -> Draft:
     if name not in ledger.runs:
         raise Refused(f"there is no run {name}")
@@ -125,8 +135,7 @@ def _retune(draft: Draft, command: Retune) -> None:
 
 def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
     """A new run; or the one with this owner and key, retuned, and revived if it had failed."""
-    same = (run for run in ledger.runs.values() if (run.spec.owner, run.spec.key) == (spec.owner, spec.key))
-    if (run := next(same, None)) is None:
+    if (run := ledger.find(spec.owner, spec.key)) is None:
         return Draft(Run(f"r{ledger.cluster.last_run + 1}", spec, wall_s), Saved(), wall_s)
     draft = Draft(run, ledger.saved[run.id], wall_s)
     if (run.spec.inputs, run.spec.keep_state) != (spec.inputs, spec.keep_state):

@@ -23,7 +23,13 @@ from bondchain.protocol.roster import Roster
 from bondchain.protocol.run_ahead import RunAhead
 from bondchain.protocol.scheduler import Claim
 from bondchain.protocol.timeline import Frame, Timeline, cuts_of, encode_frames, profile
-from bondchain.protocol.watch import Trouble, Watch, why_nothing_is_saved, why_sites_are_missing
+from bondchain.protocol.watch import (
+    Trouble,
+    Watch,
+    why_no_node_can_run,
+    why_nothing_is_saved,
+    why_sites_are_missing,
+)
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
 RECONSIDER_SIZE_S = 0.25
@@ -75,7 +81,7 @@ class Conductor:
         self._started_on = self._granted  # The nodes that the attempt could use when it began.
         serial, layer = (run.plan.start, run.plan.start_layer) if run.plan else _newest(saved)
         self._begin_progress(layer, starting_shards(run, saved, serial) or (), run.computed_s)
-        self._state_bytes_bound = _most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
+        self._state_bytes_bound = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
 
     def claim(self, run: Run) -> Claim:
         if (now_s := self._roster.clock.now_s) - self._useful[0] >= RECONSIDER_SIZE_S:
@@ -163,7 +169,7 @@ class Conductor:
             return Trouble(f"waiting to try again, after {why_isolated(draft.run.suspicion)}")
         if draft.run.suspicion.is_isolated and len(workers) < len(self._granted):
             return None  # It may need them all, and other runs have yet to leave some.
-        return self._start(draft, workers) if workers else self._why_no_workers(draft.run)
+        return self._start(draft, workers) if workers else why_no_node_can_run(draft.run, self._roster)
 
     def _reach(self, saved: Saved) -> Reach:
         read_count = bisect_right(self._readings, saved.read_through)
@@ -338,18 +344,6 @@ class Conductor:
             tuple(name for name in nodes if not roster.responsive(name)),
         )
 
-    def _why_no_workers(self, run: Run) -> Trouble | None:
-        """None if the run merely waits its turn."""
-        kinds = {self._roster.nodes[worker.name].identity.arithmetic for worker in self._roster.workers()}
-        if kinds and run.arithmetic is not None and run.arithmetic not in kinds:
-            return Trouble(
-                f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
-                "Start nodes with the same bondchain, NumPy, SciPy and OPENBLAS_CORETYPE "
-                "as those that began it"
-            )
-        silent = tuple(name for name in self._roster.nodes if not self._roster.responsive(name))
-        return None if kinds else Trouble("no node is available. Start one, or end a drain", silent)
-
     def _tell_of(self, draft: Draft, trouble: Trouble | None) -> None:
         now_s = self._roster.clock.now_s
         if trouble and not self.trouble:
@@ -384,7 +378,7 @@ def _has_loaded(plan: Plan, reports: dict[str, RunReport]) -> bool:
     return all(name in reports and reports[name].loaded for name in loaders)
 
 
-def _most_state_bytes(site_count: int, max_bond: int) -> int:
+def most_state_bytes(site_count: int, max_bond: int) -> int:
     """A bond can at most double with each site from the nearer end of the chain."""
     places = np.arange(site_count + 1)
     bonds = np.minimum(2.0 ** np.minimum(np.minimum(places, places[::-1]), 30), max_bond)

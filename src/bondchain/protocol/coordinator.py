@@ -6,15 +6,18 @@
 
     Coordinator ── Roster                       nodes, machines and their files
                ├── Scheduler                    which nodes each run may use
-               ├── custody                      two copies of all that is saved
-               └── Conductor (one for each run) ── Watch, Progress, Checkpoints, Balancer
+               ├── WaitingRuns                  those that have no nodes, and so no conductor
+               ├── custody, Patrol              two copies of all that is saved
+               └── Conductor (one for each run that has nodes) ── Watch, Progress, Checkpoints, Balancer
+
+A tick touches only the runs that are being confirmed, opened, conducted or repaired, and a few more.
 
 If a commit fails, nobody can say whether it happened. The leader resigns, and whoever leads next reads the
 store afresh, under a term that shuts the old commit out.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -23,12 +26,12 @@ from bondchain.mps.readout import reading_layers
 from bondchain.mps.request import Request
 from bondchain.protocol import custody
 from bondchain.protocol.balancer import Worker
-from bondchain.protocol.commands import Command, NotLeader, Refused, Submit, carry_out
+from bondchain.protocol.commands import Command, NotLeader, Refused, Submit, carry_out, run_named_by
 from bondchain.protocol.conductor import Conductor
-from bondchain.protocol.custody import Errands
+from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S, Errands
 from bondchain.protocol.dispatch import Dispatcher
 from bondchain.protocol.effects import Clock, Done, Job, Send, Tick
-from bondchain.protocol.files import Want, content_of
+from bondchain.protocol.files import Want, content_of, size_of
 from bondchain.protocol.ledger import (
     OLD_AFTER_S,
     OLD_HISTORY_LENGTH,
@@ -38,18 +41,23 @@ from bondchain.protocol.ledger import (
     Ledger,
     Run,
     erase,
+    runs_changed_by,
     timeline_key,
 )
 from bondchain.protocol.messages import Message, Report
 from bondchain.protocol.part import open_program
+from bondchain.protocol.patrol import Patrol
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.scheduler import Scheduler
-from bondchain.protocol.timeline import decode_frames
+from bondchain.protocol.timeline import decode_frames, encode_frames
+from bondchain.protocol.waiting import WaitingRuns, estimate_claim
 
-REVIEW_EVERY_S = 1.0
-REVIEWS_PER_TICK = 20  # Of runs that have ended, so that thousands of them never hold up the live ones.
+REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being copied.
+UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given up, and deleted it.
 STAGING_LIMIT_S = 1800.0  # An upload that is never confirmed is forgotten after this.
 RETRY_OPEN_S = 0.5
+OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's machine.
+CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its conductor.
 WRONG_DATE_LASTS_S = 24 * 3600.0  # Nothing is dropped for its age until the date has said so for this long.
 COMMIT_BYTES = 2**20  # Beyond this, further runs wait for the next commit.
 
@@ -89,33 +97,46 @@ Effect = Send | Job | Commit
 
 
 @dataclass
+class Opening:
+    """A run that is to get a conductor, once its program is on the leader's machine and has been read."""
+
+    overdue_s: float  # From then on, no nodes are set aside for it.
+    next_try_s: float = 0.0
+
+
+@dataclass
 class Term:
     """All that a leader forgets when it stops leading."""
 
     number: int
     ledger: Ledger
-    timelines: dict[str, bytes]
+    timelines: dict[str, bytes]  # Of unfinished runs that have no conductor, by their keys in the store.
     dispatcher: Dispatcher
+    patrol: Patrol
     scheduler: Scheduler = field(default_factory=Scheduler)
-    conductors: dict[str, Conductor] = field(default_factory=dict)
-    opening: dict[str, float] = field(default_factory=dict)  # When each run's program may next be opened.
+    unfinished: dict[str, None] = field(default_factory=dict)
+    # An unfinished run goes through these in order. It stays in `waiting` while it is opened.
     staged: dict[str, tuple[str, float]] = field(default_factory=dict)  # Its folder, and since when.
-    errands: dict[str, Errands] = field(default_factory=dict)
-    reviewed: dict[str, tuple[float, int]] = field(default_factory=dict)
+    waiting: WaitingRuns = field(default_factory=WaitingRuns)
+    opening: dict[str, Opening] = field(default_factory=dict)
+    conductors: dict[str, Conductor] = field(default_factory=dict)
+    had_nodes_s: dict[str, float] = field(default_factory=dict)  # When each conductor last did.
+    errands: dict[str, Errands] = field(default_factory=dict)  # Only of the runs on the last agenda.
+    reviewed: dict[str, tuple[float, int]] = field(default_factory=dict)  # Likewise.
     old_since: dict[str, float] = field(default_factory=dict)
     asks: deque[Ask] = field(default_factory=deque)
     asks_go_first: bool = False
     filled_commit: str = ""  # The run that last did. It now goes last, or it could starve the others.
     committing: Changes | None = None
     answers: list[tuple[Ask, str | Exception]] = field(default_factory=list)
-    unfinished: dict[str, None] = field(default_factory=dict)
-    to_review: deque[str] = field(default_factory=deque)
-    round_began_s: float = -REVIEW_EVERY_S
 
     def wants(self) -> dict[str, list[Want]]:
-        """By machine. What attempts wait for comes before repairs."""
+        """By machine. What people and attempts wait for comes before repairs."""
+        awaited = self.staged.keys() | self.opening.keys()
+        first = [each for run, each in self.errands.items() if run in awaited]
+        last = [each for run, each in self.errands.items() if run not in awaited]
         wants = defaultdict(list)
-        for errands in [*(each.errands for each in self.conductors.values()), *self.errands.values()]:
+        for errands in [*first, *(each.errands for each in self.conductors.values()), *last]:
             for (machine, _), want in errands.wants.items():
                 wants[machine].append(want)
         return wants
@@ -176,10 +197,12 @@ class Coordinator:
         ledger = Ledger()
         ledger.apply(elected.keys)
         timelines = {key: value for key, value in elected.keys.items() if not key.startswith(Ledger.PREFIX)}
-        self.term = Term(elected.term, ledger, timelines, Dispatcher(self._address, self.roster))
+        self.term = Term(
+            elected.term, ledger, timelines, Dispatcher(self._address, self.roster), Patrol(self.roster)
+        )
         self.roster.begin_term(elected.term)
         self._fit_s = self.clock.now_s
-        self._index(self.term)
+        self._index(self.term, [name for name, run in ledger.runs.items() if run.phase in UNFINISHED])
 
     def _step_down(self) -> None:
         if term := self.term:
@@ -191,21 +214,35 @@ class Coordinator:
     def _committed(self, term: Term) -> None:
         assert term.committing is not None
         term.ledger.apply(term.committing)
-        self._index(term)
+        self._index(term, changed := runs_changed_by(term.committing))
+        for machine in self.roster.machines.values():
+            machine.unswept_runs |= {name: None for name in changed if machine.files.of_run(name)}
         answers, term.answers, term.committing = term.answers, [], None
         for ask, value in answers:
             ask.answer(value)
 
-    def _index(self, term: Term) -> None:
-        runs = term.ledger.runs
-        self.roster.declared = term.ledger.cluster.machines
-        term.unfinished = {name: None for name, run in runs.items() if run.phase in UNFINISHED}
-        for table in (term.conductors, term.opening, term.staged):
-            for name in table.keys() - term.unfinished.keys():
-                del table[name]
-        for cache in (term.errands, term.reviewed, term.old_since):
-            for name in cache.keys() - runs.keys():
-                del cache[name]
+    def _index(self, term: Term, changed: Iterable[str]) -> None:
+        """Put runs whose records have changed into the tables where they now belong."""
+        ledger = term.ledger
+        self.roster.declared = ledger.cluster.machines
+        for name in changed:
+            run = ledger.runs.get(name)
+            term.waiting.remove(name)
+            if run is None or run.phase not in UNFINISHED:
+                for table in (term.unfinished, term.staged, term.opening, term.conductors, term.had_nodes_s):
+                    table.pop(name, None)
+                term.timelines.pop(timeline_key(name), None)
+                term.old_since.pop(name, None)
+                continue
+            term.unfinished[name] = None
+            if run.phase == "staging":
+                term.staged.setdefault(name, ("", self.clock.now_s))
+                continue
+            term.staged.pop(name, None)
+            if name not in term.conductors and not run.held:
+                term.waiting.put(estimate_claim(run, ledger.saved[name]))
+            if name not in term.conductors and run.plan:  # An attempt that an earlier leader began.
+                self._begin_opening(term, run)
 
     def _lead(self, term: Term) -> None:
         ledger = term.ledger
@@ -221,29 +258,37 @@ class Coordinator:
             if changes := first(term) or second(term):
                 term.committing = changes
                 self._effects.append(Commit(term.number, changes))
-        runs = [ledger.runs[name] for name in term.unfinished]
-        self._effects += term.dispatcher.orders(ledger, runs, term.conductors, term.wants())
+        wants = term.wants()
+        for name, machine in self.roster.machines.items():
+            machine.backlog_s = custody.backlog_s(wants.get(name, ()))
+        runs = [ledger.runs[name] for name in [*term.conductors, *term.opening]]
+        self._effects += term.dispatcher.orders(ledger, runs, term.conductors, wants)
 
     def _obey(self, term: Term) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
         changes: Changes = {}
-        ledger = term.ledger.copy() if term.asks else term.ledger
+        named = (run_named_by(ask.command, term.ledger) for ask in term.asks)
+        ledger = term.ledger.excerpt(filter(None, named))
         while term.asks and _size(changes) <= COMMIT_BYTES:
             ask = term.asks.popleft()
             answer: str | Exception
             try:
                 own, answer = carry_out(ask.command, ledger, self.clock.wall_s, self.roster.is_listed)
-                if isinstance(ask.command, Submit):
-                    term.staged[answer] = ask.command.folder, self.clock.now_s
             except Refused as refusal:
                 own, answer = {}, refusal
             ledger.apply(own)
+            if isinstance(ask.command, Submit) and isinstance(answer, str):
+                self._note_upload(term, ledger.runs[answer], ask.command.folder)
             changes |= own
             if changes:
                 term.answers.append((ask, answer))
             else:
                 ask.answer(answer)
         return changes
+
+    def _note_upload(self, term: Term, run: Run, folder: str) -> None:
+        if run.phase == "staging":
+            term.staged[run.id] = folder, self.clock.now_s
 
     def _decide(self, term: Term) -> Changes:
         """Draft what should change in each run, until the commit is full."""
@@ -264,7 +309,8 @@ class Coordinator:
                 self._review(term, draft)
             if draft.run.phase == "active" and name in term.conductors:
                 term.conductors[name].decide(draft, grants.get(name, []))
-            elif draft.run.phase == "active" and name in term.unfinished:
+                self._close_if_idle(term, draft, has_nodes=name in grants)
+            elif draft.run.phase == "active" and name in term.opening:
                 self._open(term, draft.run)
             changes |= (own := draft.changes(ledger))
             size += _size(own)
@@ -274,20 +320,42 @@ class Coordinator:
         return changes
 
     def _grant_nodes(self, term: Term) -> dict[str, list[Worker]]:
+        """Waiting runs that are granted nodes begin to be opened."""
         runs, workers = term.ledger.runs, self.roster.workers()
         claims = [each.claim(runs[name]) for name, each in term.conductors.items() if not runs[name].held]
         self.roster.isolated = frozenset(claim.run for claim in claims if claim.isolation)
+        claims += term.waiting.heads(partial(self._could_start, term)) if workers else []
         kinds = {worker.name: self.roster.nodes[worker.name].identity.arithmetic for worker in workers}
-        return term.scheduler.grant(self.clock.now_s, claims, workers, kinds)
+        grants = term.scheduler.grant(self.clock.now_s, claims, workers, kinds)
+        for name in grants:
+            if name not in term.conductors and len(term.opening) < OPENING_AT_ONCE:
+                self._begin_opening(term, runs[name])
+        return grants
+
+    def _could_start(self, term: Term, name: str) -> bool:
+        """Nodes are not set aside for a run whose program is out of reach."""
+        if opening := term.opening.get(name):
+            return self.clock.now_s < opening.overdue_s
+        return self._is_at_hand(term, term.ledger.runs[name])
+
+    def _is_at_hand(self, term: Term, run: Run) -> bool:
+        roster, copies = self.roster, term.ledger.saved[run.id].copies
+        return all(
+            any(roster.has(machine, name) for machine in copies.get(name, ())) or roster.places(name)
+            for name in run.program_and_request
+        )
 
     def _agenda(self, term: Term) -> list[str]:
-        """The runs to look at now: all that are unfinished, and the next few of the others."""
-        runs, now_s = term.ledger.runs, self.clock.now_s
-        if not term.to_review and now_s - term.round_began_s >= REVIEW_EVERY_S:
-            term.to_review, term.round_began_s = deque(runs), now_s
-        others = [term.to_review.popleft() for _ in range(min(REVIEWS_PER_TICK, len(term.to_review)))]
-        names = [*term.unfinished | {name: None for name in others if name in runs}]
-        first = names.index(term.filled_commit) + 1 if term.filled_commit in names else 0
+        """The runs to look at now: those that are under way, and a few of the others."""
+        runs = term.ledger.runs
+        agenda = {name: None for name in [*term.staged, *term.opening, *term.conductors] if name in runs}
+        copying = (name for name, errands in term.errands.items() if errands.wants)
+        repairing = [name for name in copying if name in runs and name not in agenda]
+        agenda |= dict.fromkeys(term.patrol.next_runs(term.ledger, repairing))
+        term.errands = {name: each for name, each in term.errands.items() if name in agenda}
+        term.reviewed = {name: each for name, each in term.reviewed.items() if name in agenda}
+        names = list(agenda)
+        first = names.index(term.filled_commit) + 1 if term.filled_commit in agenda else 0
         return names[first:] + names[:first]
 
     def _errands(self, term: Term, run: str) -> Errands:
@@ -298,7 +366,9 @@ class Coordinator:
     def _stage(self, term: Term, draft: Draft) -> bool:
         """Confirm a run once its inputs are safe. False if its client has long since given up."""
         run, errands = draft.run, self._errands(term, draft.run.id)
-        folder, since_s = term.staged.setdefault(run.id, ("", self.clock.now_s))
+        folder, since_s = term.staged[run.id]
+        if self.clock.now_s - since_s > UPLOAD_LASTS_S + _copying_s(run.input_names):
+            folder = ""  # Or machines would be taken for late, for not copying what is not there.
         errands.begin()
         made_at = {
             name: (self._machine, f"{folder}/{content_of(name)}") if folder else None
@@ -311,33 +381,44 @@ class Coordinator:
         return bool(copies or run.event) or self.clock.now_s - since_s < STAGING_LIMIT_S
 
     def _review(self, term: Term, draft: Draft) -> None:
-        """Look after the run's saved files, and keep here those that the leader reads and serves."""
+        """Look after the run's saved files, and bring its program here if it is being opened."""
         run, now_s = draft.run, self.clock.now_s
         at_s, version = term.reviewed.get(run.id, (-REVIEW_EVERY_S, 0))
         errands = self._errands(term, run.id)
-        if now_s - at_s < REVIEW_EVERY_S / 2 and not (errands.wants and version != self.roster.files_version):
+        if now_s - at_s < REVIEW_EVERY_S and not (errands.wants and version != self.roster.files_version):
             return
         term.reviewed[run.id] = now_s, self.roster.files_version
         custody.review(draft, self.roster, errands)
-        if run.ended_at is None or draft.wall_s - run.ended_at <= OLD_AFTER_S:
+        is_old = run.ended_at is not None and draft.wall_s - run.ended_at > OLD_AFTER_S
+        if not is_old or run.event - run.forgotten <= OLD_HISTORY_LENGTH:
             term.old_since.pop(run.id, None)
         elif now_s - term.old_since.setdefault(run.id, now_s) > WRONG_DATE_LASTS_S:
             draft.shorten_history(OLD_HISTORY_LENGTH)
-        if run.phase in ("active", "done"):
-            for name in [*draft.run.program_and_request, *(point.file for point in draft.saved.points)]:
+        if run.id in term.opening:
+            for name in run.program_and_request:
                 errands.bring(name, self._machine)
+
+    def _begin_opening(self, term: Term, run: Run) -> None:
+        if run.id not in term.opening:
+            allowed_s = self.roster.grace_s + _copying_s(run.program_and_request)
+            term.opening[run.id] = Opening(overdue_s=self.clock.now_s + allowed_s)
+            term.reviewed.pop(run.id, None)
 
     def _open(self, term: Term, run: Run) -> None:
         """Give the run a conductor, once its program is on this machine."""
-        names = run.program_and_request
-        if self.clock.now_s < term.opening.get(run.id, 0.0):
+        names, opening = run.program_and_request, term.opening[run.id]
+        if self.clock.now_s < opening.next_try_s:
             return
         if not all(self.roster.has(self._machine, name) for name in names):
+            if not run.plan and not self._is_at_hand(term, run):
+                del term.opening[run.id]
             return
 
         def done(opened: tuple[Program, Request]) -> None:
             program, request = opened
-            if run.id in term.opening:
+            if term.opening.get(run.id) is opening:
+                del term.opening[run.id]
+                term.waiting.remove(run.id)
                 frames = decode_frames(term.timelines.pop(timeline_key(run.id), None))
                 now, saved = term.ledger.runs[run.id], term.ledger.saved[run.id]
                 term.conductors[run.id] = Conductor(
@@ -345,12 +426,28 @@ class Coordinator:
                 )
 
         def failed(_: Exception) -> None:
-            term.opening[run.id] = self.clock.now_s + RETRY_OPEN_S
+            opening.next_try_s = self.clock.now_s + RETRY_OPEN_S
 
-        term.opening[run.id] = float("inf")
+        opening.next_try_s = float("inf")
         self._effects.append(
             Job("open", partial(open_program, program_name=names[0], request_name=names[1]), done, failed)
         )
+
+    def _close_if_idle(self, term: Term, draft: Draft, has_nodes: bool) -> None:
+        """Send a run back to wait. It keeps its conductor's claim, which is better than an estimate."""
+        run, now_s = draft.run, self.clock.now_s
+        if has_nodes or run.plan or run is not term.ledger.runs[run.id]:
+            term.had_nodes_s[run.id] = now_s
+        elif now_s - term.had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
+            conductor = term.conductors.pop(run.id)
+            del term.had_nodes_s[run.id]
+            term.timelines[timeline_key(run.id)] = encode_frames(conductor.timeline.frames)
+            if not run.held:
+                term.waiting.put(conductor.claim(run))
+
+
+def _copying_s(names: Iterable[str]) -> float:
+    return sum(map(size_of, names)) / SLOWEST_COPY_BYTES_PER_S
 
 
 def _size(changes: Changes) -> int:

@@ -6,12 +6,15 @@ from zlib import crc32
 from msgspec.structs import replace
 
 from bondchain.protocol.files import Want, checkpoint_folder, folder_of, size_of
+from bondchain.protocol.keeper import PARALLEL_CHORES
 from bondchain.protocol.ledger import Draft, Ledger, Manifest, files_of
 from bondchain.protocol.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 ANYWHERE = ""  # In place of a machine: for how long a file has been wanted at all.
+SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
+REPAIRS_PER_RUN = 64  # At a time. A long series has thousands of files.
 
 
 class Errands:
@@ -21,10 +24,12 @@ class Errands:
         self._roster = roster
         self.wants: dict[tuple[str, str], Want] = {}
         self._since_s: dict[tuple[str, str], float] = {}
+        self._backlog_s: dict[tuple[str, str], float] = {}
 
     def begin(self) -> None:
         wanted = self.wants.keys() | {(ANYWHERE, name) for _, name in self.wants}
         self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in wanted}
+        self._backlog_s = {key: backlog_s for key, backlog_s in self._backlog_s.items() if key in wanted}
         self.wants = {}
 
     def bring(self, name: str, machine: str, made_at: tuple[str, str] | None = None) -> bool:
@@ -56,9 +61,8 @@ class Errands:
         if made_at and made_at[0] not in holders and not self.bring(name, made_at[0], made_at):
             chosen += [made_at[0]] if _stays(roster, made_at[0]) else []
 
-        late_s = _late_s(roster, name)
         # A cut between racks must not keep a file from being saved. `spread` goes on trying afterwards.
-        prefers_other_rack = self._age_s(ANYWHERE, name) <= 2 * late_s
+        prefers_other_rack = self._age_s(ANYWHERE, name) <= 2 * _late_s(roster, name)
 
         def drawbacks(machine: str) -> tuple[bool, ...]:
             lacks_it = machine not in holders
@@ -73,7 +77,7 @@ class Errands:
 
         arrived = [self.bring(name, machine, made_at) for machine in chosen]
         for machine in chosen:
-            if (machine, name) in self.wants and self._age_s(machine, name) > late_s:
+            if (machine, name) in self.wants and self._is_late(machine, name):
                 roster.machines[machine].spared_until_s = roster.clock.now_s + roster.grace_s
         return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
 
@@ -96,6 +100,12 @@ class Errands:
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
 
+    def _is_late(self, machine: str, name: str) -> bool:
+        """A machine is given time for the copy, and for all those that may have been ahead of it."""
+        roster, key = self._roster, (machine, name)
+        self._backlog_s[key] = max(self._backlog_s.get(key, 0.0), roster.machines[machine].backlog_s)
+        return self._age_s(machine, name) > max(_late_s(roster, name), roster.grace_s + self._backlog_s[key])
+
     def _age_s(self, machine: str, name: str) -> float:
         now_s = self._roster.clock.now_s
         return now_s - self._since_s.setdefault((machine, name), now_s)
@@ -105,10 +115,12 @@ def review(draft: Draft, roster: Roster, errands: Errands) -> None:
     """Make lost copies again, and own up to files of which no copy is left."""
     errands.begin()
     repaired, lost = {}, set()
-    everyone_has_spoken = roster.clock.now_s - roster.led_since_s > SILENT_AFTER_S and all(
-        machine.inventory_serial or machine.keeper is None for machine in roster.machines.values()
+    everyone_has_spoken = roster.clock.now_s - roster.led_since_s > SILENT_AFTER_S and not any(
+        map(roster.is_listing, roster.machines)
     )
     for name, machines in draft.saved.copies.items():
+        if len(errands.wants) >= REPAIRS_PER_RUN:
+            break
         if sum(_keeps(roster, machine, name) for machine in machines) >= roster.copy_count:
             if share_a_rack(roster, machines) and (spread := errands.spread(name, machines)) != machines:
                 repaired[name] = spread
@@ -123,6 +135,12 @@ def review(draft: Draft, roster: Roster, errands: Errands) -> None:
         draft.record("repaired", files=[describe_copies(roster, *item) for item in repaired.items()])
     if lost:
         _give_up(draft, lost)
+
+
+def backlog_s(wants: Iterable[Want]) -> float:
+    """How long a slow but sound machine may take over these copies."""
+    total_s = sum(SLOWEST_COPY_S + size_of(want.name) / SLOWEST_COPY_BYTES_PER_S for want in wants)
+    return total_s / PARALLEL_CHORES
 
 
 def describe_copies(roster: Roster, name: str, machines: Iterable[str]) -> dict[str, object]:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
+from itertools import chain, islice
 
 from msgspec.structs import replace
 
@@ -14,7 +15,6 @@ from bondchain.protocol.messages import Assignment, Chores, Orders
 from bondchain.protocol.roster import Roster
 
 HEARTBEAT_S = 0.4
-SWEEP_EVERY_S = 0.5
 SHORTEST_REPORT_S = 0.08
 REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
 WANTS_PER_ORDER = 64
@@ -24,8 +24,6 @@ class Dispatcher:
     def __init__(self, address: str, roster: Roster) -> None:
         self._address, self._roster = address, roster
         self._sent: dict[str, tuple[float, object]] = {}
-        self._dead: dict[str, tuple[str, ...]] = {}
-        self._swept_s = -SWEEP_EVERY_S
 
     def orders(
         self,
@@ -39,11 +37,7 @@ class Dispatcher:
         for run in runs:
             for name, assignment in self._assign(ledger, run, conductors.get(run.id)):
                 assignments[name].append(assignment)
-        if now_s - self._swept_s >= SWEEP_EVERY_S:
-            self._swept_s = now_s
-            self._dead = {
-                name: dead_folders(ledger, machine.files or ()) for name, machine in roster.machines.items()
-            }
+        self._sweep(ledger)
 
         stamp = roster.next_stamp()
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
@@ -53,7 +47,7 @@ class Dispatcher:
             machine = roster.machines[identity.machine]
             if machine.keeper and machine.keeper.name == name:
                 wanted = tuple(wants.get(identity.machine, ())[:WANTS_PER_ORDER])
-                dead = self._dead.get(identity.machine, ())[:WANTS_PER_ORDER]
+                dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), WANTS_PER_ORDER))
                 chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead)
             own = tuple(assignments.get(name, ()))
             sent_s, sent = self._sent.get(name, (0.0, None))
@@ -62,6 +56,16 @@ class Dispatcher:
                 orders = Orders(stamp, name, self._address, report_every_s, own, chores)
                 sends.append(Send(identity.address, orders))
         return sends
+
+    def _sweep(self, ledger: Ledger) -> None:
+        """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
+        for machine in self._roster.machines.values():
+            while machine.unswept_runs:
+                run, _ = machine.unswept_runs.popitem()
+                if dead := dead_folders(ledger, machine.files.of_run(run)):
+                    machine.dead_folders[run] = dead
+                else:
+                    machine.dead_folders.pop(run, None)
 
     def _assign(
         self, ledger: Ledger, run: Run, conductor: Conductor | None

@@ -25,6 +25,11 @@ def folder_of(name: str) -> str:
     return name.rpartition("/")[0]
 
 
+def run_of(name: str) -> str:
+    """The first part of a name: a run's id, or the folder of a coordinator's uploads."""
+    return name.partition("/")[0]
+
+
 def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
 

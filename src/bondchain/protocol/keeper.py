@@ -2,12 +2,19 @@
 
 Nodes on one machine share a folder, and the leader appoints one of them as its keeper. A checkpoint's second
 copy, a repair, and bringing files to where an attempt needs them are all the same thing: a want.
+
+A machine may hold a hundred thousand files, so the leader is told only what has changed, and a keeper that a
+new leader appoints again goes on from what it knows. Only the scan, which is seldom, goes through them all.
 """
+
+from collections import OrderedDict
+from itertools import islice
 
 from xxhash import xxh3_64_intdigest
 
 from bondchain.protocol.effects import Host, Job
-from bondchain.protocol.files import Files, Want, size_of
+from bondchain.protocol.files import Files, Want, run_of, size_of
+from bondchain.protocol.listing import Listing
 from bondchain.protocol.messages import Chores, Inventory
 
 PARALLEL_CHORES = 4
@@ -17,6 +24,7 @@ HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but n
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
+PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PARTIAL = ".part"
 
 
@@ -27,31 +35,55 @@ class FetchError(OSError):
 class Keeper:
     def __init__(self, chores: Chores, host: Host) -> None:
         self.chores, self._host, self._clock = chores, host, host.clock
-        self._files: frozenset[str] = frozenset()
+        self._files = Listing()
+        self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._serial = 0
+        self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
+        self._runs_to_list: list[str] = []  # The newest is last, and is listed first.
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
+        self._is_current = False  # It began under this appointment, so it saw all that other keepers did.
         self._scan_overdue_s = 0.0
         self._under_way: set[str] = set()
         self._not_before_s: dict[str, float] = {}
-        self._obtained: set[str] = set()  # Since the scan under way began, so it may not list them.
-        self._checked_s: dict[str, float] = {}
+        self._changed: set[str] = set()  # Since the scan under way began, so it may be wrong about them.
         self._is_dismissed = False
 
     def dismiss(self) -> None:
         """Start no more jobs. Otherwise each job that is still under way would start the next, for ever."""
         self._is_dismissed = True
 
+    def follow(self, chores: Chores) -> None:
+        is_appointed_anew, self.chores = chores.appointment != self.chores.appointment, chores
+        if is_appointed_anew:
+            self._unheard, self._is_current = {}, False
+            if self._serial:
+                self._list_afresh()
+        else:
+            self._unheard = {name: n for name, n in self._unheard.items() if n > chores.inventory_seen}
+            if self._runs_to_list and len(self._unheard) < PAGE_FILES:
+                self._list_next_page()
+        self.work()
+
     def inventory(self) -> Inventory | None:
-        """What is on the disk, if the leader has not heard it yet."""
+        """What has changed on the disk, if the leader has not heard it yet."""
         if self._serial == self.chores.inventory_seen:
             return None
-        return Inventory(self.chores.appointment, self._serial, self._files if self._is_readable else None)
+        return Inventory(
+            self.chores.appointment,
+            self._serial,
+            added=tuple(name for name in self._unheard if name in self._checked_s),
+            removed=tuple(name for name in self._unheard if name not in self._checked_s),
+            is_complete=self._is_current and not self._runs_to_list,
+            is_readable=self._is_readable,
+        )
 
     def work(self) -> None:
         if self._is_dismissed:
             return
         now_s = self._clock.now_s
         self._not_before_s = {key: at_s for key, at_s in self._not_before_s.items() if at_s > now_s}
+        if self._is_readable and not self._is_current:
+            self._not_before_s.pop("scan", None)
         if self._may("scan"):
             self._scan()
         elif "scan" in self._under_way and now_s > self._scan_overdue_s:
@@ -91,32 +123,74 @@ class Keeper:
         self._under_way.add(key)
         self._host.emit(Job(job.label, job.work, done, failed))
 
-    def _know(self, files: frozenset[str], is_readable: bool) -> None:
-        if (files, is_readable) != (self._files, self._is_readable) or not self._serial:
-            self._files, self._is_readable, self._serial = files, is_readable, self._serial + 1
-            self._host.on_news()
+    def _announce(self) -> None:
+        """Issue a new inventory."""
+        self._serial += 1
+        self._host.on_news()
+
+    def _list_afresh(self) -> None:
+        self._runs_to_list = sorted(self._files.runs(), key=lambda run: (len(run), run))
+        self._list_next_page()
+
+    def _list_next_page(self) -> None:
+        while self._runs_to_list and len(self._unheard) < PAGE_FILES:
+            names = sorted(self._files.of_run(self._runs_to_list.pop()))
+            self._unheard |= dict.fromkeys(names, self._serial + 1)
+        self._announce()
+
+    def _add(self, name: str, checked_s: float | None) -> None:
+        """A file that has never been checked is the next to be scrubbed."""
+        self._files.add(name)
+        self._checked_s[name] = -SCRUB_EVERY_S if checked_s is None else checked_s
+        self._checked_s.move_to_end(name, last=checked_s is not None)
+
+    def _remove(self, name: str) -> None:
+        self._files.discard(name)
+        self._checked_s.pop(name, None)
+        self._note_change(name)
+
+    def _note_change(self, name: str) -> None:
+        self._changed.add(name)
+        self._unheard[name] = self._serial + 1
 
     def _scan(self) -> None:
-        known, self._obtained = self._files, set()
+        known, appointment, self._changed = frozenset(self._checked_s), self.chores.appointment, set()
         self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S
 
-        def done(found: set[str]) -> None:
-            self._know(frozenset(found | self._obtained), True)
-            self._checked_s = {name: at_s for name, at_s in self._checked_s.items() if name in self._files}
+        def scan(files: Files) -> tuple[list[str], list[str]]:
+            """Each keeper shuffles new files, or frequent restarts would leave the last ones unscrubbed."""
+            found, salt = files.scan(known), str(appointment)
+            new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
+            return new, sorted(known - found)
 
-        job = Job("scan", lambda files: files.scan(known), done, self._scan_failed)
-        self._do("scan", job, SCAN_EVERY_S + len(known) / 1000)
+        def done(changes: tuple[list[str], list[str]]) -> None:
+            new, gone = ([name for name in names if name not in self._changed] for names in changes)
+            was_vouched_for = self._is_readable and self._is_current
+            self._is_readable, self._is_current = True, appointment == self.chores.appointment
+            for name in gone:
+                self._remove(name)
+            for name in new:
+                self._add(name, None)
+            if len(new) > PAGE_FILES:
+                self._list_afresh()
+            elif new or gone or not was_vouched_for:
+                self._unheard |= dict.fromkeys(new, self._serial + 1)
+                self._announce()
+
+        self._do("scan", Job("scan", scan, done, self._scan_failed), SCAN_EVERY_S + len(known) / 1000)
 
     def _scan_failed(self, error: Exception) -> None:
         """What we last saw must not go on counting as a copy."""
-        self._know(self._files, False)
+        if self._is_readable or not self._serial:
+            self._is_readable = False
+            self._announce()
         self._host.on_disk_error(error)
 
     def _obtain(self, want: Want) -> None:
         def done(_: None) -> None:
-            self._obtained.add(want.name)
-            self._checked_s[want.name] = self._clock.now_s
-            self._know(self._files | {want.name}, self._is_readable)
+            self._add(want.name, self._clock.now_s)
+            self._note_change(want.name)
+            self._announce()
 
         def failed(error: Exception) -> None:
             if not isinstance(error, FetchError):
@@ -126,33 +200,29 @@ class Keeper:
 
     def _delete(self, folder: str) -> None:
         def done(_: None) -> None:
-            left = frozenset(name for name in self._files if not name.startswith(folder + "/"))
-            self._know(left, self._is_readable)
+            for name in sorted(self._files.of_run(run_of(folder))):
+                if name.startswith(folder + "/"):
+                    self._remove(name)
+            self._announce()
 
         self._do(
             folder, Job("delete", lambda files: files.delete(folder), done, self._host.on_disk_error), RETRY_S
         )
 
     def _scrub(self) -> None:
-        """Read the files that have gone unchecked for longest. A damaged one vanishes, and is then repaired.
-
-        Each appointment has its own order, or frequent changes of leader would leave the last ones unread.
-        """
-        now_s, never_s, salt = self._clock.now_s, -SCRUB_EVERY_S, str(self.chores.appointment)
-        due = sorted(
-            (checked_s, xxh3_64_intdigest((salt + name).encode()), name)
-            for name in self._files
-            if now_s - (checked_s := self._checked_s.get(name, never_s)) >= SCRUB_EVERY_S
-            and not name.endswith(PARTIAL)
-        )
-        if not due:
+        """Read the files that have gone unchecked for longest. A damaged one vanishes, and is repaired."""
+        now_s, batch, size_bytes = self._clock.now_s, [], 0
+        for name, checked_s in list(islice(self._checked_s.items(), SCRUB_BATCH_FILES)):
+            if now_s - checked_s < SCRUB_EVERY_S or size_bytes >= SCRUB_BATCH_BYTES:
+                break
+            self._checked_s[name] = now_s
+            self._checked_s.move_to_end(name)
+            if not name.endswith(PARTIAL):
+                batch.append(name)
+                size_bytes += size_of(name)
+        if not batch:
             self._not_before_s["scrub"] = now_s + SCAN_EVERY_S
             return
-        batch, size_bytes = [], 0
-        for *_, name in due[:SCRUB_BATCH_FILES]:
-            if size_bytes < SCRUB_BATCH_BYTES:
-                batch.append(name)
-                self._checked_s[name], size_bytes = now_s, size_bytes + size_of(name)
 
         def check(files: Files) -> None:
             errors = []
@@ -166,5 +236,8 @@ class Keeper:
             if errors:
                 raise OSError("; ".join(errors))  # For the log.
 
-        job = Job("scrub", check, lambda _: None, lambda _: None)
-        self._do("scrub", job, 0.02 + len(self._files) / 10_000 + size_bytes / SCRUB_BYTES_PER_S)
+        def scan_soon(_: Exception) -> None:
+            self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), now_s + SCAN_EVERY_S)
+
+        job = Job("scrub", check, lambda _: None, scan_soon)
+        self._do("scrub", job, 0.02 + len(self._checked_s) / 10_000 + size_bytes / SCRUB_BYTES_PER_S)

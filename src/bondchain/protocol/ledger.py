@@ -1,7 +1,9 @@
 """What the store holds. Only the leader changes it, and nothing takes effect until it is committed."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -184,12 +186,21 @@ class Cluster(Struct, frozen=True):
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
 
 
+_decode_run = msgspec.msgpack.Decoder(Run).decode
+_decode_saved = msgspec.msgpack.Decoder(Saved).decode
+
+
 def run_key(run: str) -> str:
     return f"{Ledger.PREFIX}run/{run}"
 
 
 def saved_key(run: str) -> str:
     return f"{Ledger.PREFIX}saved/{run}"
+
+
+def runs_changed_by(changes: Changes) -> list[str]:
+    prefixes = run_key(""), saved_key("")
+    return list(dict.fromkeys(key.rpartition("/")[2] for key in changes if key.startswith(prefixes)))
 
 
 def history_prefix(run: str) -> str:
@@ -218,30 +229,59 @@ class Ledger:
     runs: dict[str, Run] = field(default_factory=dict)
     saved: dict[str, Saved] = field(default_factory=dict)
     notes: dict[str, bytes] = field(default_factory=dict)  # Kept for the service, which alone reads them.
+    ids: dict[str, dict[str, str]] = field(default_factory=dict)  # Of the runs, by owner and then by key.
+    copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
 
-    def copy(self) -> "Ledger":
-        return Ledger(self.cluster, dict(self.runs), dict(self.saved), dict(self.notes))
+    def runs_of(self, owner: str) -> list[Run]:
+        return [self.runs[run] for run in self.ids.get(owner, {}).values()]
+
+    def find(self, owner: str, key: str) -> Run | None:
+        return self.runs.get(self.ids.get(owner, {}).get(key, ""))
+
+    def excerpt(self, runs: Iterable[Run]) -> "Ledger":
+        """A copy to try changes on, with only these runs."""
+        excerpt = Ledger(self.cluster)
+        for run in runs:
+            excerpt._put_run(run)
+            excerpt._put_saved(run.id, self.saved[run.id])
+        return excerpt
 
     def cluster_with(self, **fields: object) -> Changes:
         return {f"{self.PREFIX}cluster": msgspec.msgpack.encode(replace(self.cluster, **fields))}
 
     def apply(self, changes: Mapping[str, bytes | None]) -> None:
         """Take in keys of the store: all of them at first, then those of each commit."""
-        for key, value in changes.items():
-            match key.split("/", 2), value:
+        for key in sorted(changes, key=len):  # So that `runs` is in order of number: r9 before r10.
+            match key.split("/", 2), changes[key]:
+                case ["ledger", "run", _], bytes(raw):
+                    self._put_run(_decode_run(raw))
+                case ["ledger", "saved", run], bytes(raw):
+                    self._put_saved(run, _decode_saved(raw))
+                case ["ledger", "run", run], None:
+                    self._remove(run)
                 case ["ledger", "cluster"], bytes(raw):
                     self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
-                case ["ledger", "run", run], bytes(raw):
-                    self.runs[run] = msgspec.msgpack.decode(raw, type=Run)
-                case ["ledger", "saved", run], bytes(raw):
-                    self.saved[run] = msgspec.msgpack.decode(raw, type=Saved)
-                case ["ledger", "run", run], None:
-                    self.runs.pop(run, None)  # It may have been made in the same commit.
-                    self.saved.pop(run, None)
                 case ["ledger", "note", name], bytes(raw):
                     self.notes[name] = raw
                 case ["ledger", "note", name], None:
                     self.notes.pop(name, None)
+
+    def _put_run(self, run: Run) -> None:
+        self.runs[run.id] = run
+        self.ids.setdefault(run.spec.owner, {})[run.spec.key] = run.id
+
+    def _put_saved(self, run: str, saved: Saved) -> None:
+        if before := self.saved.get(run):
+            self.copy_counts.subtract(chain.from_iterable(before.copies.values()))
+        self.copy_counts.update(chain.from_iterable(saved.copies.values()))
+        self.saved[run] = saved
+
+    def _remove(self, name: str) -> None:
+        self._put_saved(name, Saved())
+        del self.saved[name]
+        run = self.runs.pop(name, None)  # It may have been made in the same commit.
+        if run and self.ids[run.spec.owner].get(run.spec.key) == name:
+            del self.ids[run.spec.owner][run.spec.key]
 
 
 class Draft:

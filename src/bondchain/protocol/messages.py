@@ -71,9 +71,17 @@ class Identity(Struct, frozen=True):
 
 
 class Inventory(Struct, frozen=True):
+    """Every change to a machine's files that the leader has not yet acknowledged.
+
+    After a new appointment the leader knows no files, and is told of them a page at a time.
+    """
+
     appointment: Stamp
     serial: int
-    files: frozenset[str] | None  # None if the disk cannot be read.
+    added: tuple[str, ...]
+    removed: tuple[str, ...]
+    is_complete: bool  # The last page has been sent, so a file that was never named is not there.
+    is_readable: bool
 
 
 class RunReport(Struct, frozen=True, eq=False):
@@ -114,6 +122,7 @@ class Report(Struct, frozen=True, eq=False, tag=True):
     memory_bytes: int | None = None  # What it may use now, if that has been measured since it started.
     is_crowded: bool = False  # Other programs have taken its memory, so it should be given no work.
     last_death: Death | None = None  # Of the process before this one.
+    is_keeper: bool = False  # It knows its machine's files, so a new leader had best appoint it again.
 
 
 class Traveller(Struct, eq=False, gc=False, tag=True):

@@ -166,14 +166,13 @@ class Node:
         self._keep_files(orders.chores)
 
     def _keep_files(self, chores: Chores | None) -> None:
-        """Each appointment has a keeper of its own, which stops when the appointment ends."""
-        if self._keeper and (chores is None or chores.appointment != self._keeper.chores.appointment):
+        """A keeper works until this node is no longer appointed, by whichever leader."""
+        if self._keeper and chores is None:
             self._keeper.dismiss()
             self._keeper = None
         if chores:
             self._keeper = self._keeper or Keeper(chores, self._host(self._emit))
-            self._keeper.chores = chores
-            self._keeper.work()
+            self._keeper.follow(chores)
 
     def _part_for(self, assignment: Assignment) -> Part | None:
         part, plan, name = self.parts.get(assignment.run), assignment.plan, self.identity.name
@@ -262,6 +261,7 @@ class Node:
             memory_bytes=self._memory_bytes,
             is_crowded=self._is_crowded,
             last_death=self._last_death,
+            is_keeper=self._keeper is not None,
         )
         if self._orders is None or now_s - self._told_all_s >= TELL_ALL_EVERY_S:
             self._told_all_s = now_s

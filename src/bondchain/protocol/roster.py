@@ -2,13 +2,13 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
-from itertools import chain
 
 from bondchain.protocol.balancer import Worker
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import content_of, input_name
+from bondchain.protocol.files import Want, content_of, run_of
 from bondchain.protocol.ledger import MachineState
-from bondchain.protocol.messages import Identity, Report, RunReport, Stamp
+from bondchain.protocol.listing import Listing
+from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, Stamp
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
 DISK_TROUBLE_S = 30.0  # How long a machine is spared after its disk has failed.
@@ -44,8 +44,14 @@ class Machine:
     keeper: Identity | None = None
     appointment: Stamp = (0, 0)
     inventory_serial: int = 0
-    files: frozenset[str] | None = None  # None while the machine cannot be asked.
-    listed_s: float = 0.0  # When `files` was last known.
+    files: Listing = field(default_factory=Listing)
+    is_listed: bool = False  # Its keeper answers, and vouches for `files`.
+    is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
+    listed_s: float = 0.0  # When it last was listed.
+    unswept_runs: dict[str, None] = field(default_factory=dict)  # Their folders here may have died.
+    dead_folders: dict[str, tuple[str, ...]] = field(default_factory=dict)  # By run.
+    backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
+    disk_failed_until_s: float = 0.0  # By its own word. A machine is also spared for merely being late.
     spared_until_s: float = 0.0
     disk_error: str = ""
     guest: bool = False
@@ -67,7 +73,8 @@ class Roster:
     highest_term: int = 0  # That any node has had orders from.
     stray_kill_s: float = -1.0  # When a node was last found killed although it had no job under way.
     isolated: frozenset[str] = frozenset()  # The runs that may share no node with another.
-    _names: dict[str, dict[str, dict[str, None]]] = field(default_factory=dict)  # By content, then machine.
+    runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the patrol takes them.
+    _arithmetics: tuple[float, set[str]] = field(default_factory=lambda: (-1.0, set()))
     _serial: int = 0
 
     def next_stamp(self) -> Stamp:
@@ -80,9 +87,9 @@ class Roster:
         self.term, self.led_since_s = term, self.clock.now_s
         for node in self.nodes.values():
             node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
-        for name, machine in self.machines.items():
-            machine.keeper, machine.listed_s = None, self.clock.now_s
-            self._list(name, None)
+        for machine in self.machines.values():
+            machine.listed_s = self.clock.now_s
+            self._dismiss_keeper(machine)
 
     def hear(self, report: Report) -> None:
         identity, now_s = report.identity, self.clock.now_s
@@ -101,6 +108,7 @@ class Roster:
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
             machine.spared_until_s, machine.disk_error = now_s + DISK_TROUBLE_S, report.disk_error
+            machine.disk_failed_until_s = now_s + DISK_TROUBLE_S
         node.report, node.runs, machine.data_dir = report, runs, identity.data_dir
         machine.guest = identity.guest
         if identity.rack or identity.threads:  # A coordinator's keeper does not know of `node --rack`.
@@ -109,19 +117,17 @@ class Roster:
 
         inventory = report.inventory
         if inventory and machine.keeper == identity and inventory.appointment == machine.appointment:
-            machine.inventory_serial = inventory.serial
-            self._list(identity.machine, inventory.files)
+            self._take_inventory(machine, inventory)
 
     def appoint_keepers(self) -> None:
         now_s = self.clock.now_s
-        for name, machine in self.machines.items():
+        for machine in self.machines.values():
             keeper = machine.keeper
             if keeper and not (self.responsive(keeper.name) and self.nodes[keeper.name].identity == keeper):
-                machine.keeper = None
-                self._list(name, None)
-            if machine.files is not None:
+                self._dismiss_keeper(machine)
+            if machine.is_listed:
                 machine.listed_s = now_s
-        for name, node in list(self.nodes.items()):
+        for name, node in sorted(self.nodes.items(), key=lambda item: not item[1].report.is_keeper):
             machine = self.machines[node.identity.machine]
             if machine.keeper is None and self.responsive(name):
                 machine.keeper, machine.inventory_serial = node.identity, 0
@@ -164,12 +170,19 @@ class Roster:
         others = self.nodes[node].runs.keys() - {run}
         return not others if run in self.isolated else self.isolated.isdisjoint(others)
 
+    def arithmetics(self) -> set[str]:
+        """The fingerprints of the workers. It is asked for each waiting run, so it is kept for a tick."""
+        if self._arithmetics[0] != self.clock.now_s:
+            kinds = {self.nodes[worker.name].identity.arithmetic for worker in self.workers()}
+            self._arithmetics = self.clock.now_s, kinds
+        return self._arithmetics[1]
+
     def spared(self, machine: str) -> bool:
         return self.machines[machine].spared_until_s > self.clock.now_s
 
     def is_listed(self, machine: str) -> bool:
         """Are the machine's files known right now?"""
-        return machine in self.machines and self.machines[machine].files is not None
+        return machine in self.machines and self.machines[machine].is_listed
 
     def is_guest(self, machine: str) -> bool:
         return machine in self.machines and self.machines[machine].guest
@@ -179,7 +192,8 @@ class Roster:
         return self.machines[machine].rack if machine in self.machines else ""
 
     def has_working_disk(self, machine: str) -> bool:
-        return self.is_listed(machine) and not self.spared(machine)
+        """One that is late with its copies may only be busy, so that is not held against it here."""
+        return self.is_listed(machine) and self.machines[machine].disk_failed_until_s <= self.clock.now_s
 
     def listed_machines(self) -> list[str]:
         return sorted(filter(self.is_listed, self.machines))
@@ -189,41 +203,55 @@ class Roster:
         return [name for name in self.listed_machines() if not self.is_guest(name)]
 
     def places(self, name: str) -> list[tuple[str, str]]:
-        """Each reachable machine that has the same bytes as this file, and its best name for them.
+        """Each reachable machine that has the same bytes as this file, and its best name for them."""
+        content = content_of(name)
+        return sorted(
+            (machine, known.files.name_for(name))
+            for machine, known in self.machines.items()
+            if known.is_listed and known.files.has_content(content)
+        )
 
-        Thousands of runs may share a request, so this takes no longer when there are many names.
-        """
-        likely = name, input_name(name.partition("/")[0], content_of(name))
-        return [
-            (machine, next(each for each in chain(likely, names) if each in names))
-            for machine, names in sorted(self._names.get(content_of(name), {}).items())
-        ]
+    def sources(self, name: str) -> list[Want]:
+        """Where a coordinator can read a file from: its own machine, in case it is there, and then others."""
+        keepers = [(self.machines[machine].keeper, equal) for machine, equal in self.places(name)]
+        others = [Want(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
+        return [Want(name, name, None), *others]
 
     def has(self, machine: str, name: str) -> bool | None:
         """Whether the machine has this file; None if there is no telling."""
-        files = self.machines[machine].files if machine in self.machines else None
-        if files is None:
+        known = self.machines.get(machine)
+        if known is None or not known.is_listed:
             return False if self.declared.get(machine) == "gone" else None
-        return name in files
+        return name in known.files or (False if known.is_complete else None)
+
+    def is_listing(self, machine: str) -> bool:
+        """Does its keeper answer, and has it yet to say all that is on the disk?"""
+        known = self.machines.get(machine)
+        if known is None or known.keeper is None:
+            return False
+        return not known.is_complete if known.is_listed else not known.inventory_serial
 
     def unlisted_s(self, machine: str) -> float:
         return self.clock.now_s - (
             self.machines[machine].listed_s if machine in self.machines else self.led_since_s
         )
 
-    def _list(self, name: str, files: frozenset[str] | None) -> None:
-        machine = self.machines[name]
-        before, after = machine.files or frozenset(), files or frozenset()
-        for file in before - after:
-            holders = self._names[content_of(file)]
-            del holders[name][file]
-            if not holders[name]:
-                del holders[name]
-            if not holders:
-                del self._names[content_of(file)]
-        for file in sorted(after - before):
-            self._names.setdefault(content_of(file), {}).setdefault(name, {})[file] = None
-        machine.files = files
+    def _take_inventory(self, machine: Machine, inventory: Inventory) -> None:
+        if inventory.serial <= machine.inventory_serial:
+            return
+        for name in inventory.added:
+            machine.files.add(name)
+            machine.unswept_runs[run_of(name)] = None
+        for name in inventory.removed:
+            machine.files.discard(name)
+            machine.unswept_runs[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
+        machine.inventory_serial = inventory.serial
+        machine.is_listed, machine.is_complete = inventory.is_readable, inventory.is_complete
+        self.files_version += 1
+
+    def _dismiss_keeper(self, machine: Machine) -> None:
+        machine.keeper, machine.is_listed, machine.is_complete = None, False, False
+        machine.files, machine.unswept_runs, machine.dead_folders = Listing(), {}, {}
         self.files_version += 1
 
 

@@ -115,7 +115,7 @@ class _Shares:
         self._shares: dict[str, float] = {}
         self._held: dict[str, float] = defaultdict(float)
         self._queues: dict[str, list[Claim]] = defaultdict(list)
-        for claim in sorted(claims, key=_queue_order):
+        for claim in sorted(claims, key=queue_order):
             self._queues[claim.owner].append(claim)
 
     def divide(self) -> dict[Claim, float]:
@@ -202,7 +202,7 @@ def _threads(workers: Sequence[Worker]) -> int:
     return sum(worker.threads for worker in workers)
 
 
-def _queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
+def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
     return -claim.priority, not claim.nodes, claim.useful_threads > SMALL_THREADS, claim.submitted_s
 
 

@@ -14,7 +14,7 @@ from bondchain.protocol.progress import Progress
 from bondchain.protocol.racks import rack_warnings
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.timeline import Frame, cuts_of, profile
-from bondchain.protocol.watch import Trouble
+from bondchain.protocol.watch import Trouble, why_no_node_can_run
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
@@ -98,6 +98,8 @@ def run_status(
     silent = tuple(name for name in (plan.members if plan else ()) if not roster.responsive(name))
     if not conductor and run.phase == "active" and not stale:
         trouble = _why_not_begun(run, roster, silent)
+        if not plan:  # It waits, and the reason in the ledger is from when it last had a conductor.
+            run, trouble = replace(run, reason=""), why_no_node_can_run(run, roster) or trouble
     state, reason = _state(run, roster, trouble, stale)
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     return Status(
@@ -177,10 +179,9 @@ def on_one_file_system(status: Status) -> Status:
 
 
 def with_duties(
-    machines: Iterable[MachineStatus], runs: Iterable[Run], saved: Iterable[Saved]
+    machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str]
 ) -> list[MachineStatus]:
     """Add what the ledger still expects of each machine. One that is silent but holds copies is added too."""
-    copies = Counter(machine for each in saved for holders in each.copies.values() for machine in holders)
     members = {name for run in runs if run.plan for name in run.plan.members}
     known = {each.name: each for each in machines}
     known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(copies.keys() - known)}
@@ -235,7 +236,8 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
 def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Trouble | None:
     """The leader conducts a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
-    if (is_at_hand and not silent) or roster.clock.now_s - roster.led_since_s < SILENT_AFTER_S:
+    may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
+    if (may_be_at_hand and not silent) or roster.clock.now_s - roster.led_since_s < SILENT_AFTER_S:
         return None
     return Trouble(
         "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "

@@ -8,7 +8,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 
 from bondchain.protocol.blame import Loss
-from bondchain.protocol.ledger import Plan
+from bondchain.protocol.ledger import Plan, Run
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.retirement import Fallback
@@ -132,6 +132,26 @@ class Watch:
         return Trouble(reason, suspects, give_up=True)
 
 
+def why_no_node_can_run(run: Run, roster: Roster) -> Trouble | None:
+    """None if the run merely waits its turn."""
+    kinds = roster.arithmetics()
+    if kinds and run.arithmetic is not None and run.arithmetic not in kinds:
+        return Trouble(
+            f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
+            "Start nodes with the same bondchain, NumPy, SciPy and OPENBLAS_CORETYPE "
+            "as those that began it"
+        )
+    if kinds:
+        return None
+    if silent := tuple(name for name in roster.nodes if not roster.responsive(name)):
+        return Trouble(
+            f"no node is available: there is no answer from {_listed(silent)}. "
+            "If they are running, the network cuts them off from the coordinators; if not, start them",
+            silent,
+        )
+    return Trouble("no node is available. Start one, or end a drain")
+
+
 def why_nothing_is_saved(roster: Roster) -> str:
     enough = "a machine has" if roster.copy_count == 1 else f"{roster.copy_count} machines have"
     return _still_listing(roster, sorted(roster.machines)) or (
@@ -159,7 +179,7 @@ def why_sites_are_missing(
 def _still_listing(roster: Roster, names: list[str]) -> str:
     """A machine whose keeper has just been replaced is not lost, and nobody should be told to give it up."""
     kept = [name for name in names if name in roster.machines and roster.machines[name].keeper]
-    listing = tuple(name for name in kept if not roster.is_listed(name))
+    listing = tuple(name for name in kept if not roster.is_listed(name) or roster.is_listing(name))
     return f"waiting for {_listed(listing)} to list the files on disk" if listing else ""
 
 

@@ -1,11 +1,12 @@
 """A machine's folder, as protocol.files describes it. A file appears whole and durable, or not at all."""
 
 import errno
+import io
 import os
 import re
 import secrets
 import shutil
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import IO
@@ -127,6 +128,15 @@ class Disk:
             )
         else:
             self._system.sync_folder(folder_of(want.name))  # Its writer may have died before it did.
+
+    def load(self, sources: Sequence[Want]) -> bytes:
+        """A file's bytes, from the first source that has them intact. It needs no room on this disk."""
+        for want in sources:
+            with suppress(FetchError):
+                data = b"".join(self.read(want))
+                if content_name(io.BytesIO(data), _suffix(want.name)) == content_of(want.name):
+                    return data
+        raise FetchError(f"no machine that holds {sources[0].name} can be reached")
 
     def scan(self, known: Collection[str]) -> set[str]:
         found = {name for name in self._system.walk() if NAME.fullmatch(name)}

@@ -1,20 +1,26 @@
 """What a coordinator tells people about runs, and does for them. Calls block, and hold the lock briefly."""
 
+import io
 import time
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import islice
 
 import msgspec
 from msgspec.structs import replace
 
 from bondchain.mps.point import Point
+from bondchain.mps.program import Header, Program
+from bondchain.mps.request import Request
 from bondchain.mps.result import Counts, Result, Timing, assemble
 from bondchain.protocol.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
-from bondchain.protocol.files import Want
+from bondchain.protocol.conductor import Conductor
+from bondchain.protocol.files import Want, size_of
 from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, Shard
-from bondchain.protocol.part import open_program
+from bondchain.protocol.roster import Roster
 from bondchain.protocol.status import (
     MachineStatus,
     Status,
@@ -31,6 +37,9 @@ from bondchain.runtime.store import StoreError
 from bondchain.service.peers import Peers
 from bondchain.service.refusals import Forbidden, NotFound
 from bondchain.service.schemas import Caller, Change, Event, Events, Share, Summary
+
+PARALLEL_READS = 4  # Of a result's points, which other machines hold.
+PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
 
 
 class Desk:
@@ -75,17 +84,17 @@ class Desk:
         """The caller's unfinished runs and the newest `limit` of the others, oldest first."""
         roster = self._process.roster
         with self._process.leading() as term:
-            runs, saved = dict(term.ledger.runs), dict(term.ledger.saved)
-            statuses = {
-                name: run_status(runs[name], saved[name], roster, term.conductors.get(name), detail=False)
+            ledger = term.ledger
+            newest_first = reversed(ledger.runs.values() if caller.operator else ledger.runs_of(caller.user))
+            ended = islice((run for run in newest_first if run.id not in term.unfinished), limit)
+            records = [(run, ledger.saved[run.id]) for run in ended]
+            summaries = [
+                _summarise(run, ledger.saved[name], roster, term.conductors.get(name))
                 for name in term.unfinished
-                if _may_see(caller, runs[name])
-            }
-        ended = [run for run in runs.values() if run.id not in statuses and _may_see(caller, run)]
-        for run in sorted(ended, key=lambda run: -run.number)[:limit]:  # Nothing of these can change.
-            statuses[run.id] = run_status(run, saved[run.id], roster, None, detail=False)
-        in_order = sorted(statuses, key=lambda name: runs[name].number)
-        return [_summarise(statuses[name], saved[name]) for name in in_order]
+                if _may_see(caller, run := ledger.runs[name])
+            ]
+        summaries += [_summarise(run, saved, roster, None) for run, saved in records]  # These cannot change.
+        return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
 
     def queue(self) -> list[Share]:
         with self._process.leading() as term:
@@ -110,21 +119,24 @@ class Desk:
             with self._process.leading() as term:
                 own = {name for name in term.unfinished if _may_see(caller, term.ledger.runs[name])}
                 found = machine_statuses(self._process.roster, None if caller.operator else own)
-                runs, saved = list(term.ledger.runs.values()), list(term.ledger.saved.values())
+                runs, copies = [term.ledger.runs[name] for name in term.unfinished], +term.ledger.copy_counts
         except NotLeader:
             if not stale:
                 raise
             with self._process.view():
                 return machine_statuses(self._process.roster, None if caller.operator else ())
-        return with_duties(found, runs, saved)
+        return with_duties(found, runs, copies)
 
     def declare(self, machine: str, state: MachineState) -> None:
         config = self._process.config
         known = {each.name for each in config.machines} | {each.machine for each in config.coordinators}
         with self._process.leading() as term:
-            known |= {*self._process.roster.machines, *term.ledger.cluster.machines}
-            saved = list(term.ledger.saved.values())
-        if machine not in known and not any(machine in at for each in saved for at in each.copies.values()):
+            known |= {
+                *self._process.roster.machines,
+                *term.ledger.cluster.machines,
+                *+term.ledger.copy_counts,
+            }
+        if machine not in known:
             raise NotFound(f"there is no machine {machine}; `bondchain machine list` names them")
         self._process.ask(Declare(machine, state))
 
@@ -167,12 +179,12 @@ class Desk:
             )
         if not saved.copies.keys() >= set(run.program_and_request):
             raise Refused(f"the circuit of run {run_id} is not saved, so there is nothing to read")
-        program, request = open_program(self._process.disk, *map(self._bring, run.program_and_request))
-        program.close()
-        points = []
-        for point in saved.points:
-            with self._process.disk.open(self._bring(point.file)) as file:
-                points.append(msgspec.msgpack.decode(file.read(), type=Point))
+        program_name, request_name = run.program_and_request
+        header = self._program_header(program_name)
+        request = msgspec.msgpack.decode(self._load(request_name), type=Request)
+        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+            files = readers.map(self._load, [point.file for point in saved.points])
+            points = [msgspec.msgpack.decode(data, type=Point) for data in files]
         ended_at = run.ended_at or time.time()
         gates_done_at = run.gates_done_at or ended_at
         timing = Timing(
@@ -183,7 +195,7 @@ class Desk:
         )
         counts = Counts(run.checkpoint_count, max(0, run.attempt - 1), run.epoch)
         truncation = run.spec.inputs.truncation
-        return assemble(program.header, truncation, request, points, run.arithmetic or "", timing, counts)
+        return assemble(header, truncation, request, points, run.arithmetic or "", timing, counts)
 
     def state(self, caller: Caller, run_id: str) -> tuple[Shard, ...]:
         run, saved = self._record(caller, run_id)
@@ -205,6 +217,14 @@ class Desk:
                 return _chain(next(chunks), chunks)
         raise NotLeader(f"no machine that holds {shards[number].file} can be reached")
 
+    def _load(self, name: str) -> bytes:
+        return self._process.disk.load(self._sources(name))
+
+    def _program_header(self, name: str) -> Header:
+        is_small = size_of(name) <= PROGRAM_IN_MEMORY_BYTES
+        with io.BytesIO(self._load(name)) if is_small else self._process.disk.open(self._bring(name)) as file:
+            return Program(file).header
+
     def _bring(self, name: str) -> str:
         if (self._process.disk_root / name).exists():
             return name
@@ -215,11 +235,8 @@ class Desk:
         raise NotLeader(f"no machine that holds {name} can be reached")
 
     def _sources(self, name: str) -> list[Want]:
-        roster = self._process.roster
         with self._process.view():
-            keepers = [(roster.machines[machine].keeper, file) for machine, file in roster.places(name)]
-        others = [Want(name, file, keeper.files_address) for keeper, file in keepers if keeper]
-        return [Want(name, name, None), *others]
+            return self._process.roster.sources(name)
 
     def _record(self, caller: Caller, run_id: str, stale: bool = False) -> tuple[Run, Saved]:
         try:
@@ -255,7 +272,8 @@ def _find(ledger: Ledger, caller: Caller, run_id: str) -> tuple[Run, Saved]:
     return _run(ledger, caller, run_id), ledger.saved[run_id]
 
 
-def _summarise(status: Status, saved: Saved) -> Summary:
+def _summarise(run: Run, saved: Saved, roster: Roster, conductor: Conductor | None) -> Summary:
+    status = run_status(run, saved, roster, conductor, detail=False)
     shared = {name: getattr(status, name) for name in Summary.__struct_fields__ if hasattr(status, name)}
     return Summary(**shared, node_count=len(status.nodes), kept_bytes=saved.size_bytes)
 

@@ -166,11 +166,10 @@ class Intake:
     def _check_quota(self, user: str, key: str) -> None:
         """Nothing is ever deleted to make room: only its owner knows which result can go."""
         with self._process.leading() as term:
-            runs, saved = list(term.ledger.runs.values()), dict(term.ledger.saved)
-        own = [run for run in runs if run.spec.owner == user]
-        if any(run.spec.key == key for run in own):
-            return
-        kept_bytes, limits = sum(saved[run.id].size_bytes for run in own), self._limits
+            if term.ledger.find(user, key):
+                return
+            own = [term.ledger.saved[run.id] for run in term.ledger.runs_of(user)]
+        kept_bytes, limits = sum(saved.size_bytes for saved in own), self._limits
         if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
             raise Refused(
                 f"you keep {len(own):,} runs of {kept_bytes / 2**30:.3g} GiB in all, and the limits are "
