@@ -14,3 +14,5 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's seeds, and the campaign | Five seeds in seven, and the campaign's odd seeds, name racks. Both have a new kind of fault, a lost rack, so a seed draws other faults than before | Racks are new | Not yet |
 | `site_digest` in `tests/faults/jobs.py`, and the witness | It hashes a site's `table` and `blocks` where the shard has those in place of `tensor` | Shards now hold [blocks](blocks.md), and docs/formats.md defines the digest over them. The comparison is still to the bit | Not yet |
 | The simulator's seeds | Two workloads in three ask for at most 1 s or 4 s of unsaved work. Their runs that name no interval are saved more often | With the default of 300 s no simulated run would ever take a checkpoint from [retained values](unsaved-work.md) | Not yet |
+| The simulator's researchers (`Researcher._read_result`) | They read a result from the machines that hold it, through the same `Disk.load` as the service, and not from the leader's disk | The leader [no longer copies finished runs to itself](kept-runs.md). The points are compared with the reference as before | Not yet |
+| `waits.py`, `trace.py` | They read `Machine.is_listed` and `Inventory.added` | The fields that they read were replaced; the rule is the same | Not yet |

@@ -68,7 +68,7 @@ def test_what_an_earlier_appointment_wanted_is_not_fetched_again(next_chores: Ch
             if job.label == "obtain":
                 fetches.append(job)
             else:
-                feed(Done(job, set()))
+                feed(Done(job, job.work(Shelf(0, 0))))
 
     wants = tuple(Want(f"r1/checkpoint-1/{k:032x}-64.npz", "there", "a dead machine") for k in range(8))
     feed(Orders((1, 1), "n0", "c0", 0.1, (), Chores((1, 1), 0, wants)))

@@ -26,7 +26,7 @@ class Waits:
 
     def see_tick(self, leader, effects):
         for name, machine in leader.core.roster.machines.items():
-            if machine.files is not None:
+            if machine.is_listed:
                 self._listed[leader][name] = self._world.now_s, machine.files
         for changes in (effect.changes for effect in effects if type(effect) is Commit):
             for key, value in changes.items():
