@@ -6,6 +6,7 @@ A seed uses only a few kinds, so that each is also seen without the others to ma
 from functools import partial
 
 from bondchain.protocol.commands import Declare, Refused
+from tests.simulation.kept_runs import fail_over_with_kept_runs
 from tests.simulation.people import insist
 from tests.simulation.processes import NodeProcess
 
@@ -221,6 +222,28 @@ class Faults:
             else:
                 yield from self._pause(leader, self._a_while())
 
+    def leader_cut_from_nodes(self):
+        """For several grace periods, one way or both. It keeps its lease, for it still reaches the store."""
+        if leader := self._cluster.leader():
+            deaf, mute = self._network.deaf, self._network.mute
+            cuts = self._world.pick([deaf, mute], [deaf], [mute])
+            self._world.say(leader.name, "is cut off from the nodes")
+            for cut in cuts:
+                cut[leader.name] += 1
+            yield self._world.between(2, 8) * self._cluster.shape.grace_s
+            for cut in cuts:
+                cut[leader.name] -= 1
+
+    def failover_with_kept_runs(self):
+        """As soon as one run is done, there are hundreds like it, and the next leader must take them in."""
+        runs = self._cluster.observer.ledger.runs
+        while not (done := [name for name, run in runs.items() if run.phase == "done"]):
+            if self._healing and all(run.phase == "cancelled" for run in runs.values()):
+                return
+            yield 0.5
+        fail_over_with_kept_runs(self._cluster, done[0])
+        yield 4 * self._cluster.shape.grace_s
+
     def blip(self):
         """A pause or a partition that ends well within the grace period."""
         if not self._is_blipping:
@@ -288,7 +311,7 @@ class Faults:
 KINDS = [
     kind
     for name, kind in vars(Faults).items()
-    if name[0] != "_" and name not in ("strike", "inflict", "heal")
+    if name[0] != "_" and name not in ("strike", "inflict", "heal", "failover_with_kept_runs")
 ]
 # None of these is a reason to roll a run back.
 GENTLE_KINDS = [

@@ -28,6 +28,8 @@ class Network:
         self.latency_s = world.between(1e-4, 0.02)
         self.loss = self.doubling = self.straggling = 0.0
         self._cuts = Counter()  # Of (senders, receivers): two sets of machines.
+        # Coordinators that hear no node, or that no node hears. They still reach the store.
+        self.deaf, self.mute = Counter(), Counter()
 
     def cut(self, senders, receivers):
         self._cuts[frozenset(senders), frozenset(receivers)] += 1
@@ -42,6 +44,11 @@ class Network:
         return self.carries(one, other) and self.carries(other, one)
 
     def send(self, source, address, message):
+        if (
+            self.deaf[address]
+            or self.mute[getattr(message, "leader", None) or getattr(message, "sender", None)]
+        ):
+            return
         world, data = self._world, encode(message)
         for _ in range(0 if world.chance(self.loss) else 1 + world.chance(self.doubling)):
             delay_s = self.latency_s * (0.5 + world.random.random())

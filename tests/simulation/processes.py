@@ -8,6 +8,7 @@ from bondchain.protocol.coordinator import Commit, Committed, Coordinator, Depos
 from bondchain.protocol.effects import Done, Job, Send, Task, Tick
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
+from bondchain.protocol.succession import POST_EVERY_S, Standings
 from bondchain.runtime.disk import Disk
 from tests.simulation.trace import describe
 from tests.simulation.volume import Mount
@@ -118,7 +119,8 @@ class Process:
         server = network.listeners.get(address)
         if not (server and server.alive and not server.pauses):
             raise TimeoutError(f"{address} does not answer")
-        if not network.connects(self.machine.name, server.machine.name):
+        is_cut_off = network.deaf[self.name] or network.mute[self.name]
+        if is_cut_off or not network.connects(self.machine.name, server.machine.name):
             raise TimeoutError(f"{address} does not answer")
         try:
             with server.disk.open(name) as file:
@@ -188,7 +190,7 @@ class CoordinatorProcess(Process):
         self._store = cluster.store
         self._claimed = None  # The term that our client of the store would renew.
         self._held, self._renewed_s = None, 0.0  # The term that the core was last told of.
-        self._aside_until_s = 0.0
+        self._aside_until_s = self._post_s = 0.0
         self._store_calls, self._serials = deque(), count(1)
 
     @property
@@ -217,11 +219,16 @@ class CoordinatorProcess(Process):
 
     def _keep_lease(self):
         now_s = self.world.now_s
-        if self.core.is_unfit and len(self.cluster.coordinator_names) > 1:
-            self.world.tally["leaders that stepped aside"] += 1
+        self._compare_standings()
+        if self.core.reason_to_hand_over and len(self.cluster.coordinator_names) > 1:
+            is_outmatched = self.core.succession.is_outmatched
+            self.world.tally[
+                "leaders that handed over" if is_outmatched else "leaders that stepped aside"
+            ] += 1
             self._resign()
+            self._held = None
             self._aside_until_s = now_s + 2 * self._store.lease_s
-        if now_s < self._aside_until_s:
+        if now_s < self._aside_until_s or not (self._held or self.core.may_take_lease):
             return
         if self._store_answers():
             term = self._claimed = self._store.lead(self._claimed)
@@ -232,6 +239,13 @@ class CoordinatorProcess(Process):
             self._held = term
             self.feed(Deposed())
             self._call_store(self._begin_term(term))
+
+    def _compare_standings(self):
+        if self.world.now_s >= self._post_s and len(self.cluster.coordinator_names) > 1:
+            self._post_s = self.world.now_s + POST_EVERY_S / 2  # And the wait for the next tick.
+            if self._store_answers():
+                others = self._store.exchange(self.name, self.core.succession.standing())
+                self.after(self._store_s(), self.feed, Standings(others))
 
     def _store_answers(self):
         return self.cluster.has_quorum(self.machine) and not self.world.chance(self._store.flakiness)

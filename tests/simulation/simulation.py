@@ -17,8 +17,9 @@ from tests.simulation.faults import GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
 from tests.simulation.people import Researcher
 from tests.simulation.workloads import draw_workload
-from tests.simulation.world import Breach, World
+from tests.simulation.world import Breach, World, require
 
+KEPT_RUNS_EVERY = 20  # One gentle seed in so many has thousands of files, which takes some seconds.
 WORKLOAD_COUNT = 256  # Few enough that each process soon has every reference.
 FINISH_WITHIN_S = (
     600.0  # Of the healing. A task that spins is given ten times the patience, which may double.
@@ -60,11 +61,15 @@ def simulate(seed, trace=None):
         _let_loose(cluster, faults, trouble_s, is_gentle)
         if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
             world.spawn(impose_handicap(cluster, world.between(0.3, trouble_s), trouble_s))
+        if is_gentle and seed % KEPT_RUNS_EVERY == 3 and not node_count:
+            faults.inflict(Faults.failover_with_kept_runs)
         while world.now_s < trouble_s and not _is_over(researchers, world):
             world.run_for(1.0)
         world.say("fault", "all is healed")
         faults.heal()
         finish(cluster, lambda: not faults.under_way and all(each.is_content for each in researchers))
+    stepped_aside = world.tally["leaders that stepped aside"]
+    require(not (is_gentle and stepped_aside), "no needless resignation", "no disk had failed")
     world.tally.update(
         {"seeds": 1, "virtual seconds": round(world.now_s), f"seeds of {node_count or 'few'} nodes": 1}
     )

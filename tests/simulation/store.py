@@ -5,6 +5,7 @@ class Store:
     def __init__(self, world, lease_s, on_commit):
         self._world, self.lease_s, self._on_commit = world, lease_s, on_commit
         self.keys = {}
+        self._notes = {}
         self.term = 0
         self.outages = 0
         self.flakiness = 0.0  # The share of calls that time out although there is a quorum.
@@ -24,6 +25,10 @@ class Store:
     def resign(self, term):
         if term == self.term:
             self._renewed_s = None
+
+    def exchange(self, name, note):
+        self._notes[name] = note
+        return {other: each for other, each in self._notes.items() if other != name}
 
     def accepts(self, term, serial):
         return term == self.term and self._renewed_s is not None and (term, serial) > self._last_commit

@@ -3,7 +3,7 @@
 from bondchain.protocol.commands import Submit
 from bondchain.protocol.coordinator import Ask, Commit, Committed, Deposed, Elected
 from bondchain.protocol.effects import Done, Job, Send
-from bondchain.protocol.messages import Envelope, OldValues, Orders, Report, Traveller
+from bondchain.protocol.messages import Envelope, OldValues, Orders, Probe, Report, Traveller
 from bondchain.protocol.node import Quit
 
 
@@ -25,6 +25,8 @@ def _words(thing):
             ]
             wants = [f"want {short(want.name)}" for want in thing.chores.wants] if thing.chores else []
             return f"orders {thing.stamp} {'; '.join(runs + wants)}"
+        case Probe():
+            return f"probe from {thing.sender}"
         case Report():
             runs = [
                 f"{each.run} plan={each.version} "

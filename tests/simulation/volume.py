@@ -101,6 +101,10 @@ class Mount:
             name: inode for name, inode in volume.synced_entries.items() if folder_of(name) != folder
         } | {name: inode for name, inode in volume.entries.items() if folder_of(name) == folder}
 
+    def sync_all(self):
+        self._change()
+        self._volume.synced_entries = dict(self._volume.entries)
+
     def rename(self, old, new):
         self._change()
         self._volume.entries[new] = self._find(old)

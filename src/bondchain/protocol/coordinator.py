@@ -5,6 +5,7 @@
     3. orders each node to match what is committed.
 
     Coordinator ── Roster                       nodes, machines and their files
+               ├── Succession                   whether another coordinator should lead
                ├── Scheduler                    which nodes each run may use
                ├── WaitingRuns                  those that have no nodes, and so no conductor
                ├── custody, Patrol              two copies of all that is saved
@@ -49,6 +50,7 @@ from bondchain.protocol.part import open_program
 from bondchain.protocol.patrol import Patrol
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.scheduler import Scheduler
+from bondchain.protocol.succession import Standings, Succession
 from bondchain.protocol.timeline import decode_frames, encode_frames
 from bondchain.protocol.waiting import WaitingRuns, estimate_claim
 
@@ -92,7 +94,7 @@ class Ask:
     answer: Callable[[str | Exception], None]  # With the run's id, or "" if there is none.
 
 
-Event = Message | Tick | Done | Elected | Deposed | Committed | Ask
+Event = Message | Tick | Done | Elected | Deposed | Committed | Ask | Standings
 Effect = Send | Job | Commit
 
 
@@ -148,7 +150,7 @@ class Coordinator:
         self.clock = Clock()
         self.roster = Roster(self.clock, grace_s, copy_count)
         self.term: Term | None = None
-        self._fit_s = 0.0
+        self.succession = Succession(address, machine, self.roster)
         self._effects: list[Effect] = []
 
     @property
@@ -157,9 +159,17 @@ class Coordinator:
         return self.term is not None and self.roster.highest_term > self.term.number
 
     @property
-    def is_unfit(self) -> bool:
-        """Our disk, which programs and results pass through, has long been failing. Another should lead."""
-        return self.term is not None and self.clock.now_s - self._fit_s > 2 * self.roster.grace_s
+    def may_take_lease(self) -> bool:
+        return not self.succession.is_outmatched
+
+    @property
+    def reason_to_hand_over(self) -> str:
+        """Why another coordinator should lead in place of this one; empty if none should."""
+        if self.term is None or self.is_behind:
+            return ""
+        if self.succession.is_outmatched:
+            return self.succession.better_rival
+        return "the disk of this machine is out of order" if self.succession.is_unfit else ""
 
     def close(self) -> bool:
         """Suspend every run, as the whole cluster is about to be stopped. Say whether all are saved."""
@@ -173,8 +183,12 @@ class Coordinator:
         match event:
             case Report():
                 self.roster.hear(event)
+                self.succession.hear(event)
+            case Standings():
+                self.succession.compare(event)
             case Tick():
                 self.clock.advance(event)
+                self._effects += self.succession.tick()
                 if term and not self.is_behind:
                     self._lead(term)
             case Done():
@@ -201,7 +215,6 @@ class Coordinator:
             elected.term, ledger, timelines, Dispatcher(self._address, self.roster), Patrol(self.roster)
         )
         self.roster.begin_term(elected.term)
-        self._fit_s = self.clock.now_s
         self._index(self.term, [name for name, run in ledger.runs.items() if run.phase in UNFINISHED])
 
     def _step_down(self) -> None:
@@ -247,9 +260,6 @@ class Coordinator:
     def _lead(self, term: Term) -> None:
         ledger = term.ledger
         self.roster.appoint_keepers()
-        works = self.roster.has_working_disk
-        if works(self._machine) or not any(map(works, self.roster.machines)):
-            self._fit_s = self.clock.now_s
         for name, conductor in term.conductors.items():
             conductor.observe(ledger.runs[name], ledger.saved[name])
         if term.committing is None:
@@ -292,6 +302,8 @@ class Coordinator:
 
     def _decide(self, term: Term) -> Changes:
         """Draft what should change in each run, until the commit is full."""
+        if self.succession.better_rival:
+            return {}  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         ledger, declared = term.ledger, self.roster.declared
         if back := [m for m, state in declared.items() if state == "gone" and self.roster.is_listed(m)]:
             return ledger.cluster_with(machines={m: state for m, state in declared.items() if m not in back})
@@ -323,8 +335,8 @@ class Coordinator:
         """Waiting runs that are granted nodes begin to be opened."""
         runs, workers = term.ledger.runs, self.roster.workers()
         claims = [each.claim(runs[name]) for name, each in term.conductors.items() if not runs[name].held]
-        self.roster.isolated = frozenset(claim.run for claim in claims if claim.isolation)
         claims += term.waiting.heads(partial(self._could_start, term)) if workers else []
+        self.roster.isolated = frozenset(claim.run for claim in claims if claim.isolation)
         kinds = {worker.name: self.roster.nodes[worker.name].identity.arithmetic for worker in workers}
         grants = term.scheduler.grant(self.clock.now_s, claims, workers, kinds)
         for name in grants:
@@ -436,7 +448,9 @@ class Coordinator:
     def _close_if_idle(self, term: Term, draft: Draft, has_nodes: bool) -> None:
         """Send a run back to wait. It keeps its conductor's claim, which is better than an estimate."""
         run, now_s = draft.run, self.clock.now_s
-        if has_nodes or run.plan or run is not term.ledger.runs[run.id]:
+        is_changing = run is not term.ledger.runs[run.id]
+        keeps_timers = run.suspicion.is_isolated and not run.held  # Those of its Blame.
+        if has_nodes or run.plan or is_changing or keeps_timers:
             term.had_nodes_s[run.id] = now_s
         elif now_s - term.had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
             conductor = term.conductors.pop(run.id)

@@ -55,6 +55,13 @@ class Orders(Struct, frozen=True, tag=True):
     chores: Chores | None
 
 
+class Probe(Struct, frozen=True, tag=True):
+    """From a coordinator that does not lead, to learn whether the node would hear it if it did."""
+
+    sender: str  # Its address.
+    serial: int
+
+
 class Identity(Struct, frozen=True):
     name: str
     incarnation: int  # Random; new with every start of the process.
@@ -123,6 +130,7 @@ class Report(Struct, frozen=True, eq=False, tag=True):
     is_crowded: bool = False  # Other programs have taken its memory, so it should be given no work.
     last_death: Death | None = None  # Of the process before this one.
     is_keeper: bool = False  # It knows its machine's files, so a new leader had best appoint it again.
+    probes: dict[str, int] = {}  # The serial of the last probe from each coordinator.
 
 
 class Traveller(Struct, eq=False, gc=False, tag=True):
@@ -174,4 +182,4 @@ class Envelope(Struct, frozen=True, eq=False, tag=True):
     packet: Packet
 
 
-Message = Orders | Report | Envelope
+Message = Orders | Probe | Report | Envelope

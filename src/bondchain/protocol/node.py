@@ -17,7 +17,17 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import Clock, Done, Host, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.keeper import Keeper
-from bondchain.protocol.messages import Assignment, Chores, Envelope, Identity, Message, Orders, Report, Stamp
+from bondchain.protocol.messages import (
+    Assignment,
+    Chores,
+    Envelope,
+    Identity,
+    Message,
+    Orders,
+    Probe,
+    Report,
+    Stamp,
+)
 from bondchain.protocol.part import Part
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
@@ -49,6 +59,7 @@ class Node:
         self._clock = Clock()
         self._effects: list[Effect] = []
         self._orders: Orders | None = None
+        self._probes: dict[str, int] = {}
         self._early: deque[tuple[float, Envelope]] = deque()
         self._running: dict[Job, _Running] = {}
         self._owners: dict[Job, Part] = {}
@@ -74,6 +85,8 @@ class Node:
                 self._open(event, self._clock.now_s)
             case Orders() if event.receiver == self.identity.name:
                 self._follow(event)
+            case Probe():
+                self._probes[event.sender] = event.serial
             case Tick():
                 self._tick(event)
         self._start_tasks()
@@ -262,6 +275,7 @@ class Node:
             is_crowded=self._is_crowded,
             last_death=self._last_death,
             is_keeper=self._keeper is not None,
+            probes=dict(self._probes),
         )
         if self._orders is None or now_s - self._told_all_s >= TELL_ALL_EVERY_S:
             self._told_all_s = now_s

@@ -10,12 +10,12 @@ from bisect import insort
 from collections.abc import Callable
 from itertools import islice
 
-from bondchain.mps.gate import gate_cost_s
+from bondchain.mps.cost import gate_cost_s
 from bondchain.protocol.balancer import BUSY_ENOUGH, LEAST_WORK_S
 from bondchain.protocol.conductor import most_state_bytes
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
-from bondchain.protocol.scheduler import Claim, queue_order
+from bondchain.protocol.scheduler import Claim, Isolation, queue_order
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
 ROUND_TRIP_S = 1e-3  # Of a small site over a cut. Large ones spend far longer in their gates.
@@ -41,6 +41,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         state_bytes=sum(size_of(shard.file) for shard in shards),
         state_bytes_bound=most_state_bytes(spec.site_count, max_bond),
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),
+        isolation=Isolation() if run.suspicion.is_isolated else None,
     )
 
 

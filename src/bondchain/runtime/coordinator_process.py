@@ -6,7 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 from typing import TYPE_CHECKING, NoReturn
 
@@ -25,6 +25,7 @@ from bondchain.protocol.coordinator import (
 )
 from bondchain.protocol.effects import Done, Job, Send, Tick
 from bondchain.protocol.ledger import Changes, Ledger, timeline_key
+from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_curve
@@ -109,6 +110,10 @@ class CoordinatorProcess:
     def run(self, notice: Notice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
         threading.Thread(target=self._keep_lease, name="lease", daemon=True).start()
+        if len(self.config.coordinators) > 1:
+            threading.Thread(
+                target=crash_on_error(self._compare_standings), name="standing", daemon=True
+            ).start()
         if self.member:
             threading.Thread(
                 target=self.member.run, args=[threading.Event()], name="etcd", daemon=True
@@ -153,7 +158,8 @@ class CoordinatorProcess:
         while True:
             asked_s = time.monotonic()
             try:
-                term, renewed_s = self.store.lead(self.settings.name), time.monotonic()
+                term = self.store.lead(self.settings.name) if held or self._core.may_take_lease else None
+                renewed_s = time.monotonic()
                 if term and term == held:
                     self._renewed_s = asked_s
             except StoreError as error:
@@ -167,9 +173,20 @@ class CoordinatorProcess:
                 self._renewed_s = asked_s
                 self._store_thread.submit(crash_on_error(self._begin_term), term)
             time.sleep(RENEW_EVERY_S)
-            if self._core.is_unfit and len(self.config.coordinators) > 1:
-                self._resign("the disk of this machine is out of order")
+            if len(self.config.coordinators) > 1 and (reason := self._core.reason_to_hand_over):
+                self._resign(reason)
                 time.sleep(2 * self.config.lease_s)  # Let another take the lease.
+                held = None
+
+    def _compare_standings(self) -> None:
+        while True:
+            with self._lock:
+                own = msgspec.msgpack.encode(self._core.succession.standing())
+            with suppress(StoreError):
+                notes = self.store.exchange(self.settings.name, own)
+                posted = {name: msgspec.msgpack.decode(note, type=Standing) for name, note in notes.items()}
+                self._feed(Standings(posted))
+            time.sleep(POST_EVERY_S)
 
     def _begin_term(self, term: int | None) -> None:
         if term is None:

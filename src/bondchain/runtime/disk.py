@@ -1,5 +1,6 @@
 """A machine's folder, as protocol.files describes it. A file appears whole and durable, or not at all."""
 
+import ctypes
 import errno
 import io
 import os
@@ -19,6 +20,7 @@ from bondchain.protocol.keeper import PARTIAL, FetchError
 
 NAME = re.compile(r"\w+/[\w-]+/([0-9a-f]{32}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
+SYNC_ALL_FROM_FOLDERS = 256  # A keeper that starts may find a hundred thousand, and each takes four fsyncs.
 
 Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
 
@@ -49,6 +51,17 @@ class FileSystem:
                 os.fsync(handle)
             finally:
                 os.close(handle)
+
+    def sync_all(self) -> None:
+        """As `sync_folder` for every folder."""
+        libc, handle = ctypes.CDLL(None, use_errno=True), os.open(self.root, os.O_RDONLY)
+        try:
+            if not hasattr(libc, "syncfs"):  # Only Linux can sync one file system by itself.
+                os.sync()
+            elif libc.syncfs(handle):
+                raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        finally:
+            os.close(handle)
 
     def rename(self, old: str, new: str) -> None:
         (self.root / old).replace(self.root / new)
@@ -140,7 +153,11 @@ class Disk:
 
     def scan(self, known: Collection[str]) -> set[str]:
         found = {name for name in self._system.walk() if NAME.fullmatch(name)}
-        for folder in sorted({folder_of(name) for name in found if name not in known}):
+        folders = sorted({folder_of(name) for name in found if name not in known})
+        if len(folders) >= SYNC_ALL_FROM_FOLDERS:
+            self._system.sync_all()
+            return found
+        for folder in folders:
             with suppress(FileNotFoundError):
                 self._system.sync_folder(folder)
         return found

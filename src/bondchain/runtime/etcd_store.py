@@ -4,6 +4,7 @@
     pulse      rewritten by the leader to renew its lease. Others take over when it stands still.
     stamp      the term and serial number of the last commit. It only rises, so a commit that etcd gets
                twice, or after a later one, changes nothing.
+    note/NAME  each coordinator's standing, which it alone writes.
     data/...   the callers' keys, with values compressed and checksummed.
 
 The lease is ours because etcd's starts afresh after each election (journal/store-lease.md). It compares no
@@ -23,9 +24,9 @@ import msgspec
 
 from bondchain.runtime.config import Config, Coordinator
 from bondchain.runtime.etcd_client import EtcdClient
-from bondchain.runtime.store import StoreError, seal, unseal
+from bondchain.runtime.store import DamagedValue, StoreError, seal, unseal
 
-_LEADER, _PULSE, _STAMP, _DATA = b"leader", b"pulse", b"stamp", b"data/"
+_LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
 _COMPRESS_FROM_BYTES = 512
@@ -106,6 +107,17 @@ class EtcdStore:
         """A leader that died is named until another takes over."""
         (leader,) = self._get(_LEADER)
         return leader.value[_TOKEN_BYTES:].decode(errors="replace") if leader.mod_revision else None
+
+    def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
+        own = _NOTE + name.encode()
+        all_notes = {"request_range": {"key": _NOTE, "range_end": _NOTE + b"\xff"}}
+        answer = self._client.call("kv/txn", {"success": [_put(own, seal(name, note)), all_notes]})
+        notes: dict[str, bytes] = {}
+        for entry in msgspec.convert(answer["responses"][1]["response_range"], _Range, strict=False).kvs:
+            with suppress(DamagedValue):  # Its owner will soon write it again.
+                notes.update([unseal(entry.key.removeprefix(_NOTE), entry.value)])
+        notes.pop(name, None)
+        return notes
 
     def read(self, prefix: str, *, stale: bool = False) -> dict[str, bytes]:
         start = _DATA + prefix.encode()

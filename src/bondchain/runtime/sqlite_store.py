@@ -84,6 +84,10 @@ class SqliteStore:
             term, leader = db.execute("SELECT term, leader FROM head").fetchone()
             return leader if self._is_held(term) else None
 
+    def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
+        """Coordinators that share this store share a host, so they have nothing to compare."""
+        return {}
+
     def read(self, prefix: str, *, stale: bool = False) -> dict[str, bytes]:
         with self._transaction("DEFERRED") as db:
             return _select(db, prefix)

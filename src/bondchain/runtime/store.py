@@ -30,6 +30,9 @@ class Store(Protocol):
     def leader(self) -> str | None:
         """The name that the leader gave, if there is one."""
 
+    def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
+        """Post a coordinator's note, whether it leads or not. Returns the last of each other coordinator."""
+
     def read(self, prefix: str, *, stale: bool = False) -> dict[str, bytes]:
         """All keys with this prefix at one revision, sorted. A stale read needs no quorum."""
 

@@ -1,0 +1,125 @@
+"""Who leads when the network or the load changes, and what a leader holds for runs that are not running."""
+
+import pytest
+
+from bondchain.mps.request import Request
+from bondchain.protocol.commands import Retune
+from tests.simulation.kept_runs import fail_over_with_kept_runs
+from tests.simulation.people import Researcher, insist
+from tests.simulation.scripted import scene
+from tests.simulation.workloads import Workload, brickwork
+
+GRACE_S = 10.0
+LONG_RUN = {"depth": 3000, "checkpoint_every_s": 5.0}
+
+
+def cut_off(cluster, name, ways=("deaf", "mute")):
+    for way in ways:
+        getattr(cluster.network, way)[name] += 1
+
+
+def is_running(cluster):
+    return (
+        cluster.leader() and cluster.run and cluster.status().state == "running" and cluster.saved.manifests
+    )
+
+
+def short_run(cluster, owner="bo"):
+    researcher = Researcher(cluster, Workload(4, brickwork(4, 6), Request()), owner)
+    cluster.world.spawn(researcher.story())
+    return researcher
+
+
+@pytest.mark.parametrize("grace_s", [3.0, GRACE_S])
+@pytest.mark.parametrize("ways", [("deaf", "mute"), ("deaf",), ("mute",)], ids=" and ".join)
+def test_a_leader_that_is_cut_off_from_the_nodes_hands_over_with_no_rollback(ways, grace_s):
+    with scene(coordinator_count=3, grace_s=grace_s) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        old, term = cluster.leader(), cluster.store.term
+        cut_off(cluster, old.name, ways)
+        cluster.world.run_for(grace_s + 5)
+        assert cluster.leader() is not old and is_running(cluster)
+        checkpoint_count = cluster.run.checkpoint_count
+        cluster.world.run_for(30)
+        assert cluster.run.checkpoint_count > checkpoint_count
+        assert (cluster.run.attempt, cluster.store.term) == (1, term + 1)
+
+
+def test_the_lease_goes_straight_to_the_only_one_of_five_that_reaches_the_nodes():
+    with scene(machine_count=5, coordinator_count=5, grace_s=GRACE_S) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        term, heir = cluster.store.term, max(set(cluster.coordinator_names) - {cluster.leader().name})
+        for name in cluster.coordinator_names:
+            if name != heir:
+                cut_off(cluster, name)
+        cluster.world.run_for(30)
+        assert (cluster.leader().name, cluster.store.term, cluster.run.attempt) == (heir, term + 1, 1)
+
+
+@pytest.mark.parametrize("fault", ["all coordinators are cut off", "the nodes are down"])
+def test_a_leader_stays_when_no_other_would_do_better(fault):
+    with scene(coordinator_count=3, grace_s=GRACE_S) as cluster:
+        cluster.submit(**LONG_RUN)
+        cluster.until(lambda: is_running(cluster))
+        term = cluster.store.term
+        for number in range(3):
+            if fault == "the nodes are down":
+                cluster.crash(cluster.processes[f"n{number}"], down_s=1000)
+            else:
+                cut_off(cluster, f"c{number}")
+        cluster.world.run_for(100)
+        status = cluster.status()
+        assert cluster.store.term == term
+        assert status.state == "paused" and set(status.unreachable) == {"n0", "n1", "n2"}
+        assert "the network cuts them off" in status.reason
+
+
+def test_a_failover_with_thousands_of_kept_files_copies_none_and_brings_no_resignation():
+    with scene(machine_count=5, coordinator_count=3, grace_s=3.0, disk_s=0.05) as cluster:
+        cluster.submit(depth=10)
+        cluster.finish()
+        fail_over_with_kept_runs(cluster, "r1")
+        term, file_count = cluster.store.term, len(cluster.files("/points/"))
+        for _ in range(4):
+            researcher = short_run(cluster)
+            cluster.until(lambda researcher=researcher: researcher.run, within_s=10)
+            cluster.world.run_for(5)
+        assert cluster.store.term == term + 1
+        assert len(cluster.files("/points/")) == file_count + 4 * 2
+
+
+def test_kept_results_are_all_repaired_while_submissions_go_on():
+    with scene(machine_count=5, coordinator_count=3) as cluster:
+        cluster.submit(depth=10)
+        cluster.finish()
+        fail_over_with_kept_runs(cluster, "r1")
+        cluster.world.run_for(5)
+        term, holders = cluster.store.term, cluster.saved.copies[cluster.saved.points[0].file]
+        victim = cluster.machines[next(name for name in holders if name != cluster.leader().machine.name)]
+        cluster.power_off(victim)
+        victim.volume.restore({})
+        cluster.power_on(victim)
+        cluster.world.run_for(3)
+        researcher = short_run(cluster)
+        cluster.until(lambda: researcher.run, within_s=5)
+        cluster.finish()
+        assert cluster.store.term == term
+
+
+def test_only_runs_that_have_nodes_are_kept_open():
+    with scene() as cluster:
+        cluster.submit(**LONG_RUN)
+        workload = Workload(8, brickwork(8, 400), Request())
+        queue = [Researcher(cluster, workload, "bo") for _ in range(100)]
+        for number, researcher in enumerate(queue):
+            cluster.world.spawn(researcher.story(begin_s=1 + number / 20))
+        cluster.until(lambda: all(researcher.run for researcher in queue))
+        cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+        cluster.world.run_for(30)
+        conductors = cluster.leader().core.term.conductors
+        assert len(conductors) <= 12 and "r1" not in conductors
+        assert cluster.status().gates_done and cluster.status().state == "paused"
+        cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
+        cluster.until(lambda: cluster.run.plan)
