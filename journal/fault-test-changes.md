@@ -16,3 +16,5 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's seeds | Two workloads in three ask for at most 1 s or 4 s of unsaved work. Their runs that name no interval are saved more often | With the default of 300 s no simulated run would ever take a checkpoint from [retained values](unsaved-work.md) | Not yet |
 | The simulator's researchers (`Researcher._read_result`) | They read a result from the machines that hold it, through the same `Disk.load` as the service, and not from the leader's disk | The leader [no longer copies finished runs to itself](kept-runs.md). The points are compared with the reference as before | Not yet |
 | `waits.py`, `trace.py` | They read `Machine.is_listed` and `Inventory.added` | The fields that they read were replaced; the rule is the same | Not yet |
+| The traps' action "stop" | SIGSTOP goes to the thread that reached the trap, not to its process | On a loaded host, "everything dies at a manifest [before commit]" failed because the commit went through after the trap had sprung. A thread that stops its process with `os.kill` ran on in 85 trials of 100, and with `pthread_kill` in none. The trap is now stricter | Not yet |
+| The simulator's seeds | There is a new kind of fault, a leader cut off from the nodes, so a seed draws other faults than before. One gentle seed in twenty has a failover with 700 kept runs, and no gentle seed may have a leader step aside for its disk | [New faults](handing-over.md) | Not yet |

@@ -19,6 +19,7 @@ import random
 import shutil
 import signal
 import sys
+import threading
 import time
 from collections import defaultdict
 from contextlib import suppress
@@ -52,7 +53,8 @@ def reach(point, details="", before_acting=lambda: None):
         case "kill":
             os.kill(os.getpid(), signal.SIGKILL)
         case "stop":
-            os.kill(os.getpid(), signal.SIGSTOP)
+            # To this thread. If it went to the process, this thread could run on for a moment.
+            signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
         case "hang":
             time.sleep(1e6)
         case "fail":
