@@ -77,11 +77,11 @@ faults: dev etcd  ## 500 faults on real processes. Needs Linux, iproute2 and nft
 SANITISED := build/sanitised
 SANITISERS := -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer
 $(SANITISED)/.built: $(NATIVE) | $(BIN)/uv
-	rm -rf $(SANITISED) && mkdir -p $(SANITISED)/source
+	rm -rf $(SANITISED) && mkdir -p $(SANITISED)/source && touch $(SANITISED)/began
 	tar --exclude='*.so' -c setup.py pyproject.toml README.md src/bondchain | tar -C $(SANITISED)/source -x
 	CFLAGS="$(SANITISERS)" LDFLAGS="$(SANITISERS)" \
 		$(BIN)/pip install --quiet --no-deps --target $(SANITISED) ./$(SANITISED)/source
-	@touch $@
+	@mv $(SANITISED)/began $@  # Dated from the start, in case a source changed during the minutes it took.
 
 # Python's own allocator would hide small overruns, and Python never frees everything, so leaks are not sought.
 fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under sanitisers. Try FUZZ=--help.

@@ -11,6 +11,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [kernel.md](kernel.md) | A native kernel for the gate |
 | [compiling.md](compiling.md) | Compile shapes, not statements |
+| [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |
 | [readout.md](readout.md) | Read the true state, in small steps that travel like sites |
 | [sampling.md](sampling.md) | Samples in batches that follow one another down the chain |

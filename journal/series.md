@@ -3,7 +3,8 @@
 ## A layer is not a moment of the circuit
 
 A series is read at layers of the *program*, because those are the cuts at which sites can be kept without stopping.
-But the compiler folds one-qubit gates into their neighbours, and moves qubits with swaps. That misled us twice.
+But the compiler folds one-qubit gates into their neighbours, and moves qubits with swaps. That misled us twice, and a third
+time after release 0.1: [front-end.md](front-end.md) tells how the layers came to be counted on the circuit instead.
 
 **The start state.** `--start-bits` was first compiled into X gates (up to commit 9cb1d77), and every final value was
 right. Then a report of a domain wall showed all spins up at layer 0, where the X gates had not yet been applied. The same
@@ -15,7 +16,7 @@ That also took the option out of the compiler, and lets a compiled program start
 
 | Option | Verdict |
 |---|---|
-| Bring every qubit home at each point | The program, and so the final bits, would depend on how often one looks |
+| Bring every qubit home at each point | The program, and so the final bits, would depend on how often one looks. (They now do, for [another reason](front-end.md)) |
 | Track the permutation, and read through it | Right for Pauli strings, but a bond's entropy would belong to no fixed cut |
 | **Refuse `--every-layers` if there are swaps** | Barriers already bring qubits home, and the message says to use them |
 

@@ -135,3 +135,9 @@ def test_a_program_is_read_only_as_often_as_it_was_cut():
     assert compiled_bytes(program, every_layers=2) == compiled_bytes(program) == program
     assert "every 4 layers" in refusal(program, every_layers=4)
     assert "every 2 layers" in refusal(compiled_bytes(flat(step("keo"))), every_layers=2)
+
+
+def test_too_many_points_are_refused_with_a_spacing_that_works():
+    text = "qreg q[3];" + "cx q[0],q[1]; cx q[1],q[2];" * 5000
+    assert "read every 3 layers or more" in refusal(text, every_layers=2)
+    assert len(compiled(text, every_layers=3).header.barrier_layers) == 3333

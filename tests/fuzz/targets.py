@@ -47,8 +47,8 @@ def exports(seed: int) -> str:
     def write_and_read() -> tuple[bytes, Answer]:
         circuit = circuits.random_circuit(seed, misleading=False, only_gates=form != "qpy" and seed % 4 > 0)
         if form == "qpy":
-            qpy.dump(circuit, file := io.BytesIO())
-            return file.getvalue(), _answer(qpy.load(io.BytesIO(file.getvalue()))[0])
+            misleading = circuits.random_circuit(seed, misleading=True)
+            return _as_qpy(misleading), _answer(qpy.load(io.BytesIO(_as_qpy(circuit)))[0])
         text = form.dumps(circuit)
         return text.encode(), _answer(_load(text, 2 if form is qasm2 else 3))
 
@@ -146,6 +146,11 @@ def _ask(question: Callable[[], object]):
         raise
     except BaseException:
         return None
+
+
+def _as_qpy(circuit: QuantumCircuit) -> bytes:
+    qpy.dump(circuit, file := io.BytesIO())
+    return file.getvalue()
 
 
 def _load(text: str, version: int) -> QuantumCircuit:

@@ -73,7 +73,8 @@ def run(
             `Result.outcomes` counts what its measurements leave in them, in Qiskit's order.
         seed: The same seed draws the same samples, wherever the run takes place. By default each run
             gets a new one, which `Result.seed` reports.
-        every_layers: Also read everything but samples every so many layers, into `Result.series`.
+        every_layers: Also read everything but samples every so many layers of two-qubit gates, into
+            `Result.series`.
         at_barriers: The same, at each of the circuit's barriers.
         on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
         stop_below_fidelity: End the run and read the state once the pessimistic fidelity is seen below this.

@@ -9,10 +9,14 @@ A *layer* of a circuit is a run of two-qubit gates, in written order, on pairs t
 gates on one of those pairs belong to it too. See journal/front-end.md.
 """
 
+import math
+
 import numpy as np
 
 from bondchain.circuit import _loops
 from bondchain.circuit.operations import NONE, Operations
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.request import MAX_POINTS
 from bondchain.mps.site import Array
 
 
@@ -26,6 +30,12 @@ def cut_every(layer_count: int, operations: Operations, qubit_count: int) -> Ope
     ends = np.frombuffer(_loops.layer_ends(operations.rows, qubit_count), np.int64)
     if len(ends) <= layer_count:
         return operations
+    if len(ends) > layer_count * (MAX_POINTS - 1):
+        raise Refusal(
+            f"the circuit has {len(ends):,} layers, and a time series may have {MAX_POINTS:,} points.",
+            f"read every {math.ceil(len(ends) / (MAX_POINTS - 1)):,} layers or more. In a sweep along the "
+            "chain each gate is a layer; there, put a barrier after each step, and read at the barriers.",
+        )
     cuts, closing = ends[layer_count - 1 : -1 : layer_count], operations.rows[ends[-1] :]
     if len(closing):
         cuts = cuts + len(closing) * np.array([_comes_at(cut, closing, operations) for cut in cuts])
