@@ -177,3 +177,12 @@ def test_a_files_own_gate_is_not_qiskits_gate_of_that_name():
 
 def test_a_definition_that_fails_only_when_it_is_unfolded_is_refused():
     assert "divide by zero" in refusal(QASM2 + "gate g(t) a { rx(1/t) a; } g(0) q[0];")
+
+
+def test_physical_qubits_in_a_file_that_only_qiskit_reads():
+    text = 'OPENQASM 3.0; include "stdgates.inc"; x $1; ctrl @ x $1, $3;'
+    assert state_of(compiled(text))[0b0101] == 1
+
+
+def test_a_syntax_error_that_only_qiskits_parser_sees_has_its_line():
+    assert refusal(QASM3 + "for int i in [0:1] {\n x q[0];\n x x x;\n}").startswith("job:6: unexpected")

@@ -11,7 +11,7 @@ from random import Random
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm2, qasm3, qpy
-from qiskit.circuit import AnnotatedOperation, Barrier, BoxOp, ForLoopOp, Gate, Instruction
+from qiskit.circuit import AnnotatedOperation, Barrier, BoxOp, Delay, ForLoopOp, Gate, Instruction, Measure
 from qiskit.quantum_info import Operator
 
 from bondchain.circuit.from_qiskit import load_qasm
@@ -182,6 +182,8 @@ def _flatten(circuit: QuantumCircuit, wires: list[int]) -> Iterator[tuple[Operat
         elif isinstance(operation, BoxOp | ForLoopOp):
             for _ in operation.params[0] if isinstance(operation, ForLoopOp) else [0]:
                 yield from _flatten(operation.blocks[0], qubits)
+        elif isinstance(operation, Measure | Delay):
+            continue
         elif is_block:
             yield from _flatten(operation.definition, qubits)
         else:

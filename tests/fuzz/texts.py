@@ -24,11 +24,18 @@ ONLY_IN = {2: {(1, 2): "cu1 rxx rzz", (0, 3): "rccx", (0, 4): "c3x rc3x c3sqrtx"
 GATE_NAMES = ["rzz", "swap", "c3x", "mcx", "qft", "unitary", "cnot", "u0", "delay_1", "e1", "for_loop"]
 QELIB1_NAMES = ["x", "z", "h", "cx", "rz", "ccx"]
 KEYWORDS_OF_3 = ["box", "delay", "while", "gphase"]
-PARAMETER_NAMES = ["z", "a", "theta", "e", "x1e5", "p10", "p2", "lam", "t", "rz"]
+PARAMETER_NAMES = ["zeta", "a", "theta", "e", "x1e5", "p10", "p2", "lam", "t", "rz"]
 NUMBERS = ["1.", ".5", "2E-1", "1.e+0", ".3e1", "0.0", "2.25", "1.0e-3", "3.0", "pi", "pi", "2"]
 BLANKS = [" ", "\n", "\t", "  ", " //\n", " // x q[0]; /* \n", ' // "\n', " /**/", " /*/ x q[0]; //\n */"]
 NOISE = [*'-+*/^(),.;e019 \n\r{}[]$@"\0\1π', "", "", "//", "/*", "*/", "->", "pi"]
-QUBIT_COUNT = 5
+ENDINGS = {
+    2: ["creg c [ 3 ] ; measure q -> c ;", "creg c [ 2 ] ; measure e5 [ 1 ] -> c [ 0 ] ; y q [ 0 ] ;"],
+    3: [
+        "bit [ 3 ] c ; c = measure q ;",
+        "bit b ; b = measure e5 [ 1 ] ; delay [ 10ns ] q [ 0 ] ;",
+        "let r = q [ 1 : 2 ] ; box { y r ; barrier r ; }",
+    ],
+}
 
 
 class Word(NamedTuple):
@@ -110,6 +117,8 @@ class _Writer:
                 ]
             else:
                 yield from self._call([], qubits)
+        if self._rng.random() < 0.5:
+            yield from self._rng.choice(ENDINGS[self._version]).split()
 
     def _definition(self, name: Word) -> Iterator[Token]:
         rng = self._rng

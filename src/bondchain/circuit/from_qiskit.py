@@ -168,7 +168,9 @@ def read_circuit(circuit: QuantumCircuit, options: Options, is_one_file: bool = 
 def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int]) -> Wiring:
     is_tiled = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
     register_sizes = [register.size for register in circuit.cregs] if is_tiled else []
-    layout = circuit.layout and _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
+    # The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it started from.
+    was_transpiled = getattr(circuit.layout, "_input_qubit_count", None) is not None
+    layout = was_transpiled and _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     return Wiring.of(qubit_of_bit, circuit.num_clbits, register_sizes, layout or ())
 
 
