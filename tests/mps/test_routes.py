@@ -22,6 +22,7 @@ from bondchain.mps.fingerprint import noise
 from bondchain.mps.gate import Truncation, apply_gate, matmul
 from bondchain.mps.native import kernel, load
 from tests.mps.pairs import dense_site
+from tests.mps.symmetries import charged_gate
 
 PINS = Path(__file__).parent / "data/route_digests.json"
 FUSING_BUILDS = [build for build in kernel.builds() if build != "portable" or platform.machine() != "x86_64"]
@@ -31,7 +32,11 @@ def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0):
     left = dense_site(0, noise(a, 2, m, seed=1) * scale, np.cumprod(np.full(a, decay)))
     right = dense_site(1, noise(m, 2, b, seed=2), np.ones(m))
     matrix = noise(4, 4) if matrix is None else matrix
-    left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff), threads=2)
+    return outcome((left, right, matrix), cap, cutoff)
+
+
+def outcome(gate, cap, cutoff=1e-14):
+    left, right = apply_gate(*gate, 0, Truncation(cap, cutoff), threads=2)
     errors = np.array([right.discarded, right.discarded_amplitude, right.log_fidelity])
     return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
 
@@ -53,6 +58,11 @@ ROUTES = {
     "the largest reduced in one stage": partial(one_gate, 549, 370, 549, cap=100),
     "the smallest reduced in two stages": partial(one_gate, 550, 370, 550, cap=100),
     "wiped out": partial(one_gate, 3, 3, 3, cap=3, scale=1e-16),
+    "rotations": partial(one_gate, 2, 5, 9, cap=3, cutoff=0),
+    "tiny blocks": lambda: outcome(charged_gate((1, 2, 3, 1)), cap=7),
+    "blocks of U(1), as tasks": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300),
+    "blocks of U(1), at the cutoff": lambda: outcome(charged_gate((4, 30, 41, 9), decay=0.3), cap=300),
+    "blocks of Z2, of odd size": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357),
     "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
 }
 

@@ -23,7 +23,7 @@ from bondchain.mps.site import Array, Site
 from bondchain.mps.tensor import BlockTensor
 
 # These compute no bit of a site or a point. Any other module here counts, so a new one cannot be forgotten.
-MODULES_WITHOUT_ARITHMETIC = {"cost", "export", "memory", "reference", "result", "state"}
+MODULES_WITHOUT_ARITHMETIC = {"cost", "export", "memory", "reference", "result", "state", "update"}
 # Outer bonds and a cutoff. With no cutoff, the gate is split by LAPACK.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
 

@@ -14,7 +14,6 @@ from bondchain.mps.cost import COST_TERMS_S
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Page, Program
 from bondchain.mps.site import Array, Site
-from bondchain.mps.tensor import BlockTensor
 
 __all__ = ["Truncation", "advance", "apply_gate", "matmul", "single_threaded"]
 
@@ -64,17 +63,14 @@ def _run(
     settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads
     with single_threaded():
         changes = kernel.advance(
-            tuple((site.index, site.tensor.dense(), *astuple(site)[2:]) for site in sites),
+            tuple(map(astuple, sites)),
             tuple(map(astuple, pages)),
             until_layer,
             settings,
             budget_s,
             COST_TERMS_S,
         )
-    return [
-        Site(fields[0], BlockTensor.from_dense(fields[1]), *fields[2:]) if fields else site
-        for site, fields in zip(sites, changes, strict=True)
-    ]
+    return [Site(*fields) if fields else site for site, fields in zip(sites, changes, strict=True)]
 
 
 def matmul(a: Array, b: Array, threads: int = 1) -> Array:

@@ -337,6 +337,8 @@ class _Reading:
             bond_dimensions=[site.left_bond for site in summaries[inner_bonds]],
             discarded_weights=tallies["discarded"][inner_bonds],
             discarded_amplitudes=tallies["discarded_amplitude"][inner_bonds],
+            block_gates=[int(count) for count in tallies["block_gates"][inner_bonds]],
+            last_block_layers=[int(layer) - 1 for layer in tallies["last_block_layer"][inner_bonds]],
             observables=observables,
             correlations=correlations,
             entropies=list(map(msgpack.decode, each(_Finding.ENTROPY, plan.entropy_bonds))),

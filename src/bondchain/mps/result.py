@@ -28,6 +28,7 @@ class Counts(Struct, frozen=True):
     checkpoints: int = 0
     restarts: int = 0
     layout_epochs: int = 1
+    block_gates: int = 0  # Gates that a symmetry split into smaller problems.
 
 
 class Settings(Struct, frozen=True):
@@ -71,6 +72,8 @@ class Result(Struct, frozen=True, kw_only=True):
     bond_dimensions: list[int]
     discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
     discarded_amplitudes: list[float] = []  # and the sum of their square roots.
+    block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
+    last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
     correlations: dict[str, Correlations]
     entropies: list[float]  # In bits.
     spectra: dict[int, list[float]]  # Schmidt values, not their squares.
@@ -132,6 +135,8 @@ def assemble(
         bond_dimensions=last.bond_dimensions,
         discarded_weights=last.discarded_weights,
         discarded_amplitudes=last.discarded_amplitudes,
+        block_gates=last.block_gates,
+        last_block_layers=last.last_block_layers,
         correlations=last.correlations,
         entropies=last.entropies,
         spectra=last.spectra,
@@ -145,7 +150,7 @@ def assemble(
         program_digest=header.digest,
         settings=Settings(truncation.max_bond, truncation.cutoff, request),
         timing=replace(timing, kernel_cpu_s=last.kernel_cpu_s, critical_path_s=last.critical_path_s),
-        counts=counts or Counts(),
+        counts=replace(counts or Counts(), block_gates=sum(last.block_gates)),
     )
 
 

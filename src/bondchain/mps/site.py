@@ -31,6 +31,8 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     path_s: float = 0.0  # The longest dependent chain of gate times that ends here.
     discarded_amplitude: float = 0.0  # Sum of the square roots of the shares: see fidelity.py.
     wipeouts: float = 0.0  # How many gates found that truncation had left nothing of their pair.
+    block_gates: float = 0.0  # How many gates did not need their pair as one whole matrix.
+    last_block_layer: float = 0.0  # One more than the layer of the last of them.
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:
@@ -44,6 +46,7 @@ _SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if ki
 SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
 TALLIES = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
 TIMINGS = ("cpu_s", "path_s")
+ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts")  # Only these outlast their run.
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
 

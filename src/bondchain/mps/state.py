@@ -19,9 +19,8 @@ from bondchain.mps.canonical import CANONICAL_FIX, FormCheck
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Header
 from bondchain.mps.site import (
+    ERRORS,
     SCALARS_OF_ANY_RELEASE,
-    TALLIES,
-    TIMINGS,
     Array,
     Site,
     scalar_fields,
@@ -221,7 +220,7 @@ def _read_tensor(archive: zipfile.ZipFile, index: int) -> BlockTensor:
 
 def _read_site(archive: zipfile.ZipFile, row: dict[str, Any]) -> Site:
     index = row["index"]
-    tallies = {name: row[name] for name in TALLIES if name in row and name not in TIMINGS}
+    tallies = {name: row[name] for name in ERRORS if name in row}
     tensor = _read_tensor(archive, index)
     schmidt = _read_array(archive, f"schmidt_{index}", ["<f8"], 1)
     if tensor.shape[0] != len(schmidt):

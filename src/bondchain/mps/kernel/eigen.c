@@ -189,6 +189,7 @@ bool orthonormalise(Work work, Matrix rows, const double *values, Size start, Si
 static bool is_eigenvector(const Reduction *t, double value, const double *x, double limit) {
     const double *d = t->diagonal, *e = t->off_diagonal;
     Size last = t->n - 1;
+    if (last == 0) return true;
     int64_t fits = (fabs((d[0] - value) * x[0] + e[1] * x[1]) < limit) &
                    (fabs((d[last] - value) * x[last] + e[last] * x[last - 1]) < limit);
     for (Size i = 1; i < last; i++)

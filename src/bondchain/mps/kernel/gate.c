@@ -6,31 +6,155 @@
  *           p|          |q
  *
  * V holds the leading right singular vectors of the pair, its rows weighted by the Schmidt values of bond a.
+ *
+ * Where a symmetry splits the pair into components (blocks.c), each is factorised alone (split.c). They meet
+ * only to choose what is kept, and each that keeps something becomes a sector of the new bond.
  */
 #include "kernel.h"
 
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
-#define LOG_OF_NOTHING -800 /* As in fidelity.py. */
-#define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
+#define LEAST_COMPONENT_WEIGHT 1e-100 /* Below this, squares of weights underflow. */
+#define CLEAR_SHARE 1e-8              /* A share of the weight that is far from GRAM_RESOLUTION. */
+#define LOG_OF_NOTHING -800           /* As in fidelity.py. */
+#define THREADS_FROM 192              /* Below this bond, waking a thread takes longer than its task. */
+#define MOST_SHARED 64                /* More components than this are too small to be tasks. */
+#define MERGE_ROWS 384
+#define MERGE_COLUMNS 128
 
-static void merge(Work work, Matrix pair, Tensor left, Tensor right, const Complex *matrix) {
-    Size b = right.right;
-    multiply(work, pair, SET, interleaved(left.tensor, pair.rows, left.right),
-             interleaved(right.tensor, right.left, 2 * b)); /* (a s) (t b) */
-    Matrix before = take_matrix(&work, 4, b);
-    for (Size a = 0; a < left.left; a++) {
-        for (int st = 0; st < 4; st++)
-            scale_into(b, at(before, st, 0), 1, at(pair, 2 * a + st / 2, st % 2 * b));
-        for (int pq = 0; pq < 4; pq++)
-            for (Size j = 0; j < b; j += WIDTH) {
-                Pack sum = {0};
-                unrolled (int st = 0; st < 4; st++)
-                    sum = plus(sum, spread(matrix[4 * pq + st]), load_until(at(before, st, 0), j, b));
-                store_until(at(pair, 2 * a + pq / 2, pq % 2 * b), j, b, sum); /* (a p) (q b) */
+typedef struct {
+    Split split;
+    Work room; /* Its own memory, if components are tasks. */
+    bool has_failed;
+} Part; /* The arithmetic of one component. */
+
+typedef struct Gate {
+    Tensor left, right;
+    const Complex *matrix; /* NULL if the pair is wiped out. */
+    Settings settings;
+    Plan plan;
+    Part *parts;
+    bool is_shared;
+    bool (*step)(Work *work, struct Gate *gate, Size index);
+    Size tiles_down, tiles_across;
+    double kept_weight;
+    Outcome out;
+} Gate;
+
+INLINE Split *split_of(const Gate *g, const Strip *strip) {
+    return &g->parts[strip->component - g->plan.components].split;
+}
+
+INLINE Matrix view(const double *data, Size offset, Size rows, Size columns, Size down) {
+    return block(interleaved(data + 2 * offset, rows, down), 0, 0, rows, columns);
+}
+
+/* Multiply one tile of each two blocks that meet, and add it to the pair wherever the gate sends it. */
+static void merge_task(Work work, void *job, Size index) {
+    const Gate *g = job;
+    const Plan *plan = &g->plan;
+    Size tile = index % (g->tiles_down * g->tiles_across), sector = index / (g->tiles_down * g->tiles_across);
+    Size top = tile / g->tiles_across * MERGE_ROWS, left = tile % g->tiles_across * MERGE_COLUMNS;
+    for (Block *x = plan->left_blocks[sector]; x < plan->left_blocks[sector + 1] && top < x->rows; x++)
+        for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
+            Size rows = MIN(MERGE_ROWS, x->rows - top), columns = MIN(MERGE_COLUMNS, y->columns - left);
+            if (columns <= 0) continue;
+            Work rest = work;
+            Matrix product = take_matrix(&rest, rows, columns);
+            multiply(rest, product, SET,
+                     view(g->left.data, x->offset + top * x->down, rows, y->rows, x->down),
+                     view(g->right.data, y->offset + left, y->rows, columns, y->down));
+            for (int pq = 0; pq < 4; pq++) {
+                Complex factor = g->matrix[4 * pq + 2 * x->qubit + y->qubit];
+                if (is_zero(factor)) continue;
+                const Strip *row = plan->strips + row_strip(sector, pq / 2);
+                Size column = plan->strips[column_strip(plan, pq % 2, y->right)].start + left;
+                Matrix pair = split_of(g, row)->matrix;
+                for (Size i = 0; i < rows; i++)
+                    add_to(columns, at(pair, row->start + top + i, column), factor, at(product, i, 0));
             }
+        }
+}
+
+/* Fill each component's matrix and the weights of its rows. Returns the weight of the whole pair. */
+static double merge(Work *work, Gate *g) {
+    const Plan *plan = &g->plan;
+    g->parts = (Part *)take(work, plan->count * sizeof(Part) / sizeof(double));
+    for (Size k = 0; k < plan->count; k++) {
+        Component c = plan->components[k];
+        Split *s = &g->parts[k].split;
+        *s = (Split){take_matrix(work, c.rows, c.columns), take(work, c.rows)};
+        s->likely_rank = g->left.right * c.columns / (2 * g->right.right);
+        clear(c.rows * s->matrix.down, s->matrix.first);
     }
+    Size tallest = 1, widest = 1;
+    for (Size i = plan->row_strip_count; i < plan->strip_count; i++)
+        widest = MAX(widest, plan->strips[i].size);
+    const double *schmidt = g->left.schmidt;
+    for (Size i = 0; i < plan->row_strip_count; schmidt += i % 2 * plan->strips[i].size, i++) {
+        const Strip *strip = plan->strips + i;
+        tallest = MAX(tallest, strip->size);
+        for (Size a = 0; strip->component && a < strip->size; a++)
+            split_of(g, strip)->row_weights[strip->start + a] = g->matrix ? schmidt[a] * schmidt[a] : 1;
+    }
+    g->tiles_down = DIVIDE_UP(tallest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(widest, MERGE_COLUMNS);
+    if (g->matrix)
+        share(*work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
+    else
+        *g->parts->split.matrix.first.re = 1;
+
+    double weight = 0;
+    for (Size k = 0; k < plan->count; k++) {
+        Split *s = &g->parts[k].split;
+        for (Size i = s->matrix.rows - 1; i >= 0; i--)
+            s->weight += s->row_weights[i] * squared_norm(s->matrix.columns, at(s->matrix, i, 0));
+        weight += s->weight;
+    }
+    return weight;
+}
+
+static bool weigh_component(Work *work, Gate *g, Size k) {
+    Split *s = &g->parts[k].split;
+    return s->weight < LEAST_COMPONENT_WEIGHT ||
+           find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
+}
+
+/* The component that holds the smallest weight still kept. Of equal weights, the later component's goes. */
+static Component *lightest(const Gate *g, double *weight) {
+    Component *found = NULL;
+    for (Size k = 0; k < g->plan.count; k++) {
+        Component *c = g->plan.components + k;
+        if (c->kept && (!found || g->parts[k].split.weights[c->kept - 1] <= *weight))
+            found = c, *weight = g->parts[k].split.weights[c->kept - 1];
+    }
+    return found;
+}
+
+/* Keep the fewest weights that the cutoff allows. Returns false if this route cannot tell how many that is.
+ */
+static bool choose_kept(Gate *g) {
+    Component *components = g->plan.components;
+    double cutoff = g->settings.cutoff, total = 0, tail = 0, lacking = 0, last = 0;
+    Size kept = 0, most = 0;
+    bool is_blurred = false;
+    for (Size k = 0; k < g->plan.count; k++) {
+        const Split *s = &g->parts[k].split;
+        for (Size j = s->count - 1; j >= 0; j--) total += s->weights[j];
+        kept += components[k].kept = s->count, tail += s->rest + s->lacking, total += s->rest + s->lacking;
+        lacking += s->lacking, is_blurred |= s->is_by_gram;
+    }
+    for (most = MIN(kept, g->settings.max_bond);; kept--) {
+        Component *c = lightest(g, &last);
+        if (kept == 1 || (kept <= most && tail + last > cutoff * total)) break;
+        tail += last, c->kept--;
+    }
+    g->out.discarded = MAX(tail, 0) / total;
+
+    /* A cutoff within the blur needs a true SVD, unless the cap cuts far above it. */
+    bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
+    bool may_keep_too_many = kept > 1 && tail + last - lacking <= (cutoff - GRAM_RESOLUTION / 10) * total;
+    return last > 0 && !may_keep_too_many && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
 }
 
 static void weigh_columns(double *weights, Matrix m, const double *row_weights) {
@@ -42,6 +166,48 @@ static void weigh_columns(double *weights, Matrix m, const double *row_weights) 
     }
 }
 
+/* Find a component's kept vectors, and write its blocks of both new sites. */
+static bool write_component(Work *room, Gate *g, Size k) {
+    const Component *c = g->plan.components + k;
+    Split *s = &g->parts[k].split;
+    Work work = *room;
+    if (!c->kept) return true;
+    if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
+    Matrix left = take_matrix(&work, c->rows, c->kept);
+    multiply(work, left, SET, s->matrix, conjugated(s->vectors));
+    if (s->lacking) weigh_columns(s->weights, left, s->row_weights);
+    for (const Strip *strip = g->plan.strips; strip < g->plan.strips + g->plan.row_strip_count; strip++)
+        if (strip->component == c)
+            copy(work, view(g->out.left.data, strip->offset, strip->size, c->kept, strip->down),
+                 1 / sqrt(g->kept_weight), block(left, strip->start, 0, strip->size, c->kept));
+    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1,
+         transposed(s->vectors));
+    return true;
+}
+
+static void component_task(Work work, void *job, Size k) {
+    Gate *g = job;
+    Work *room = &g->parts[k].room;
+    work.next = room->next, work.end = room->end;
+    g->parts[k].has_failed = !g->step(&work, g, k);
+    room->next = work.next;
+}
+
+static bool for_each_component(Work *work, Gate *g, bool (*step)(Work *, Gate *, Size)) {
+    g->step = step;
+    if (g->is_shared) share(*work, g->plan.count, component_task, g);
+    for (Size k = 0; k < g->plan.count; k++)
+        if (g->is_shared ? g->parts[k].has_failed : !step(work, g, k)) return false;
+    return true;
+}
+
+static double sum_kept(const Gate *g) {
+    double total = 0;
+    for (Size k = 0; k < g->plan.count; k++)
+        for (Size j = g->plan.components[k].kept - 1; j >= 0; j--) total += g->parts[k].split.weights[j];
+    return total;
+}
+
 /* log(1 - share), by the series for atanh. The C library's last bit depends on its version. */
 static double log_of_rest(double share) {
     double halvings = 0, series = 0;
@@ -51,65 +217,72 @@ static double log_of_rest(double share) {
     return -2 * x * series - halvings * M_LN2;
 }
 
-static Outcome make_sites(Work work, Problem p, Route route, Split split) {
-    Size m = p.matrix.rows, n = p.matrix.columns, kept = split.vectors.columns;
-    Outcome out = {route, kept, malloc(m * kept * sizeof(Complex)), malloc(kept * n * sizeof(Complex)),
-                   malloc(kept * sizeof(double))};
-    if (!out.left || !out.right || !out.schmidt) {
-        free(out.left), free(out.right), free(out.schmidt);
-        return (Outcome){OUT_OF_MEMORY};
-    }
-    Matrix left = take_matrix(&work, m, kept);
-    multiply(work, left, SET, p.matrix, conjugated(split.vectors));
-    if (split.is_partial) weigh_columns(split.weights, left, p.row_weights);
-
-    double total = 0;
-    for (Size j = kept - 1; j >= 0; j--) total += split.weights[j];
-    for (Size j = 0; j < kept; j++) out.schmidt[j] = sqrt(split.weights[j] / total);
-    out.discarded = split.is_partial ? MAX(0, p.weight - total) / p.weight : split.discarded;
-    out.log_fidelity = log_of_rest(out.discarded);
-    copy(work, interleaved(out.left, m, kept), 1 / sqrt(total), left);
-    copy(work, interleaved(out.right, kept, n), 1, transposed(split.vectors));
-    return out;
+/* The doubles that a component keeps or needs for a while, and those that it needs besides if it is a task.
+ */
+static Size doubles_for(Component c, Route route, bool is_task) {
+    Size side = MAX(c.rows, c.columns) + 2 * LANES;
+    return side * side * (route == BY_GRAM ? 9 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
 }
 
-static Outcome try_route(Work work, Route route, Tensor left, Tensor right, const Complex *matrix,
-                         Settings settings) {
-    Size m = 2 * left.left, n = 2 * right.right;
-    double *row_weights = take(&work, m);
-    for (Size i = 0; i < m; i++) row_weights[i] = left.schmidt[i / 2] * left.schmidt[i / 2];
-    Matrix pair = take_matrix(&work, m, n);
-    merge(work, pair, left, right, matrix);
-    Problem p = {pair, row_weights, .cutoff = settings.cutoff, .likely_rank = left.right};
-    for (Size i = m - 1; i >= 0; i--) p.weight += row_weights[i] * squared_norm(n, at(pair, i, 0));
-    if (!isfinite(p.weight)) return (Outcome){NO_ROUTE_PASSED};
-
-    /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
-    bool is_wiped_out = p.weight < LEAST_WEIGHT;
-    if (is_wiped_out) {
-        for (Size i = 0; i < m; i++) row_weights[i] = 1;
-        for (Size i = 0; i < m; i++) clear(n, at(pair, i, 0));
-        *pair.first.re = 1, p.weight = 1;
+/* Returns the route in `g->out` if it has made the new sites. */
+static Route try_route(Work work, Gate *g) {
+    Outcome *out = &g->out;
+    double weight = merge(&work, g);
+    if (!isfinite(weight) || (out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
+    for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
+        Component c = g->plan.components[k];
+        g->parts[k].room.next = take(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
+        g->parts[k].room.end = work.next;
     }
+    if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
+    if (!lay_out_sites(&g->plan, &out->left, &out->right, sizeof(Complex))) return OUT_OF_MEMORY;
+    g->kept_weight = sum_kept(g);
+    if (!for_each_component(&work, g, write_component))
+        return free(out->left.data), free(out->right.data), free(out->right.schmidt), NO_ROUTE_PASSED;
 
-    Split split = {.weights = take(&work, n)};
-    split.vectors = take_matrix(&work, n, MIN(MIN(m, n), settings.max_bond));
-    if (!find_split(work, p, route, &split)) return (Outcome){NO_ROUTE_PASSED};
-    Outcome out = make_sites(work, p, route, split);
-    if (is_wiped_out) out.is_wiped_out = true, out.discarded = 1, out.log_fidelity = LOG_OF_NOTHING;
-    return out;
+    double total = sum_kept(g); /* It differs only where weights were lacking. */
+    if (total != g->kept_weight) {
+        double factor = sqrt(g->kept_weight / total);
+        for (Size i = 0; i < 2 * out->left.entry_count; i++) out->left.data[i] *= factor;
+        out->discarded = MAX(0, weight - total) / weight;
+    }
+    for (Size k = 0; k < g->plan.count; k++)
+        for (Size j = 0; j < g->plan.components[k].kept; j++)
+            out->right.schmidt[g->plan.components[k].first_state + j] =
+                sqrt(g->parts[k].split.weights[j] / total);
+    out->log_fidelity = log_of_rest(out->discarded);
+    return out->route;
+}
+
+static Route run_route(Gate *g, Route route) {
+    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
+    g->is_shared = threads > 1 && g->plan.count > 1 && g->plan.count <= MOST_SHARED;
+    Size side = 2 * LANES, doubles = 0;
+    for (Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
+        side = MAX(side, MAX(c->rows, c->columns) + 2 * LANES);
+        doubles += doubles_for(*c, route, g->is_shared) + (g->is_shared ? 64 * side + 1024 : 0);
+    }
+    Work work;
+    Size task_doubles = MAX(64 * side + 32768, 2 * MERGE_ROWS * (MERGE_COLUMNS + LANES));
+    if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads)) return OUT_OF_MEMORY;
+    g->out.route = route, route = try_route(work, g);
+    g->out.helper_cpu_s += end_work(work);
+    return route;
 }
 
 Outcome apply_gate(Tensor left, Tensor right, const Complex *matrix, Settings settings) {
-    Size side = 2 * MAX(left.left, right.right) + 2 * LANES;
-    int threads = MIN(left.left, right.right) < THREADS_FROM ? 1 : settings.threads;
-    Outcome out = {NO_ROUTE_PASSED};
-    for (Route route = BY_GRAM; route <= BY_GESVD && out.route == NO_ROUTE_PASSED; route++) {
-        Work work;
-        Size doubles = side * (side * (route == BY_GRAM ? 9 : 17) + 1024);
-        if (!begin_work(&work, doubles, 64 * side + 32768, threads)) return (Outcome){OUT_OF_MEMORY};
-        out = try_route(work, route, left, right, matrix, settings);
-        out.helper_cpu_s = end_work(work);
-    }
+    Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
+    if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
+    const Component *first = g.plan.components;
+    g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
+    Route found = NO_ROUTE_PASSED;
+    for (Route route = BY_GRAM; route <= BY_GESVD && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
+        found = run_route(&g, route);
+    free(g.plan.strips);
+    if (!g.out.is_wiped_out) return g.out.route = found, g.out;
+
+    /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
+    Outcome out = apply_gate(left, right, NULL, settings);
+    out.is_wiped_out = true, out.is_by_blocks = false, out.discarded = 1, out.log_fidelity = LOG_OF_NOTHING;
     return out;
 }

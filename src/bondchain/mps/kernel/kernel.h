@@ -97,22 +97,27 @@ bool orthonormalise(Work work, Matrix rows, const double *values, Size start, Si
 
 typedef enum { BY_GRAM, BY_GESDD, BY_GESVD, NO_ROUTE_PASSED, OUT_OF_MEMORY } Route;
 
-typedef struct {
-    Matrix matrix; /* With an even number of rows and of columns. */
-    const double *row_weights;
-    double weight, cutoff;
-    Size likely_rank; /* Only a hint, or 0. */
-} Problem;
+#define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 
+/* The factorisation of one matrix. It takes two steps, as all of a gate's matrices are truncated together. */
 typedef struct {
-    double *weights; /* The squared singular values, descending. */
-    Matrix
-        vectors; /* conj(V). It comes with as many columns as may be kept, and leaves with those that are. */
-    double discarded; /* A share of the weight. */
-    bool is_partial;  /* Both lack a sliver, far below the cutoff. Measure them with the vectors. */
+    Matrix matrix;
+    double *row_weights, weight;
+    Size likely_rank; /* Only a hint. */
+
+    double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
+    Size count;
+    double lacking; /* If this is not 0, the weights lack that sliver. Measure them with the vectors. */
+    Matrix vectors; /* conj(V). */
+
+    bool is_by_gram; /* Then the vectors are yet to be found, from what follows. */
+    Reduction reduction;
+    double *eigenvalues;
+    Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
 } Split;
 
-bool find_split(Work work, Problem p, Route route, Split *split);
+bool find_weights(Work *work, Split *split, Route route, Size cap, double cutoff);
+bool find_vectors(Work *work, Split *split, Route route, Size kept); /* False if they fail their check. */
 
 /* From SciPy's LAPACK. */
 typedef void Gesdd(const char *, int *, int *, double *, int *, double *, double *, int *, double *, int *,
@@ -122,6 +127,60 @@ typedef void Gesvd(const char *, const char *, int *, int *, double *, int *, do
 extern Gesdd *zgesdd;
 extern Gesvd *zgesvd;
 
+/* ---- blocks.c: tables of blocks, and the independent parts of a gate ---- */
+
+#define LARGEST_BOND (1 << 24) /* No count of entries or of bytes overflows. */
+
+typedef struct {
+    int32_t left, qubit, right;
+} Place;
+typedef struct {
+    int32_t left_count, right_count, block_count, lists[]; /* Both bonds' sizes, then the places. */
+} Table;
+typedef struct {
+    Table *table;
+    double *data, *schmidt;
+    Size left, right, entry_count;
+} Tensor;
+
+/* Offsets count entries of a tensor's data, and so does `down`, from one row to the next. */
+typedef struct {
+    Size qubit, right, rows, columns, offset, down;
+} Block;
+typedef struct {
+    Size rows, columns, kept;
+    Size sector, first_state, offset; /* In the new bond, and in the new right site. */
+} Component;
+typedef struct {
+    Size parent, size;
+    bool is_joined; /* If not, the strip is all zeros, and has no component. */
+    Component *component;
+    Size start;        /* Among the component's rows or columns. */
+    Size offset, down; /* Where a strip of rows lies in the new left site. */
+} Strip;
+typedef struct {
+    const Table *left, *right;
+    Strip *strips; /* Those of rows come first. Freeing this frees the plan. */
+    Size row_strip_count, strip_count;
+    Component *components;
+    Size count;
+    Block **left_blocks, **right_blocks; /* In each site, the first block of each left sector. */
+} Plan;
+
+INLINE bool is_zero(Complex z) { return z.re == 0 && z.im == 0; }
+INLINE Size row_strip(Size sector, int qubit) { return 2 * sector + qubit; }
+INLINE Size column_strip(const Plan *plan, int qubit, Size sector) {
+    return plan->row_strip_count + qubit * plan->right->right_count + sector;
+}
+
+Size table_bytes(const Table *table);
+bool measure_tensor(Tensor *tensor, Size table_bytes); /* Fills in its sizes, if the table is sound. */
+bool share_a_bond(const Table *left, const Table *right);
+
+/* These two return false if memory ran out. With no matrix, the plan has only the pair's first corner. */
+bool make_plan(Plan *plan, const Table *left, const Table *right, const Complex *matrix);
+bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right, Size entry_bytes); /* Once `kept` is known. */
+
 /* ---- gate.c ---- */
 
 typedef struct {
@@ -129,17 +188,13 @@ typedef struct {
     double cutoff;
     int threads;
 } Settings;
-typedef struct {
-    Size left, right;
-    double *tensor, *schmidt;
-} Tensor;
 
 typedef struct {
     Route route;
-    Size kept;
-    double *left, *right, *schmidt; /* The caller's to free. */
+    Tensor left, right; /* Their data and the right one's Schmidt values are the caller's to free. */
     double discarded, log_fidelity, helper_cpu_s;
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
+    bool is_by_blocks; /* The pair was not one whole matrix. */
 } Outcome;
 
 Outcome apply_gate(Tensor left, Tensor right, const Complex *matrix, Settings settings);

@@ -1,6 +1,7 @@
 /* The kernel as Python sees it (the signatures are in native.py). All arithmetic runs with the GIL released.
  */
 #define NPY_NO_DEPRECATED_API NPY_2_0_API_VERSION
+#define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <numpy/arrayobject.h>
 
@@ -12,12 +13,23 @@ enum { TENSOR, SCHMIDT, LAYERS, BONDS, SLOTS, MATRICES, ARRAY_COUNT };
 
 /* The fields of site.Site: six that say what the site is, and then its tallies, in this order. */
 #define FIRST_TALLY 6
-enum { DISCARDED, LOG_FIDELITY, CPU_S, PATH_S, DISCARDED_AMPLITUDE, WIPEOUTS, TALLY_COUNT };
+enum {
+    DISCARDED,
+    LOG_FIDELITY,
+    CPU_S,
+    PATH_S,
+    DISCARDED_AMPLITUDE,
+    WIPEOUTS,
+    BLOCK_GATES,
+    LAST_BLOCK_LAYER,
+    TALLY_COUNT
+};
 
 /* A site, with its page of the program. Its tensor and Schmidt values are borrowed until a gate replaces
  * them. */
 typedef struct {
     PyArrayObject *arrays[ARRAY_COUNT];
+    PyObject *tensor, *table, *data; /* The BlockTensor that it came with, and two of its fields. */
     Tensor now;
     Size index, step;
     unsigned long long clock, layer, history;
@@ -32,6 +44,7 @@ typedef struct {
 } Order;
 
 static Size route_counts[OUT_OF_MEMORY + 1];
+static PyObject *table_name, *data_name;
 
 static bool read_site(Slot *s, PyObject *site, PyObject **arrays) {
     if (!PyTuple_Check(site) || PyTuple_GET_SIZE(site) != FIRST_TALLY + TALLY_COUNT)
@@ -39,15 +52,20 @@ static bool read_site(Slot *s, PyObject *site, PyObject **arrays) {
     for (int i = 0; i < TALLY_COUNT; i++)
         if (!PyArg_Parse(PyTuple_GET_ITEM(site, FIRST_TALLY + i), "d", s->tallies + i)) return false;
     PyObject *head = PyTuple_GetSlice(site, 0, FIRST_TALLY);
-    bool is_read = head && PyArg_ParseTuple(head, "nOOKKK", &s->index, arrays + TENSOR, arrays + SCHMIDT,
+    bool is_read = head && PyArg_ParseTuple(head, "nOOKKK", &s->index, &s->tensor, arrays + SCHMIDT,
                                             &s->clock, &s->layer, &s->history);
     Py_XDECREF(head);
-    return is_read;
+    if (!is_read || !(s->table = PyObject_GetAttr(s->tensor, table_name))) return false;
+    return (s->now.table = (Table *)PyBytes_AsString(s->table)) &&
+           (s->data = PyObject_GetAttr(s->tensor, data_name));
 }
 
 static PyObject *site_fields(const Slot *s) {
-    PyObject *fields = Py_BuildValue("[nOOKKK]", s->index, s->arrays[TENSOR], s->arrays[SCHMIDT], s->clock,
-                                     s->layer, s->history);
+    PyObject *tensor =
+        PyObject_CallFunction((PyObject *)Py_TYPE(s->tensor), "(nin)y#O", s->now.left, 2, s->now.right,
+                              s->now.table, table_bytes(s->now.table), s->arrays[TENSOR]);
+    PyObject *fields =
+        Py_BuildValue("[nNOKKK]", s->index, tensor, s->arrays[SCHMIDT], s->clock, s->layer, s->history);
     for (int i = 0; fields && i < TALLY_COUNT; i++) {
         PyObject *tally = PyFloat_FromDouble(s->tallies[i]);
         if (!tally || PyList_Append(fields, tally) < 0) Py_CLEAR(fields);
@@ -60,24 +78,23 @@ static PyObject *site_fields(const Slot *s) {
 static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
     static const int types[] = {NPY_COMPLEX128, NPY_FLOAT64, NPY_UINT32,
                                 NPY_UINT32,     NPY_UINT32,  NPY_COMPLEX128};
-    static const int ranks[] = {3, 1, 1, 1, 1, 3};
+    static const int ranks[] = {1, 1, 1, 1, 1, 3};
     PyObject *given[ARRAY_COUNT], *unused;
     Size first_clock;
-    if (!read_site(s, site, given) ||
-        !PyArg_Parse(page, "(nOOOOO)", &first_clock, &unused, given + LAYERS, given + BONDS, given + SLOTS,
-                     given + MATRICES))
+    if (!read_site(s, site, given) || !PyArg_Parse(page, "(nOOOOO)", &first_clock, &unused, given + LAYERS,
+                                                   given + BONDS, given + SLOTS, given + MATRICES))
         return false;
+    given[TENSOR] = s->data;
     for (int i = 0; i < ARRAY_COUNT; i++)
         if (!(s->arrays[i] = (PyArrayObject *)PyArray_FROMANY(given[i], types[i], ranks[i], ranks[i],
                                                               NPY_ARRAY_IN_ARRAY)))
             return false;
 #define DIM(array, axis) PyArray_DIM(s->arrays[array], axis)
     s->step = s->clock - first_clock;
-    s->now = (Tensor){DIM(TENSOR, 0), DIM(TENSOR, 2), PyArray_DATA(s->arrays[TENSOR]),
-                      PyArray_DATA(s->arrays[SCHMIDT])};
-    if (s->now.left > 0 && s->now.right > 0 && DIM(TENSOR, 1) == 2 && DIM(SCHMIDT, 0) == s->now.left &&
-        s->step >= 0 && DIM(BONDS, 0) == DIM(LAYERS, 0) && DIM(SLOTS, 0) == DIM(LAYERS, 0) &&
-        DIM(MATRICES, 1) == 4 && DIM(MATRICES, 2) == 4)
+    s->now.data = PyArray_DATA(s->arrays[TENSOR]), s->now.schmidt = PyArray_DATA(s->arrays[SCHMIDT]);
+    if (measure_tensor(&s->now, PyBytes_GET_SIZE(s->table)) && DIM(TENSOR, 0) == s->now.entry_count &&
+        DIM(SCHMIDT, 0) == s->now.left && s->step >= 0 && DIM(BONDS, 0) == DIM(LAYERS, 0) &&
+        DIM(SLOTS, 0) == DIM(LAYERS, 0) && DIM(MATRICES, 1) == 4 && DIM(MATRICES, 2) == 4)
         return true;
     PyErr_Format(PyExc_ValueError, "the arrays of site %zd have the wrong shapes", s->index);
     return false;
@@ -86,40 +103,44 @@ static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
 static void free_capsule(PyObject *capsule) { free(PyCapsule_GetPointer(capsule, NULL)); }
 
 /* Let an array take over memory from malloc, in place of the borrowed one. */
-static bool adopt(PyArrayObject **array, double *data, bool *is_owned, int rank, npy_intp *shape) {
+static bool adopt(PyArrayObject **array, double *data, bool *is_owned, npy_intp length) {
     if (!*is_owned) return true;
     PyObject *owner = PyCapsule_New(data, NULL, free_capsule);
     if (!owner) return false;
     *is_owned = false;
-    Py_SETREF(*array, (PyArrayObject *)PyArray_SimpleNewFromData(rank, shape, PyArray_TYPE(*array), data));
+    Py_SETREF(*array, (PyArrayObject *)PyArray_SimpleNewFromData(1, &length, PyArray_TYPE(*array), data));
     if (!*array) return Py_DECREF(owner), false;
     return PyArray_SetBaseObject(*array, owner) == 0;
 }
 
 static PyObject *write_slot(Slot *s) {
     if (!s->owns_tensor) Py_RETURN_NONE;
-    npy_intp shape[] = {s->now.left, 2, s->now.right};
-    if (!adopt(s->arrays + TENSOR, s->now.tensor, &s->owns_tensor, 3, shape) ||
-        !adopt(s->arrays + SCHMIDT, s->now.schmidt, &s->owns_schmidt, 1, shape))
+    if (!adopt(s->arrays + TENSOR, s->now.data, &s->owns_tensor, s->now.entry_count) ||
+        !adopt(s->arrays + SCHMIDT, s->now.schmidt, &s->owns_schmidt, s->now.left))
         return NULL;
     return site_fields(s);
 }
 
-static void replace(double **data, bool *is_owned, double *fresh) {
-    if (*is_owned) free(*data);
-    *data = fresh, *is_owned = true;
+static void replace(Slot *s, Tensor fresh) {
+    bool has_new_schmidt = fresh.schmidt != s->now.schmidt;
+    if (s->owns_tensor) free(s->now.data);
+    if (s->owns_schmidt && has_new_schmidt) free(s->now.schmidt);
+    s->now = fresh, s->owns_tensor = true, s->owns_schmidt |= has_new_schmidt;
 }
+
+INLINE double fill(Tensor t) { return t.entry_count / (2.0 * t.left * t.right); }
 
 static Size step_field(const Slot *s, int array) {
     return s->step < DIM(LAYERS, 0) ? (Size)((uint32_t *)PyArray_DATA(s->arrays[array]))[s->step] : -1;
 }
 
 /* A bond's tallies are kept by the site on its right. */
-static void tally_gate(double *left, double *right, Outcome out, double took_s) {
+static void tally_gate(double *left, double *right, Outcome out, Size layer, double took_s) {
     right[DISCARDED] += out.discarded;
     right[DISCARDED_AMPLITUDE] += sqrt(out.discarded);
     right[LOG_FIDELITY] += out.log_fidelity;
     right[WIPEOUTS] += out.is_wiped_out;
+    if (out.is_by_blocks) right[BLOCK_GATES]++, right[LAST_BLOCK_LAYER] = layer + 1;
     right[CPU_S] += took_s + out.helper_cpu_s;
     left[PATH_S] = right[PATH_S] = MAX(left[PATH_S], right[PATH_S]) + took_s;
 }
@@ -135,26 +156,25 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
             if (step_field(s, BONDS) != bond || step_field(right, BONDS) != bond ||
                 step_field(right, LAYERS) != layer || layer < 0 || layer >= order.until_layer)
                 continue;
-            if (s->now.right != right->now.left || step_field(s, SLOTS) >= DIM(MATRICES, 0)) return s;
+            if (!share_a_bond(s->now.table, right->now.table) || step_field(s, SLOTS) >= DIM(MATRICES, 0))
+                return s;
             Outcome out =
                 apply_gate(s->now, right->now, PyArray_GETPTR1(s->arrays[MATRICES], step_field(s, SLOTS)),
                            order.settings);
             routes[out.route]++;
             if (out.route >= NO_ROUTE_PASSED) return s;
 
-            replace(&s->now.tensor, &s->owns_tensor, out.left);
-            replace(&right->now.tensor, &right->owns_tensor, out.right);
-            replace(&right->now.schmidt, &right->owns_schmidt, out.schmidt);
-            s->now.right = right->now.left = out.kept;
+            replace(s, out.left), replace(right, out.right);
             double began_s = now_s, took_s = (now_s = thread_cpu_s()) - began_s;
-            tally_gate(s->tallies, right->tallies, out, took_s);
+            tally_gate(s->tallies, right->tallies, out, layer, took_s);
             for (Slot *each = s; each <= right; each++) {
                 each->clock++, each->step++, each->layer = layer + 1;
                 each->history = (each->history + ((uint64_t)layer << 32) + bond + 1) * HISTORY_FACTOR;
             }
 
-            double a = s->now.left, b = right->now.right;
-            order.budget_s -= order.cost_s[0] + a * b * (order.cost_s[1] + order.cost_s[2] * MIN(a, b));
+            double a = s->now.left, b = right->now.right, f = (fill(s->now) + fill(right->now)) / 2;
+            order.budget_s -=
+                order.cost_s[0] + a * b * f * (order.cost_s[1] + order.cost_s[2] * MIN(a, b) * f);
             if (order.budget_s <= 0) return NULL;
             moved = true;
         }
@@ -200,8 +220,9 @@ static PyObject *advance(PyObject *module, PyObject *arguments) {
             PyList_SET_ITEM(result, i, fields);
         else
             Py_CLEAR(result);
-        if (row[i].owns_tensor) free(row[i].now.tensor);
+        if (row[i].owns_tensor) free(row[i].now.data);
         if (row[i].owns_schmidt) free(row[i].now.schmidt);
+        Py_XDECREF(row[i].table), Py_XDECREF(row[i].data);
         for (int array = 0; array < ARRAY_COUNT; array++) Py_XDECREF(row[i].arrays[array]);
     }
     PyMem_Free(row);
@@ -272,14 +293,18 @@ static PyObject *source_digest(PyObject *module, PyObject *unused) {
 }
 
 static PyMethodDef methods[] = {
-    {"advance", advance, METH_VARARGS},       {"matmul", matmul, METH_VARARGS},
-    {"use_lapack", use_lapack, METH_VARARGS}, {"count_routes", count_routes, METH_NOARGS},
-    {"builds", builds, METH_NOARGS},          {"source_digest", source_digest, METH_NOARGS},
+    {"advance", advance, METH_VARARGS},
+    {"matmul", matmul, METH_VARARGS},
+    {"use_lapack", use_lapack, METH_VARARGS},
+    {"count_routes", count_routes, METH_NOARGS},
+    {"builds", builds, METH_NOARGS},
+    {"source_digest", source_digest, METH_NOARGS},
     {NULL},
 };
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "kernel", NULL, -1, methods};
 
 PyMODINIT_FUNC MODULE_INIT(void) {
     import_array();
-    return PyModule_Create(&definition);
+    table_name = PyUnicode_InternFromString("table"), data_name = PyUnicode_InternFromString("data");
+    return table_name && data_name ? PyModule_Create(&definition) : NULL;
 }

@@ -1,32 +1,19 @@
-/* The leading right singular vectors of a matrix, by its Gram matrix or by LAPACK's SVD, and their check. */
+/* The leading right singular vectors of a matrix, and their check: by its Gram matrix, by rotations if it has
+ * only a few rows, or by LAPACK's SVD. */
 #include "kernel.h"
 
-#define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
-#define CLEAR_SHARE 1e-8      /* A share that is far from that blur. */
 #define PROBE_TOLERANCE 1e-11
+#define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
+#define MAX_SWEEPS 30
 
 Gesdd *zgesdd;
 Gesvd *zgesvd;
 
-static bool split_tall(Work work, Problem p, Split *split);
-
-/* Keep the fewest of `count` weights that the cutoff allows. `rest` is the sum of all after them. */
-static void truncate_split(Split *split, Size count, double rest, double cutoff) {
-    Size cap = split->vectors.columns;
-    double total = rest, tail = rest;
-    for (Size i = count - 1; i >= 0; i--) total += split->weights[i];
-    for (Size kept = count; kept > 0; tail += split->weights[--kept])
-        if (kept == cap || (kept < cap && tail <= cutoff * total)) {
-            split->vectors.columns = kept;
-            split->discarded = MAX(tail, 0) / total;
-        }
-}
-
-/* Tridiagonalise a Gram matrix, and find only those eigenvectors that are kept. */
-static bool split_gram(Work work, Matrix gram, double cutoff, Split *split) {
-    Size n = gram.rows, cap = split->vectors.columns;
-    Reduction t = tridiagonalise(&work, gram);
-    double bound = 0, total = 0, *weights = split->weights;
+/* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
+static bool weights_by_gram(Work *work, Split *s, Matrix gram) {
+    Size n = gram.rows, known = n <= 16 ? n : MIN(n, s->count);
+    Reduction t = s->reduction = tridiagonalise(work, gram);
+    double bound = 0, total = 0, *values = s->eigenvalues = take(work, n);
     for (Size i = 0; i < n; i++)
         bound = MAX(bound, t.diagonal[i] + t.off_diagonal[i] + t.off_diagonal[i + 1]);
     if (!(bound > 0)) return false;
@@ -36,49 +23,49 @@ static bool split_gram(Work work, Matrix gram, double cutoff, Split *split) {
     }
 
     /* What lies beyond the cap is the trace less the rest, unless that would be mostly rounding. */
-    Size count = n <= 16 ? n : cap;
     double rest = total;
-    find_eigenvalues(work, &t, 0, count, weights);
-    for (Size i = 0; i < count; i++) rest -= weights[i];
-    if (count == n || rest < 1e3 * GRAM_RESOLUTION * total) {
-        find_eigenvalues(work, &t, count, n, weights);
-        count = n, rest = 0;
+    find_eigenvalues(*work, &t, 0, known, values);
+    for (Size i = 0; i < known; i++) rest -= values[i];
+    if (known == n || rest < 1e3 * GRAM_RESOLUTION * total) {
+        if (known < n) find_eigenvalues(*work, &t, known, n, values);
+        known = n, rest = 0;
     }
-    truncate_split(split, count, rest, cutoff);
+    s->count = MIN(s->count, n), s->is_by_gram = true;
+    while (known > s->count) rest += values[--known];
+    for (Size i = 0; i < s->count; i++) s->weights[i] = values[i] * bound;
+    s->rest = rest * bound;
+    return true;
+}
 
-    /* A cutoff within the blur needs a true SVD, unless the cap cuts far above it. */
-    Size kept = split->vectors.columns;
-    bool is_clear = weights[kept - 1] > CLEAR_SHARE * total || split->discarded > GRAM_RESOLUTION;
-    if (!(weights[kept - 1] > 0) || (cutoff < GRAM_RESOLUTION && !(kept == cap && is_clear))) return false;
-
-    Size down = ROUND_UP(n, LANES) | LANES;
+/* Find only those eigenvectors that are kept. */
+static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
+    Size n = vectors.rows, kept = vectors.columns, half = DIVIDE_UP(n, 2), down = ROUND_UP(n, LANES) | LANES;
     double *reals = take(&work, kept * down);
-    Matrix real_rows = {{reals, reals + n / 2}, kept, n / 2, down, 1, 1};
-    if (!find_eigenvectors(work, &t, weights, real_rows)) return false;
-    transform_back(work, &t, real_rows, split->vectors);
-    for (Size i = 0; i < kept; i++) weights[i] *= bound;
+    Matrix real_rows = {{reals, reals + half}, kept, half, down, 1, 1};
+    for (Size j = 0; j < kept; j++) reals[j * down + 2 * half - 1] = 0; /* Padding, if n is odd. */
+    if (!find_eigenvectors(work, &s->reduction, s->eigenvalues, real_rows)) return false;
+    transform_back(work, &s->reduction, real_rows, vectors);
     return true;
 }
 
 /* A wide matrix has the smaller Gram matrix on its other side. Its left vectors U give Σ V† = U† matrix. */
-static bool split_wide(Work work, Matrix matrix, double cutoff, Split *split) {
-    Split other = {split->weights, take_matrix(&work, matrix.rows, MIN(matrix.rows, split->vectors.columns))};
-    if (!split_tall(work, (Problem){adjoint(matrix), .cutoff = cutoff}, &other)) return false;
-
-    Size kept = other.vectors.columns;
-    Matrix rows = take_matrix(&work, kept, matrix.columns);
-    multiply(work, rows, SET, transposed(other.vectors), matrix);
+static bool vectors_of_wide(Work work, const Split *s) {
+    Size kept = s->vectors.columns;
+    Matrix other = take_matrix(&work, s->wide.rows, kept);
+    if (!vectors_by_gram(work, s, other)) return false;
+    Matrix rows = take_matrix(&work, kept, s->wide.columns);
+    multiply(work, rows, SET, transposed(other), s->wide);
     for (Size start = 0; start < kept; start += 32)
         if (!orthonormalise(work, rows, NULL, start, MIN(start + 32, kept))) return false;
-    split->vectors.columns = kept, split->discarded = other.discarded;
-    copy(work, split->vectors, 1, transposed(rows));
+    copy(work, s->vectors, 1, transposed(rows));
     return true;
 }
 
 /* Cholesky's method with pivots: fill the first rows of `factor` until factor† factor lacks at most `slack`
- * of the Gram matrix's trace. Returns how many rows that took, rounded up to even, or 0 if there are too few.
+ * of the Gram matrix's trace, and set `slack` to what it lacks. Returns how many rows that took, or 0 if too
+ * many.
  */
-static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double slack) {
+static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *slack) {
     Size n = gram.rows;
     double *lacking = take(&work, n);
     for (Size j = 0; j < n; j++) lacking[j] = *at(gram, j, j).re;
@@ -90,10 +77,7 @@ static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double sla
             trace += lacking[j];
             if (lacking[j] > lacking[pivot]) pivot = j;
         }
-        if (trace <= slack) {
-            clear(n, row);
-            return ROUND_UP(rank, 2);
-        }
+        if (trace <= *slack) return *slack = MAX(trace, 1e-300), rank;
         for (Size j = 0; j < pivot; j++) set(row, j, bar(get(at(gram, j, pivot), 0)));
         scale_into(n - pivot, from(row, pivot), 1, at(gram, pivot, pivot));
         for (Size i = 0; i < rank; i++)
@@ -104,40 +88,81 @@ static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double sla
     return 0;
 }
 
+static Matrix weighted_copy(Work *work, const Split *s) {
+    Matrix weighted = take_matrix(work, s->matrix.rows, s->matrix.columns);
+    for (Size i = 0; i < weighted.rows; i++)
+        scale_into(weighted.columns, at(weighted, i, 0), sqrt(s->row_weights[i]), at(s->matrix, i, 0));
+    return weighted;
+}
+
 /* A gate that adds little to a thin bond leaves a Gram matrix of low rank, and so a short, wide factor. */
-static bool split_low_rank(Work work, Problem p, Matrix gram, Split *split) {
-    double slack = MAX(1e-15, MIN(1e-3 * p.cutoff, 1e-12));
-    Matrix factor = take_matrix(&work, gram.rows / 3, gram.rows);
-    factor.rows = factor_if_low_rank(work, gram, factor, slack * p.weight);
-    Split found = *split;
-    if (!factor.rows || !split_wide(work, factor, p.cutoff, &found)) return false;
-    if (found.vectors.columns < split->vectors.columns && found.discarded + slack > p.cutoff)
-        return false; /* What the factor lacks might call for one more value. */
-    *split = found;
-    split->is_partial = true;
+static bool find_short_factor(Work *work, Split *s, Matrix gram, double cutoff) {
+    if (3 * s->likely_rank >= gram.rows || gram.rows < 32 || cutoff < GRAM_RESOLUTION) return false;
+    double slack = MAX(1e-15, MIN(1e-3 * cutoff, 1e-12)) * s->weight;
+    s->wide = take_matrix(work, gram.rows / 3, gram.rows);
+    s->wide.rows = factor_if_low_rank(*work, gram, s->wide, &slack);
+    s->lacking = s->wide.rows ? slack : 0;
+    return s->wide.rows;
+}
+
+static bool weights_of_smaller_side(Work *work, Split *s, double cutoff) {
+    if (4 * s->matrix.rows <= 3 * s->matrix.columns)
+        s->wide = weighted_copy(work, s);
+    else {
+        Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
+        gram_matrix(*work, gram, s->matrix, s->row_weights);
+        if (!find_short_factor(work, s, gram, cutoff)) return weights_by_gram(work, s, gram);
+    }
+    Matrix gram = take_matrix(work, s->wide.rows, s->wide.rows);
+    gram_matrix(*work, gram, adjoint(s->wide), NULL);
+    return weights_by_gram(work, s, gram);
+}
+
+/* Turn two rows until they are orthogonal, with the heavier one first. Returns whether they were already. */
+static bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weight, double negligible) {
+    Complex overlap = dot(n, x, y);
+    double square = overlap.re * overlap.re + overlap.im * overlap.im, gap = (*x_weight - *y_weight) / 2;
+    if (gap >= 0 && (square <= 0x1p-102 * *x_weight * *y_weight || *y_weight <= negligible)) return true;
+    double lever = fabs(gap) + sqrt(gap * gap + square), norm = 1 / sqrt(lever * lever + square);
+    Pack major = spread((Complex){lever * norm, 0}), minor = spread(scaled(overlap, norm));
+    for (Size j = 0; j < n; j += WIDTH) {
+        Pack u = load_until(x, j, n), v = load_until(y, j, n);
+        Pack new_u = plus_bar(plus((Pack){0}, major, u), minor, v),
+             new_v = minus(plus((Pack){0}, major, v), minor, u);
+        if (gap < 0)
+            new_u = plus(plus((Pack){0}, major, v), minor, u),
+            new_v = minus_bar(plus((Pack){0}, major, u), minor, v);
+        store(x, j, new_u), store(y, j, new_v);
+    }
+    *x_weight = squared_norm(n, x), *y_weight = squared_norm(n, y);
+    return false;
+}
+
+/* Jacobi's one-sided method, a true SVD: once all rows are orthogonal, they are Σ V†. That is its check too.
+ */
+static bool split_by_rotations(Work *work, Split *s) {
+    Matrix rows = weighted_copy(work, s);
+    Size m = rows.rows, n = rows.columns;
+    double *weights = s->weights, negligible = 1e-34 * s->weight; /* Such a row is only rounding. */
+    for (Size i = 0; i < m; i++) weights[i] = squared_norm(n, at(rows, i, 0));
+    for (int sweep = 0, is_done = false; !is_done; sweep++) {
+        if (sweep == MAX_SWEEPS) return false;
+        is_done = true;
+        for (Size i = 0; i < m; i++)
+            for (Size j = i + 1; j < m; j++)
+                is_done &=
+                    rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, negligible);
+    }
+    while (weights[s->count - 1] <= negligible) s->count--;
+    for (Size i = m - 1; i >= s->count; i--) s->rest += weights[i];
+    for (Size i = 0; i < s->count; i++) scale_into(n, at(rows, i, 0), 1 / sqrt(weights[i]), at(rows, i, 0));
+    s->vectors = transposed(rows);
     return true;
 }
 
-static bool split_tall(Work work, Problem p, Split *split) {
-    Matrix gram = take_matrix(&work, p.matrix.columns, p.matrix.columns);
-    gram_matrix(work, gram, p.matrix, p.row_weights);
-    bool may_be_low_rank = p.likely_rank > 0 && 3 * p.likely_rank < gram.rows && gram.rows >= 32;
-    if (may_be_low_rank && p.cutoff >= GRAM_RESOLUTION && split_low_rank(work, p, gram, split)) return true;
-    return split_gram(work, gram, p.cutoff, split);
-}
-
-static bool split_by_gram(Work work, Problem p, Split *split) {
-    Size m = p.matrix.rows, n = p.matrix.columns;
-    if (4 * m > 3 * n) return split_tall(work, p, split);
-    Matrix weighted = take_matrix(&work, m, n);
-    for (Size i = 0; i < m; i++)
-        scale_into(n, at(weighted, i, 0), sqrt(p.row_weights[i]), at(p.matrix, i, 0));
-    return split_wide(work, weighted, p.cutoff, split);
-}
-
 /* LAPACK sees the transpose, so the vectors that we want are its left ones. */
-static bool split_by_svd(Work work, Problem p, Split *split, Route route) {
-    Size m = p.matrix.rows, n = p.matrix.columns, least = MIN(m, n);
+static bool split_by_svd(Work work, Split *s, Route route) {
+    Size m = s->matrix.rows, n = s->matrix.columns, least = MIN(m, n);
     Size real_count = least * (least + 2 * (m + n) + 7);
     if (route == BY_GESDD && real_count > INT32_MAX) return false;
     int rows = n, columns = m, side = least, info;
@@ -145,10 +170,10 @@ static bool split_by_svd(Work work, Problem p, Split *split, Route route) {
     double *matrix = take(&work, 2 * m * n), *square = take(&work, 2 * least * least);
     double *scratch = take(&work, 2 * (Size)scratch_count), *reals = take(&work, real_count);
     for (Size i = 0; i < m; i++)
-        copy(work, interleaved(matrix + 2 * i * n, 1, n), sqrt(p.row_weights[i]),
-             block(p.matrix, i, 0, 1, n));
+        copy(work, interleaved(matrix + 2 * i * n, 1, n), sqrt(s->row_weights[i]),
+             block(s->matrix, i, 0, 1, n));
 
-    double *values = split->weights;
+    double *values = s->weights;
     if (route == BY_GESDD)
         zgesdd("O", &rows, &columns, matrix, &rows, values, square, &side, square, &side, scratch,
                &scratch_count, reals, (int *)take(&work, 4 * least), &info);
@@ -157,17 +182,17 @@ static bool split_by_svd(Work work, Problem p, Split *split, Route route) {
                &scratch_count, reals, &info);
     if (info != 0) return false;
 
-    for (Size i = 0; i < least; i++) split->weights[i] = values[i] * values[i];
-    truncate_split(split, least, 0, p.cutoff);
+    for (Size i = 0; i < least; i++) s->weights[i] = values[i] * values[i];
+    for (Size i = least - 1; i >= s->count; i--) s->rest += s->weights[i];
     double *vectors = route == BY_GESDD && n < m ? square : matrix;
-    copy(work, split->vectors, 1, transposed(interleaved(vectors, split->vectors.columns, n)));
+    copy(work, s->vectors, 1, transposed(interleaved(vectors, s->count, n)));
     return true;
 }
 
 /* Are the vectors orthonormal eigenvectors of the Gram matrix, as far as one fixed mixture of them can tell?
  * And do the weights that are kept and discarded add up? */
-static bool passes_probe(Work work, Problem p, Split split) {
-    Matrix z = split.vectors;
+static bool passes_probe(Work work, const Split *s) {
+    Matrix z = s->vectors;
     Size n = z.rows, kept = z.columns;
     Row probe = take_row(&work, kept), weighted = take_row(&work, kept), overlaps = take_row(&work, kept);
     Row mixture = take_row(&work, n), residual = take_row(&work, n);
@@ -175,24 +200,41 @@ static bool passes_probe(Work work, Problem p, Split split) {
     for (Size j = 0; j < kept; j++) {
         Complex entry = {(j * j % 7 - 2.5) / 4, (j * j % 11 - 4.5) / 4};
         set(probe, j, entry);
-        set(weighted, j, scaled(entry, -split.weights[j]));
+        set(weighted, j, scaled(entry, -s->weights[j]));
         set(overlaps, j, scaled(entry, -1));
-        total += split.weights[j];
+        total += s->weights[j];
     }
     for (Size i = 0; i < n; i++) {
         set(mixture, i, dot(kept, probe, at(z, i, 0)));
         set(residual, i, dot(kept, weighted, at(z, i, 0)));
         add_to(kept, overlaps, bar(get(mixture, i)), at(z, i, 0));
     }
-    for (Size i = 0; i < p.matrix.rows; i++)
-        add_to(n, residual, scaled(dot(n, at(p.matrix, i, 0), mixture), p.row_weights[i]),
-               at(p.matrix, i, 0));
+    for (Size i = 0; i < s->matrix.rows; i++)
+        add_to(n, residual, scaled(dot(n, at(s->matrix, i, 0), mixture), s->row_weights[i]),
+               at(s->matrix, i, 0));
     double error = sqrt(squared_norm(n, residual)) / total + sqrt(squared_norm(kept, overlaps));
-    double imbalance = fabs(total / p.weight + split.discarded - 1);
+    for (Size j = kept; j < s->count; j++) total += s->weights[j];
+    double imbalance = fabs((total + s->rest) / s->weight - 1);
     return error / sqrt(squared_norm(kept, probe)) + imbalance < PROBE_TOLERANCE;
 }
 
-bool find_split(Work work, Problem p, Route route, Split *split) {
-    bool is_found = route == BY_GRAM ? split_by_gram(work, p, split) : split_by_svd(work, p, split, route);
-    return is_found && passes_probe(work, p, *split);
+INLINE bool is_for_rotations(const Split *s, Route route) {
+    return route == BY_GRAM && s->matrix.rows <= ROTATIONS_UNTIL;
+}
+
+bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
+    s->count = MIN(MIN(s->matrix.rows, s->matrix.columns), cap);
+    s->weights = take(work, s->matrix.rows);
+    if (is_for_rotations(s, route)) return split_by_rotations(work, s);
+    if (route == BY_GRAM) return weights_of_smaller_side(work, s, cutoff);
+    s->vectors = take_matrix(work, s->matrix.columns, s->count);
+    return split_by_svd(*work, s, route);
+}
+
+bool find_vectors(Work *work, Split *s, Route route, Size kept) {
+    s->vectors = s->is_by_gram ? take_matrix(work, s->matrix.columns, kept)
+                               : block(s->vectors, 0, 0, s->matrix.columns, kept);
+    if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
+        return false;
+    return is_for_rotations(s, route) || passes_probe(*work, s);
 }

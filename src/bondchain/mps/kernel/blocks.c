@@ -1,0 +1,159 @@
+/* Which parts of a gate are independent. Only tables are read and made here: see tensor.py and update.py.
+ *
+ * The pair's rows come in *strips*, one for each left sector and value of the left qubit, and so do its
+ * columns. Two blocks that meet in the middle bond, and an entry of the gate that is not zero, join a strip
+ * of rows to a strip of columns. Strips that are joined, however indirectly, make a *component*.
+ */
+#include "kernel.h"
+
+INLINE const int32_t *right_sizes(const Table *t) { return t->lists + t->left_count; }
+INLINE Place *places(const Table *t) { return (Place *)(right_sizes(t) + t->right_count); }
+
+Size table_bytes(const Table *t) {
+    return sizeof(Table) +
+           sizeof(int32_t) * ((Size)t->left_count + t->right_count + 3 * (Size)t->block_count);
+}
+
+bool measure_tensor(Tensor *tensor, Size bytes) {
+    const Table *t = tensor->table;
+    if (bytes < (Size)sizeof(Table) || MIN(MIN(t->left_count, t->right_count), t->block_count) < 1)
+        return false;
+    if (bytes != table_bytes(t)) return false;
+    tensor->left = tensor->right = tensor->entry_count = 0;
+    for (Size i = 0; i < (Size)t->left_count + t->right_count; i++) {
+        Size *bond = i < t->left_count ? &tensor->left : &tensor->right;
+        if (t->lists[i] < 1 || (*bond += t->lists[i]) > LARGEST_BOND) return false;
+    }
+    for (Size i = 0, last_key = -1; i < t->block_count; i++) {
+        Place p = places(t)[i];
+        if (MIN(MIN(p.left, p.qubit), p.right) < 0 || p.left >= t->left_count || p.qubit > 1) return false;
+        Size key = (2 * (Size)p.left + p.qubit) * t->right_count + p.right;
+        if (p.right >= t->right_count || key <= last_key) return false;
+        tensor->entry_count += (Size)t->lists[p.left] * right_sizes(t)[p.right], last_key = key;
+    }
+    return true;
+}
+
+bool share_a_bond(const Table *left, const Table *right) {
+    return left->right_count == right->left_count &&
+           !memcmp(right_sizes(left), right->lists, right->left_count * sizeof(int32_t));
+}
+
+/* Say where each block lies, and where each left sector's blocks begin in the list. */
+static void list_blocks(const Table *t, Block *next, Block **firsts) {
+    const Place *p = places(t), *end = p + t->block_count;
+    for (Size sector = 0, offset = 0; sector < t->left_count; sector++) {
+        Size rows = t->lists[sector], width = 0;
+        for (firsts[sector] = next; p < end && p->left == sector; width += next++->columns, p++)
+            *next = (Block){p->qubit, p->right, rows, right_sizes(t)[p->right], offset + width};
+        for (Block *x = firsts[sector]; x < next; x++) x->down = width;
+        offset += rows * width;
+    }
+    firsts[t->left_count] = next;
+}
+
+/* Union-find, in which the lowest strip stands for its set. */
+static Size root(Strip *strips, Size i) {
+    while (strips[i].parent != i) i = strips[i].parent = strips[strips[i].parent].parent;
+    return i;
+}
+
+static void join(Strip *strips, Size i, Size j) {
+    strips[i].is_joined = strips[j].is_joined = true;
+    i = root(strips, i), j = root(strips, j);
+    strips[MAX(i, j)].parent = MIN(i, j);
+}
+
+static void join_strips(Plan *plan, const Complex *matrix) {
+    for (Size sector = 0; sector < plan->left->left_count; sector++)
+        for (Block *x = plan->left_blocks[sector]; x < plan->left_blocks[sector + 1]; x++)
+            for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++)
+                for (int pq = 0; pq < 4; pq++)
+                    if (!is_zero(matrix[4 * pq + 2 * x->qubit + y->qubit]))
+                        join(plan->strips, row_strip(sector, pq / 2), column_strip(plan, pq % 2, y->right));
+}
+
+static void number_components(Plan *plan) {
+    for (Size i = 0; i < plan->strip_count; i++) {
+        Strip *strip = plan->strips + i;
+        if (!strip->is_joined) continue;
+        if (strip->parent == i) plan->components[plan->count] = (Component){0};
+        Component *c = strip->component =
+            strip->parent == i ? plan->components + plan->count++ : plan->strips[strip->parent].component;
+        Size *extent = i < plan->row_strip_count ? &c->rows : &c->columns;
+        strip->start = *extent, *extent += strip->size;
+    }
+}
+
+bool make_plan(Plan *plan, const Table *left, const Table *right, const Complex *matrix) {
+    Size rows = 2 * left->left_count, strip_count = rows + 2 * right->right_count;
+    Size block_count = (Size)left->block_count + right->block_count;
+    Strip *strips =
+        malloc(strip_count * sizeof(Strip) + rows * sizeof(Component) + block_count * sizeof(Block) +
+               (left->left_count + right->left_count + 2) * sizeof(Block *));
+    if (!strips) return false;
+    *plan = (Plan){left, right, strips, rows, strip_count, (Component *)(strips + strip_count)};
+    Block *blocks = (Block *)(plan->components + rows);
+    plan->left_blocks = (Block **)(blocks + block_count);
+    plan->right_blocks = plan->left_blocks + left->left_count + 1;
+    list_blocks(left, blocks, plan->left_blocks);
+    list_blocks(right, blocks + left->block_count, plan->right_blocks);
+
+    for (Size i = 0; i < rows; i++) strips[i] = (Strip){i, left->lists[i / 2]};
+    for (Size r = 0; r < right->right_count; r++)
+        for (int q = 0; q < 2; q++)
+            strips[column_strip(plan, q, r)] = (Strip){column_strip(plan, q, r), right_sizes(right)[r]};
+    if (matrix)
+        join_strips(plan, matrix);
+    else
+        join(strips, row_strip(0, 0), column_strip(plan, 0, 0));
+    number_components(plan);
+    return true;
+}
+
+INLINE Size kept_in(const Strip *strip) { return strip->component ? strip->component->kept : 0; }
+
+/* One allocation holds the entries, and then a table with its sizes filled in and room for a block a strip.
+ */
+static bool allocate(Tensor *t, Size entry_bytes, Size left_count, Size right_count, Size strip_count) {
+    Table counts = {left_count, right_count, strip_count};
+    if (!(t->data = malloc(t->entry_count * entry_bytes + table_bytes(&counts)))) return false;
+    *(t->table = (Table *)((char *)t->data + t->entry_count * entry_bytes)) =
+        (Table){left_count, right_count};
+    return true;
+}
+
+bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right, Size entry_bytes) {
+    Size sector_count = 0, kept = 0, outer_left = plan->left->left_count,
+         outer_right = plan->right->right_count;
+    left->entry_count = right->entry_count = 0;
+    for (Component *c = plan->components; c < plan->components + plan->count; c++) {
+        c->sector = sector_count, c->first_state = kept, c->offset = right->entry_count;
+        sector_count += c->kept > 0, kept += c->kept;
+        left->entry_count += c->rows * c->kept, right->entry_count += c->kept * c->columns;
+    }
+    left->right = right->left = kept, left->data = right->data = NULL;
+    if (!(right->schmidt = malloc(kept * sizeof(double))) ||
+        !allocate(left, entry_bytes, outer_left, sector_count, 2 * outer_left) ||
+        !allocate(right, entry_bytes, sector_count, outer_right, 2 * outer_right))
+        return free(right->schmidt), free(left->data), false;
+
+    Table *l = left->table, *r = right->table;
+    memcpy(l->lists, plan->left->lists, outer_left * sizeof(int32_t));
+    memcpy(r->lists + sector_count, right_sizes(plan->right), outer_right * sizeof(int32_t));
+    for (Size i = 0, offset = 0; i < plan->row_strip_count; i++) {
+        Strip *strip = plan->strips + i, *first = strip - i % 2; /* A sector's two strips lie side by side. */
+        strip->down = kept_in(first) + kept_in(first + 1), strip->offset = offset + i % 2 * kept_in(first);
+        offset += i % 2 * strip->size * strip->down;
+        if (kept_in(strip)) places(l)[l->block_count++] = (Place){i / 2, i % 2, strip->component->sector};
+    }
+    for (Component *c = plan->components; c < plan->components + plan->count; c++) {
+        if (!c->kept) continue;
+        l->lists[outer_left + c->sector] = r->lists[c->sector] = c->kept;
+        for (int q = 0; q < 2; q++)
+            for (Size sector = 0; sector < outer_right; sector++)
+                if (plan->strips[column_strip(plan, q, sector)].component == c)
+                    places(r)[r->block_count++] = (Place){c->sector, q, sector};
+    }
+    return true;
+}
