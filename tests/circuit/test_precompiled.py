@@ -1,13 +1,17 @@
 import io
 import zlib
+from contextlib import suppress
+from itertools import pairwise
 
 import msgspec
 import numpy as np
 import pytest
+import xxhash
 
 from benchmarks import workloads
+from bondchain.circuit.operations import are_unitary
 from bondchain.errors import BadInput
-from bondchain.mps.program import write_program
+from bondchain.mps.program import Program, write_program
 from tests.circuit.programs import QASM2, compiled_bytes, refusal
 
 
@@ -44,6 +48,45 @@ def test_a_header_that_lies_is_refused(field, value):
     index = msgspec.msgpack.decode(zlib.decompress(data[start:-8]))
     index["header"][field] = value
     refusal(data[:start] + zlib.compress(msgspec.msgpack.encode(index)) + data[-8:])
+
+
+def forged(data, change):
+    """The program after a change to its index and unpacked pages, with offsets and digest made to fit."""
+    index = msgspec.msgpack.decode(zlib.decompress(data[int.from_bytes(data[-8:], "little") : -8]))
+    offsets = np.frombuffer(index["page_offsets"], "<i8")
+    pages = [bytearray(zlib.decompress(data[start:stop])) for start, stop in pairwise(offsets)]
+    change(index, pages)
+    header, packed = index["header"], [zlib.compress(page) for page in pages]
+    prefix = f"{header['qubit_count']} {tuple(header['barrier_layers'])}".encode()
+    header["digest"] = xxhash.xxh3_128_hexdigest(prefix + b"".join(pages))
+    index["page_offsets"] = np.cumsum([offsets[0], *map(len, packed)]).tobytes()
+    body = data[: offsets[0]] + b"".join(packed)
+    return body + zlib.compress(msgspec.msgpack.encode(index)) + len(body).to_bytes(8, "little")
+
+
+def test_a_forgery_with_a_right_digest_is_refused():
+    data = program_of("lab", 6)
+    assert compiled_bytes(forged(data, lambda *_: None)) == data
+    sizes = []
+    forged(data, lambda _, pages: sizes.extend(map(len, pages)))
+    for number, at in [(number, at) for number, size in enumerate(sizes) for at in range(size)]:
+
+        def flip(_, pages, number=number, at=at):
+            pages[number][at] ^= 1
+
+        with suppress(BadInput):  # Or the gate has become another of the page's matrices, which is sound.
+            accepted = Program(io.BytesIO(compiled_bytes(forged(data, flip))))
+            layers, bonds, matrices = map(np.array, zip(*accepted.gates(), strict=True))
+            assert [*zip(layers, bonds, strict=True)] == [
+                gate[:2] for gate in Program(io.BytesIO(data)).gates()
+            ]
+            assert at >= 16 and are_unitary(matrices)
+
+
+def test_a_table_that_lies_is_made_anew():
+    data = program_of("lab", 6)
+    lie = forged(data, lambda index, _: index.update(layer_starts=bytes(len(index["layer_starts"]))))
+    assert compiled_bytes(lie) == data
 
 
 def test_damage_is_refused_or_harmless():

@@ -87,7 +87,7 @@ def program_of(matrix: np.ndarray, barrier_layers: tuple[int, ...] = ()) -> byte
 def test_an_operators_program_is_checked_like_anyones(cluster, tmp_path):
     operator, path, sound = cluster.user(operator=True).client, tmp_path / "program", program_of(np.eye(4))
     one_bit_flipped = sound[:21] + bytes([sound[21] ^ 1]) + sound[22:]
-    for data, words in [(program_of(np.ones((4, 4))), "not unitary"), (one_bit_flipped, "does not match")]:
+    for data, words in [(program_of(np.ones((4, 4))), "not unitary"), (one_bit_flipped, "are damaged")]:
         path.write_bytes(data)
         with pytest.raises(BadInput, match=words):
             operator.submit(path, submission())

@@ -7,9 +7,11 @@ grow with the circuit. The format is described in docs/formats.md.
 """
 
 import heapq
+import struct
 import threading
 import zlib
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import IO, Annotated
 
 import msgspec
@@ -32,6 +34,7 @@ MAX_LAYERS = 10**7
 MAX_BARRIERS = 10**5
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _MATRIX_BYTES = 16 * 16
+_MAX_PAGE_BYTES = 16 + 3 * 4 * LONG_PAGE_STEPS  # Two hashes, and up to three words for each step.
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
 
@@ -90,11 +93,12 @@ class Program:
             raise Corrupt("not a bondchain program")
         start = int.from_bytes(self._read(size - 8, 8), "little")
         try:
-            index = _unpack_index(self._read(start, size - 8 - start))
+            raw = _inflate(self._read(start, size - 8 - start), _MAX_INDEX_BYTES, "index")
+            index = msgspec.msgpack.decode(raw, type=_Index)
             self.layer_starts = np.frombuffer(index.layer_starts, "<i8")  # Gate indices; depth + 1 of them.
             self.step_counts = np.frombuffer(index.step_counts, "<i8")  # For each site.
             self._page_offsets = np.frombuffer(index.page_offsets, "<i8")
-        except (zlib.error, ValueError, OverflowError) as error:
+        except (ValueError, OverflowError) as error:
             raise Corrupt("the program's index is damaged, or is larger than any circuit's") from error
         self.header = index.header
         self.site_count, self.depth = index.header.site_count, index.header.depth
@@ -108,6 +112,7 @@ class Program:
             and self.header.wiring.fits(self.header.qubit_count)
         ):
             raise Corrupt("the program's index contradicts itself")
+        self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
 
     def close(self) -> None:
         self._file.close()
@@ -144,16 +149,56 @@ class Program:
         """Every (layer, bond, matrix), in order of gate index."""
         return heapq.merge(*map(self._gates_on, range(self.site_count - 1)))
 
-    def as_arrays(self) -> tuple[Array, Array, Array, Array]:
-        """The whole program in memory, as write_program takes it: layers, bonds, numbers and matrices."""
-        parts = [np.empty((3, 0), np.int64)]
-        for bond in range(self.site_count - 1):
-            for number in range(self.step_counts[bond] // self._page_steps + 1):
-                page, _, used = self._read_steps(bond, number)
-                own = page.bonds == bond
-                parts.append(np.array([page.layers[own], page.bonds[own], used[page.slots[own]]], np.int64))
-        layers, bonds, numbers = np.concatenate(parts, axis=1)
-        return layers, bonds, numbers, self._read_matrices(0, int(numbers.max(initial=-1)) + 1)
+    def matrix_blocks(self) -> Iterator[Array]:
+        """All the matrices in the file, a few at a time."""
+        for start in range(0, self._matrix_count, 2**10):
+            yield self._read_matrices(start, min(start + 2**10, self._matrix_count))
+
+    def copy_checked(self, file: IO[bytes]) -> None:
+        """Write the program afresh, or raise Corrupt if its pages and its header do not all agree.
+
+        Each gate is stored twice, as a step of each of its sites. So going along the chain, the layers of a
+        site's left bond must be those that its neighbour has just given for its right bond. The tables of the
+        index are made anew from the gates.
+        """
+        header, digest = self.header, _new_digest(self.header.qubit_count, self.header.barrier_layers)
+        offsets = [file.write(MAGIC) + sum(file.write(block.data) for block in self.matrix_blocks())]
+        right_layers = [np.empty(0, np.uint32)]  # Of each site so far. Before the first there is no bond.
+        for site in range(self.site_count):
+            page_count = self.step_counts.item(site) // self._page_steps + 1
+            raw_pages = [self._read_raw_page(site, number) for number in range(page_count)]
+            layers, bonds = self._checked_steps(site, raw_pages)
+            if not np.array_equal(layers[bonds != site], right_layers[-1]):
+                raise Corrupt(f"site {site} of the program and its neighbour disagree about their gates")
+            right_layers.append(layers[bonds == site])
+            for raw in raw_pages:
+                digest.update(raw)
+                offsets.append(offsets[-1] + file.write(_deflate(raw)))
+
+        layers = np.concatenate(right_layers)
+        depth = int(layers.max()) + 1 if len(layers) else 0
+        in_order = [0, *header.barrier_layers, depth]
+        if depth > len(layers) or len(right_layers[-1]) or in_order != sorted(in_order):
+            raise Corrupt("the program's layers are out of range")
+        if (header.gate_count, header.depth, header.digest) != (len(layers), depth, digest.hexdigest()):
+            raise Corrupt("the program does not match its header")
+        bonds = np.repeat(np.arange(self.site_count), [len(each) for each in right_layers[1:]])
+        _write_index(file, header, self._page_steps, self.step_counts, offsets, layers, bonds)
+
+    def _checked_steps(self, site: int, raw_pages: list[bytes]) -> tuple[Array, Array]:
+        """The layers and bonds of all the site's steps, read as a node would read them."""
+        layers_by_page, bonds_by_page, history = [], [], 0
+        for number, raw in enumerate(raw_pages):
+            page = self._decode_page(site, number, raw)
+            if page.first_history != history:
+                raise Corrupt(f"the program's steps for site {site} do not match their history")
+            history = _history_after(history, page.layers, page.bonds)
+            layers_by_page.append(page.layers)
+            bonds_by_page.append(page.bonds)
+        layers = np.concatenate(layers_by_page)
+        if (layers[1:] <= layers[:-1]).any():
+            raise Corrupt("the program has two gates on one site in one layer")
+        return layers, np.concatenate(bonds_by_page)
 
     def census(self) -> tuple[Array, Array]:
         """A coarse map of the gates: some layers from 0 to the depth, and each bond's gates below each."""
@@ -169,36 +214,47 @@ class Program:
                 yield layer, bond, page.matrices[slot]
 
     def _read_page(self, site: int, number: int) -> Page:
-        page, checksum, used = self._read_steps(site, number)
-        runs = np.split(used, np.flatnonzero(np.diff(used) > 16) + 1) if len(used) else []
-        parts = (self._read_matrices(run.item(0), run.item(-1) + 1)[run - run[0]] for run in runs)
-        matrices = np.concatenate([page.matrices, *parts])
-        if xxhash.xxh3_64_intdigest(matrices.tobytes()) != checksum:
-            raise Corrupt(f"the program's matrices for site {site} are damaged")
-        return msgspec.structs.replace(page, matrices=matrices)
+        return self._decode_page(site, number, self._read_raw_page(site, number))
 
-    def _read_steps(self, site: int, number: int) -> tuple[Page, int, Array]:
-        """A page without its matrices, with their checksum and their numbers."""
-        start, stop = self._page_offsets[self._first_pages[site] + number :][:2].tolist()
+    def _read_raw_page(self, site: int, number: int) -> bytes:
+        start, stop = self._page_offsets[self._first_pages.item(site) + number :][:2].tolist()
+        return _inflate(self._read(start, stop - start), _MAX_PAGE_BYTES, f"page for site {site}")
+
+    def _decode_page(self, site: int, number: int, raw: bytes) -> Page:
         first_clock = int(number) * self._page_steps
         count = min(self._page_steps, self.step_counts.item(site) - first_clock)
         try:
-            raw = zlib.decompress(self._read(start, stop - start))
-            history, checksum = np.frombuffer(raw, "<u8", 2).tolist()
-            planes = np.frombuffer(raw, np.uint8, offset=16).reshape(4, -1)  # See _pack.
-            words = np.stack(list(planes), 1).view("<u4").ravel()
+            history, checksum = struct.unpack_from("<QQ", raw)
+            words = _unpack_words(raw[16:])
             moves, is_right = words[:count], words[:count] & 1
             slots, used_at = np.zeros(count, np.uint32), count + np.count_nonzero(is_right)
-            slots[is_right == 1] = words[count:used_at]
-            if used_at > count and words[count:used_at].max() >= len(words) - used_at:
+            used = words[used_at:].cumsum(dtype=np.int64)
+            slots[is_right.astype(bool)] = words[count:used_at]
+            if len(words) < used_at or len(used) > SHORT_PAGE_STEPS:
+                raise ValueError
+            if used_at > count and slots.max() >= len(used):
                 raise IndexError
-        except (zlib.error, ValueError, IndexError) as error:
+        except (struct.error, ValueError, IndexError) as error:
             raise Corrupt(f"the program's steps for site {site} are damaged") from error
-        layers, bonds = np.cumsum(moves >> 1, dtype=np.uint32), is_right + np.uint32(site) - 1
-        page = Page(first_clock, history, layers, bonds, slots, np.empty((0, 4, 4), complex))
-        return page, checksum, np.cumsum(words[used_at:], dtype=np.int64)
+        matrices = self._gather_matrices(used)
+        if xxhash.xxh3_64_intdigest(matrices.tobytes()) != checksum:
+            raise Corrupt(f"the program's matrices for site {site} are damaged")
+        layers, bonds = (moves >> 1).cumsum(dtype=np.uint32), is_right + np.uint32((site - 1) % 2**32)
+        return Page(first_clock, history, layers, bonds, slots, matrices)
+
+    def _gather_matrices(self, numbers: Array) -> Array:
+        """The numbers are ascending. Matrices that lie close together are read at once."""
+        if len(numbers) == 0:
+            return np.empty((0, 4, 4), complex)
+        first, last = numbers.item(0), numbers.item(-1)
+        if last - first <= 16 * len(numbers):
+            return self._read_matrices(first, last + 1).take(numbers - first, axis=0)
+        runs = np.split(numbers, np.flatnonzero(np.diff(numbers) > 16) + 1)
+        return np.concatenate([self._gather_matrices(run) for run in runs])
 
     def _read_matrices(self, start: int, stop: int) -> Array:
+        if stop > self._matrix_count:
+            raise Corrupt("the program names a matrix that it does not have")
         raw = self._read(len(MAGIC) + start * _MATRIX_BYTES, (stop - start) * _MATRIX_BYTES)
         return np.frombuffer(raw, "<c16").reshape(-1, 4, 4)
 
@@ -222,12 +278,18 @@ class _Index(Struct):
     census: bytes  # Compressed again, because only the coordinator reads it.
 
 
-def _unpack_index(packed: bytes) -> _Index:
+def _inflate(packed: bytes, most_bytes: int, what: str) -> bytes:
     unpacker = zlib.decompressobj()
-    raw = unpacker.decompress(packed, _MAX_INDEX_BYTES)
-    if not unpacker.eof:
-        raise ValueError("it is cut short, or too large")
-    return msgspec.msgpack.decode(raw, type=_Index)
+    with suppress(zlib.error):
+        raw = unpacker.decompress(packed, most_bytes + 1)
+        if unpacker.eof:
+            return raw
+    raise Corrupt(f"the program's {what} is damaged, or is larger than any circuit's")
+
+
+def _new_digest(qubit_count: int, barrier_layers: tuple[int, ...]) -> xxhash.xxh3_128:
+    """Each page is then added to it."""
+    return xxhash.xxh3_128(f"{qubit_count} {barrier_layers}".encode())
 
 
 def _census_edges(site_count: int, depth: int) -> Array:
@@ -250,7 +312,7 @@ def write_program(
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
     site_count = max(2, qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
-    digest = xxhash.xxh3_128(f"{qubit_count} {barrier_layers}".encode())
+    digest = _new_digest(qubit_count, barrier_layers)
     by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")
     edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
     steps, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
@@ -274,12 +336,24 @@ def write_program(
 
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     header = Header(*counts, barrier_layers, digest.hexdigest(), wiring or Wiring(), every_layers)
-    layer_starts = np.concatenate([[0], np.cumsum(np.bincount(layers, minlength=depth))])
-    tables = [np.asarray(table, "<i8").tobytes() for table in (layer_starts, edges[2:] - edges[:-2], offsets)]
-    tables.append(_take_census(site_count, depth, layers, bonds))
+    _write_index(file, header, page_steps, edges[2:] - edges[:-2], offsets, layers, bonds)
+    return header
+
+
+def _write_index(
+    file: IO[bytes],
+    header: Header,
+    page_steps: int,
+    step_counts: Array,
+    offsets: list[int],
+    layers: Array,
+    bonds: Array,
+) -> None:
+    layer_starts = np.concatenate([[0], np.cumsum(np.bincount(layers, minlength=header.depth))])
+    tables = [np.asarray(table, "<i8").tobytes() for table in (layer_starts, step_counts, offsets)]
+    tables.append(_take_census(header.site_count, header.depth, layers, bonds))
     file.write(zlib.compress(msgspec.msgpack.encode(_Index(header, page_steps, *tables))))
     file.write(offsets[-1].to_bytes(8, "little"))
-    return header
 
 
 class _MatrixTable:
@@ -318,6 +392,13 @@ def _pack(steps: Array, slots: Array, used: Array) -> bytes:
         [steps[:1], steps[1:] - (steps[:-1] >> 1 << 1), slots, used[:1], used[1:] - used[:-1]]
     )
     return words.astype("<u4").view(np.uint8).reshape(-1, 4).T.tobytes()
+
+
+def _unpack_words(packed: bytes) -> Array:
+    planes = np.frombuffer(packed, np.uint8).reshape(4, -1)
+    words = np.empty((planes.shape[1], 4), np.uint8)
+    words[:, 0], words[:, 1], words[:, 2], words[:, 3] = planes[0], planes[1], planes[2], planes[3]
+    return words.view("<u4").ravel()
 
 
 def _deflate(raw: bytes) -> bytes:

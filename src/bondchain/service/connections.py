@@ -12,6 +12,8 @@ connection that never finishes its TLS handshake.
 import asyncio
 import resource
 import socket
+import traceback
+from asyncio.sslproto import SSLProtocol
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -19,7 +21,10 @@ import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 from uvicorn.server import ServerState
 
-MOST_STRANGERS = 512  # With TLS, each takes about 300 KiB.
+TLS_BUFFER_BYTES = (
+    2**15
+)  # For each connection. asyncio would take eight times as much, even for a silent one.
+MOST_STRANGERS = 512
 MOST_TOKEN_HOLDERS = 2048
 STRANGER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
 TOKEN_HOLDER_PATIENCE_S = 60  # The same, and for each step of a long upload or download.
@@ -59,6 +64,7 @@ class Listener:
 
     def __init__(self, settings: uvicorn.Config) -> None:
         settings.load()
+        SSLProtocol.max_size = TLS_BUFFER_BYTES
         self.settings, self.uvicorn_state = settings, ServerState()
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for nodes and the store.
         self.strangers = Pool(min(MOST_STRANGERS, most_files // 8))
@@ -105,7 +111,8 @@ class Connection(H11Protocol):
         try:
             self._link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             await self.loop.connect_accepted_socket(lambda: self, self._link, ssl=self.config.ssl)
-        except OSError:  # The handshake failed, or we dropped it.
+        except OSError as error:  # The handshake failed, or we dropped it.
+            traceback.clear_frames(error.__traceback__)  # Or its buffers would wait for the collector.
             self._leave_pools()
 
     def recognise(self, user: str) -> None:
