@@ -43,5 +43,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [fair-shares.md](fair-shares.md) | Seats first, then shares, then nodes |
 | [busy-queue.md](busy-queue.md) | What a busy queue showed |
 | [api-on-starlette.md](api-on-starlette.md) | The HTTP API |
+| [checking-programs.md](checking-programs.md) | Checking every program, whoever sends it |
+| [hostile-clients.md](hostile-clients.md) | What one client can take from the others |
 | [dashboard.md](dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](slurm.md) | Living in jobs that end |

@@ -10,6 +10,7 @@ Every call may be repeated safely, so one that fails, or whose coordinator falls
 import hashlib
 import io
 import os
+import re
 import secrets
 import ssl
 import threading
@@ -37,6 +38,7 @@ from bondchain.protocol.timeline import Frame
 from bondchain.runtime.config import Config, is_loopback
 from bondchain.runtime.disk import content_name
 from bondchain.runtime.keys import load_operator_token
+from bondchain.runtime.loopback import peer_owners
 from bondchain.service import schemas
 from bondchain.service.submission import Submission
 
@@ -62,11 +64,14 @@ class Client:
                 "the token is malformed.", "copy it exactly as `bondchain token create` printed it."
             )
         self._heard_s: dict[str, float] = {}
+        # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
+        self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
         self._http = httpx.Client(
             headers={"Authorization": f"Bearer {token}"},
             verify=_trust(ca, needed=any(server.startswith("https") for server in self._servers)),
             limits=httpx.Limits(max_connections=None, keepalive_expiry=2.0),
             trust_env=False,
+            event_hooks={"request": [lambda request: request.extensions.update(trace=self._check_owner)]},
         )
 
     @classmethod
@@ -88,7 +93,9 @@ class Client:
     @classmethod
     def as_operator(cls, config: Config, patience_s: float = 30.0) -> Self:
         servers = [config.api_url(each) for each in config.coordinators]
-        return cls(servers, load_operator_token(config), patience_s, config.ca_path)
+        client = cls(servers, load_operator_token(config), patience_s, config.ca_path)
+        client._owner_uid = None if config.api_needs_tls else config.keys_dir.stat().st_uid
+        return client
 
     def close(self) -> None:
         self._http.close()
@@ -199,6 +206,8 @@ class Client:
 
     def create_token(self, user: str, operator: bool = False) -> str:
         token = f"bondchain_{secrets.token_urlsafe(32)}"
+        if self._owner_uid is not None:
+            token += f".uid{self._owner_uid}"
         digest = hashlib.sha256(token.encode()).hexdigest()
         self._call("PUT", "tokens", "digests", digest, body=schemas.Caller(user, operator))
         return token
@@ -282,6 +291,19 @@ class Client:
             self._move_on(server, None if leader in problems else leader)
             if len(problems) >= len(self._servers):
                 time.sleep(min(0.01 + failing_s / 20, 0.5))
+
+    def _check_owner(self, event: str, details: dict[str, Any]) -> None:
+        """Before a new connection is used. Root may answer, and so may we, as through `ssh -L`."""
+        if event != "connection.connect_tcp.complete" or self._owner_uid is None:
+            return
+        link = details["return_value"].get_extra_info("socket")
+        if strangers := set(peer_owners(link)) - {0, os.geteuid(), self._owner_uid}:
+            link.close()
+            raise BadInput(
+                f"another login (user id {min(strangers)}) answers at the cluster's address, and would have "
+                "got your token. It was not sent.",
+                "ask the operator whether the cluster is up, and for its URL.",
+            )
 
     def _move_on(self, failed: str, leader: str | None) -> None:
         first = []

@@ -248,7 +248,7 @@ class Program:
             return np.empty((0, 4, 4), complex)
         first, last = numbers.item(0), numbers.item(-1)
         if last - first <= 16 * len(numbers):
-            return self._read_matrices(first, last + 1).take(numbers - first, axis=0)
+            return np.asarray(self._read_matrices(first, last + 1).take(numbers - first, axis=0))
         runs = np.split(numbers, np.flatnonzero(np.diff(numbers) > 16) + 1)
         return np.concatenate([self._gather_matrices(run) for run in runs])
 

@@ -2,7 +2,9 @@
 
 import hashlib
 import secrets
+import threading
 import time
+from contextlib import suppress
 
 import msgspec
 
@@ -10,11 +12,14 @@ from bondchain.protocol.commands import NotLeader, Put, Refused
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.keys import load_operator_token
+from bondchain.runtime.store import StoreError
 from bondchain.service.refusals import NotFound, Unauthorised
 from bondchain.service.schemas import Caller, Token
 
 OPERATOR = Caller("operator", operator=True)  # Whoever has the token in the cluster's folder of keys.
 ID_LENGTH = 12
+TRUST_COPY_FOR_S = 300.0  # A cut-off coordinator cannot hear of a revocation, so it honours tokens this long.
+CONFIRM_EVERY_S = 10.0
 _PREFIX = "token/"
 
 
@@ -26,6 +31,20 @@ class Tokens:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process = process
         self._operator_digest = digest_of(load_operator_token(process.config))
+        self._confirmed_s = time.monotonic()  # When our copy of the tokens was last known to be up to date.
+        threading.Thread(target=self._keep_confirming, name="tokens", daemon=True).start()
+
+    def confirm_copy(self) -> None:
+        """Compare our own copy of the tokens with what a quorum of the store says."""
+        began_s, prefix, store = time.monotonic(), note_key(_PREFIX), self._process.store
+        with suppress(StoreError):
+            if store.read(prefix) == store.read(prefix, stale=True):
+                self._confirmed_s = began_s
+
+    def _keep_confirming(self) -> None:
+        while True:
+            time.sleep(CONFIRM_EVERY_S)
+            self.confirm_copy()
 
     def identify(self, token: str, stale: bool) -> Caller:
         """With `stale`, a coordinator that does not lead goes by its copy of the store. Only that blocks."""
@@ -39,6 +58,11 @@ class Tokens:
             key = note_key(_PREFIX + digest)
             if not stale or (raw := self._process.store.read(key, stale=True).get(key)) is None:
                 raise  # The token may be newer than our copy.
+            if time.monotonic() - self._confirmed_s > TRUST_COPY_FOR_S:
+                raise NotLeader(
+                    f"this coordinator has had no quorum for over {TRUST_COPY_FOR_S / 60:g} minutes, so it "
+                    "cannot tell whether a token has been revoked. Only the operator's key works here now"
+                ) from None
         if raw is None:
             raise Unauthorised("the token is wrong, or has been revoked. Ask the operator for a new one")
         known = msgspec.json.decode(raw, type=Token)
