@@ -80,3 +80,16 @@ def test_unknown_files_and_names_are_refused(tmp_path: Path) -> None:
         load(tmp_path, LAB).coordinator("c7")
     with pytest.raises(BadInput, match="cannot name"):
         load(tmp_path, LAB).machine("../etc")
+
+
+def test_a_rack_is_named_by_an_option_an_entry_or_a_pattern(tmp_path: Path) -> None:
+    (path := tmp_path / "cluster.toml").write_text(
+        'coordinators = [{name = "c0"}]\nmachines = [{name = "hq-a2", rack = "own"}]\nracks = {a = ["hq-a*"]}'
+    )
+    config = Config.load(path)
+    config.save(path)
+    assert Config.load(path) == config
+    assert [config.machine(name).rack for name in ("hq-a1", "hq-a2", "hq-b1")] == ["a", "own", None]
+    assert config.machine("hq-a2", rack="given").rack == "given"
+    with pytest.raises(BadInput, match="cannot name a rack"):
+        config.machine("hq-a1", rack="two words")

@@ -13,9 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.runtime import keys
+from bondchain.runtime import etcd_member, keys
 from bondchain.runtime.etcd_client import EtcdClient, tls_context
-from bondchain.runtime.etcd_guard import Phase
+from bondchain.runtime.etcd_guard import Decision, Phase, Step
 from bondchain.runtime.etcd_guard_port import accept_loss, survey
 from bondchain.runtime.etcd_member import EtcdMember
 from bondchain.runtime.etcd_process import EtcdProcess
@@ -259,3 +259,19 @@ def test_an_etcd_that_lists_no_members_yet(tmp_path: Path, monkeypatch: pytest.M
     monkeypatch.setattr(EtcdClient, "get", lambda *_: None)
     with member._port:
         assert member._report().seats == {}
+
+
+@pytest.mark.parametrize(
+    ("later_status", "phase"), [({"leader": "1"}, Phase.LEADERLESS), ({}, Phase.STOPPED)]
+)
+def test_a_member_that_finds_a_leader_while_it_consults_the_others_keeps_its_vote(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, later_status: dict[str, str], phase: Phase
+) -> None:
+    config = etcd_config(tmp_path)
+    member, statuses = EtcdMember(config, config.coordinators[0].name), iter([{}, later_status])
+    member._phase = Phase.LEADERLESS
+    monkeypatch.setattr(member._etcd, "exit_code", lambda: None)
+    monkeypatch.setattr(member, "_consult", lambda: (Decision(Step.STOP, "it has no log yet"), []))
+    monkeypatch.setattr(etcd_member, "_status", lambda _: next(statuses))
+    member._watch()
+    assert member._phase is phase

@@ -186,7 +186,9 @@ class EtcdMember:
             if self._phase is Phase.SERVING:
                 self._phase = Phase.LEADERLESS
                 self._say("has no leader")
-            if time.monotonic() > self._led_at + _ELECTION_S and self._consult()[0].step is Step.STOP:
+            must_stop = time.monotonic() > self._led_at + _ELECTION_S and self._consult()[0].step is Step.STOP
+            # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
+            if must_stop and "leader" not in _status(self._own_client):
                 self._stop("has no vote and no leader")
             return
 
