@@ -1,5 +1,6 @@
 """`bondchain run`, on real processes, against `bondchain reference`."""
 
+import json
 import random
 import signal
 import subprocess
@@ -112,6 +113,20 @@ def test_an_interrupted_run_leaves_no_process_behind(how, tmp_path):
         assert "Traceback" not in run.stderr.read()
     while any(map(is_alive, family)):
         time.sleep(0.05)
+
+
+def test_an_interrupt_takes_a_checkpoint(tmp_path):
+    circuit, folder = workload("lab", tmp_path, 60, 3000), tmp_path / "run"
+    settings = ["--max-bond", "128", "--nodes", "2", "--checkpoint-every", "1e6", "--dir", folder]
+
+    def status() -> dict:
+        return json.loads(bondchain("status", "--dir", folder, "--json").stdout or "{}")
+
+    with subprocess.Popen([BONDCHAIN, "run", circuit, *settings], stderr=subprocess.DEVNULL) as run:
+        while not (gates_done := status().get("gates_done")):
+            assert run.poll() is None
+        run.send_signal(signal.SIGINT)
+    assert (status()["saved_gate_index"] or 0) >= gates_done
 
 
 def is_alive(process: psutil.Process) -> bool:

@@ -106,7 +106,13 @@ class Execution:
                     return self._finished()
                 cluster = stack.enter_context(HostCluster(host, max_bond))
             cluster.wait_for_nodes()
-            self._run_on(cluster.client, "run", cluster.check_arithmetic, cluster.check_alive)
+            try:
+                self._run_on(cluster.client, "run", cluster.check_arithmetic, cluster.check_alive)
+            except KeyboardInterrupt:
+                if host.folder:
+                    self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
+                    cluster.save_and_stop()
+                raise
         records = self._finished()
         if host.folder:
             with suppress(OSError):  # It is only a copy: the same command would make it again.

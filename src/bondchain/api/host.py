@@ -92,6 +92,11 @@ class HostCluster:
                 return
             time.sleep(0.02)
 
+    def save_and_stop(self) -> None:
+        """Return once every run is suspended to a checkpoint, or the supervisor has given up on that."""
+        self._supervisor.terminate()
+        self._supervisor.wait()
+
     def check_arithmetic(self, run: str) -> None:
         if not self._host.folder:
             return

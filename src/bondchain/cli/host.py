@@ -14,6 +14,8 @@ from bondchain.runtime.config import Config, Coordinator, Machine
 from bondchain.runtime.node_process import NodeProcess
 from bondchain.runtime.supervisor import Notice, log_as_json, supervise
 
+SAVE_WITHIN_S = 120.0
+
 Children = dict[str, Callable[[], object]]
 
 
@@ -59,13 +61,20 @@ def run_everything(folder: Path, attached: bool) -> None:
 
     config, first = local.load_config(folder), 0
     head = config.coordinators[0]
-    children = announced(coordinator_child(config, head.name), "coordinator", head, head.machine)
+    notice = Notice([head.name], SAVE_WITHIN_S)  # On SIGTERM, runs are first suspended to a checkpoint.
+    children = announced(coordinator_child(config, head.name, notice), "coordinator", head, head.machine)
     for machine in config.machines:
         names = [f"n{first + index}" for index in range(machine.nodes)]
         own = node_children(config, machine, names, sum(each.nodes for each in config.machines))
         children |= announced(own, "node", machine, machine.name)
         first += machine.nodes
-    supervise(children, until_stdin_closes=attached, log_paths=[folder / "log"])
+    supervise(
+        children,
+        until_stdin_closes=attached,
+        notice=notice,
+        sigterm_reaches_all=False,
+        log_paths=[folder / "log"],
+    )
 
 
 if __name__ == "__main__":

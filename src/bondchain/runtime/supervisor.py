@@ -83,6 +83,7 @@ def supervise(
     until_stdin_closes: bool = False,
     notice: Notice | None = None,
     log_paths: Collection[Path] = (),
+    sigterm_reaches_all: bool = True,
 ) -> None:
     """Keep the children running until SIGINT, or until the notice that SIGTERM or SIGUSR1 gives is over.
 
@@ -90,7 +91,8 @@ def supervise(
     that are named are rotated.
     """
     os.umask(private.MASK)
-    on_term = signal.SIG_IGN if notice else signal.SIG_DFL  # Slurm and systemd send it to the children too.
+    # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
+    on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
     notice = notice or Notice((), 0.0)
     signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
     for number in (signal.SIGTERM, signal.SIGUSR1):
