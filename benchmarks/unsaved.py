@@ -1,9 +1,9 @@
-"""How long a run goes without a checkpoint when cheap sites race ahead of a hot spot. Prints one line of JSON.
+"""The longest time without a checkpoint when cheap sites race ahead of a hot spot. Prints one line of JSON.
 
     unsaved.py --cores 4 -- --max-unsaved 12
 
-The chain has bond 8, but for one region that jumps to 256 early on and stays there. That is the lab's jump from
-64 to 1,024 with times some twenty times shorter, so the bound on unsaved work should be scaled too. What follows
+The chain has bond 8, but for one region that jumps to 256 early on and stays there. That is like the lab's
+jump from 64 to 1,024 with far shorter times, so the bound on unsaved work should be scaled too. What follows
 `--` goes to `bondchain run`. Equal digests show equal answers.
 """
 
@@ -56,6 +56,8 @@ def main() -> None:
         "longest_gap_s": round(max(later - earlier for earlier, later in pairwise(saved_at)), 1),
         "gates_s": round(result["timing"]["gates_s"], 1),
         "checkpoint_layers": [each["layer"] for each in events if each["event"] == "checkpoint"],
+        "layouts": result["counts"]["layout_epochs"],
+        "kernel_cpu_s": round(result["timing"]["kernel_cpu_s"], 1),
         "digest": result["state_digest"][:8],
     }
     print(json.dumps(row))

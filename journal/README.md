@@ -30,6 +30,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [orders-and-reports.md](orders-and-reports.md) | Orders and reports say everything, every time |
 | [checkpoint-marks.md](checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
+| [unsaved-work.md](unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
+| [retiring-checkpoints.md](retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again; racks |
 | [files-by-content.md](files-by-content.md) | Files belong to machines, and are named by their content |
 | [store-lease.md](store-lease.md) | The leader's lease |
 | [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |

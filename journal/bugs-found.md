@@ -49,3 +49,10 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | Bug | Found by | Regression test |
 |---|---|---|
 | A leader whose date jumped two weeks ahead took every finished run for old, and at once cut its history to 50 events, for good. The date must now say so for a day of the leader's own time | Reading every use of the date, to choose the jumps. The first trial had the bug and missed it: no history was long enough while the clocks were wrong | `test_a_wrong_date_on_the_leader_costs_no_history` in `tests/protocol/test_ledger.py` |
+
+## While adding racks
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| A keeper whose appointment had ended went on fetching for ever, since each of its jobs started the next, and held half of the node's disk threads | Driving a node's state machine by hand | `test_keeper.py`, "not fetched again" |
+| A founding member of the store that was slow to start was told to stop for having no log. By the time that verdict came it had a leader, but it stopped all the same, and gave up its seat to join again. A rack that was lost in those seconds took the quorum along. It now looks again before it stops | The campaign's "lose a rack", seed 41, on a crowded host; the cause is inferred from the logs | `test_etcd_member.py`, "keeps its vote" |

@@ -26,3 +26,6 @@ therefore never has to go back for a point, and points are committed in order, s
 ## The interval
 By default a hundred times the longest write of the last checkpoint, and at least 10 s. Writing, reading back and copying
 together take about three times the write, so that keeps them under 3%, even if none of it were hidden.
+
+Since 0.2 it follows the median of the last three checkpoints, and is at most a third of the bound on unsaved work. See
+[unsaved-work.md](unsaved-work.md), which also adds a fourth option above: a layer behind the fastest site.
