@@ -89,7 +89,7 @@ static void chase(Matrix band, Size column, Size start, Row u) {
     /* The block on the diagonal is kept whole. Only its last column is new since the sweep before. */
     Size last = start + BAND - 1;
     for (Size j = start; j < last; j++) set(at(band, last, j), 0, bar(get(at(band, j, last), 0)));
-    double re[2 * BAND] = {0}, im[2 * BAND] = {0};
+    Real re[2 * BAND] = {0}, im[2 * BAND] = {0};
     Row w = {re, im};
     for (Size j = 0; j < BAND; j++) add_to(2 * BAND, w, get(u, j), at(band, start + j, start));
     add_to(BAND, w, (Complex){-dot(BAND, u, w).re / 2, 0}, u);
@@ -116,5 +116,5 @@ void reduce_in_two_stages(Work *kept, Reduction *r) {
             chase(band, level ? start - BAND : sweep, start, at(bulge_chain(r, level), sweep, sweep));
         set(r->phases, sweep + 1, get(at(band, sweep, sweep + 1), 0));
     }
-    for (Size j = 0; j < n; j++) r->diagonal[j] = *at(band, j, j).re;
+    for (Size j = 0; j < n; j++) r->t.diagonal[j] = *at(band, j, j).re;
 }

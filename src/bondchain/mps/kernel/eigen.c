@@ -1,11 +1,10 @@
 /* The leading eigenpairs of a real tridiagonal matrix, one in each lane: a bracketed secant, then inverse
- * iteration.
+ * iteration. This is a small part of a gate, and always in double precision.
  */
 #include "kernel.h"
 
 #define MAX_SAMPLES 400
 #define GROUP 2                /* Registers that are searched together, to hide each other's latency. */
-#define CLOSE 0x1p-8           /* Vectors whose values are further apart come out orthogonal by themselves. */
 #define RESIDUAL_LIMIT 0x1p-49 /* For each entry. It doubles with every round. */
 #define ROUNDS 7
 
@@ -19,7 +18,7 @@ typedef struct {
 } Sample;
 
 /* The count is that of the sign changes among the leading minors of T - x. Nothing is divided. */
-INLINE void take_samples(const Reduction *t, const double *squares, Sample s[GROUP]) {
+INLINE void take_samples(const Tridiagonal *t, const double *squares, Sample s[GROUP]) {
     Vec minor[GROUP], before[GROUP];
     Bits count[GROUP], exponent[GROUP];
     unrolled (int g = 0; g < GROUP; g++)
@@ -73,7 +72,7 @@ INLINE Bits narrow(Search *s, Sample *sample) {
     return s->is_open &= (Bits)(s->high - s->low > 3 * tolerance);
 }
 
-void find_eigenvalues(Work work, const Reduction *t, Size start, Size stop, double *descending) {
+void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, double *descending) {
     /* Never quite zero, or one zero minor would wipe out all later ones. */
     double *squares = take(&work, t->n);
     for (Size i = 0; i < t->n; i++) squares[i] = MAX(t->off_diagonal[i] * t->off_diagonal[i], 0x1p-120);
@@ -112,7 +111,7 @@ typedef struct {
     double *widths;
 } Filter;
 
-static Filter make_filter(Work *work, const Reduction *t, const double *values, Size count) {
+static Filter make_filter(Work *work, const Tridiagonal *t, const double *values, Size count) {
     Size lanes = ROUND_UP(count, WIDTH);
     Filter f = {.widths = take(work, lanes)};
     f.inverse_pivots = (Matrix){take_row(work, (t->n + 1) * lanes), t->n, lanes, lanes, 1, 1};
@@ -135,7 +134,7 @@ static Filter make_filter(Work *work, const Reduction *t, const double *values, 
 }
 
 /* Reads and writes the real part of `solution`. */
-static void apply_filter(Filter f, const Reduction *t) {
+static void apply_filter(Filter f, const Tridiagonal *t) {
     Matrix x = f.solution;
     for (Size i = 0; i < t->n; i++)
         for (Size c = 0; c < x.columns; c += WIDTH) {
@@ -152,41 +151,7 @@ static void apply_filter(Filter f, const Reduction *t) {
         }
 }
 
-/* One pass of Gram-Schmidt. Returns whether so little cancelled that a second is not needed. */
-static bool project_out(Work work, Matrix rows, const double *values, Size start, Size stop) {
-    Size n = rows.columns, close = values ? start : 0;
-    double *weights = take(&work, stop - start), imaginary = values ? 0 : 1;
-    for (Size j = start; j < stop; j++) weights[j - start] = squared_norm(n, at(rows, j, 0));
-    while (close > 0 && values[close - 1] - values[start] < CLOSE) close--;
-    if (start - close >= 16) {
-        Matrix earlier = block(rows, close, 0, start - close, n);
-        Matrix these = block(rows, start, 0, stop - start, n);
-        Matrix overlaps = take_matrix(&work, earlier.rows, these.rows);
-        multiply(work, overlaps, SET, conjugated(earlier), transposed(these));
-        overlaps.sign = imaginary;
-        multiply(work, these, SUBTRACT, transposed(overlaps), earlier);
-        close = start;
-    }
-    bool is_clean = true;
-    for (Size j = start; j < stop; j++) {
-        Row x = at(rows, j, 0);
-        while (values && values[close] - values[j] >= CLOSE) close++;
-        for (Size i = close; i < j; i++) {
-            Complex overlap = dot(n, at(rows, i, 0), x);
-            add_to(n, x, (Complex){-overlap.re, -overlap.im * imaginary}, at(rows, i, 0));
-        }
-        double weight = squared_norm(n, x);
-        is_clean &= weight > 0.5 * weights[j - start];
-        scale_into(n, x, 1 / sqrt(weight), x);
-    }
-    return is_clean;
-}
-
-bool orthonormalise(Work work, Matrix rows, const double *values, Size start, Size stop) {
-    return project_out(work, rows, values, start, stop) || project_out(work, rows, values, start, stop);
-}
-
-static bool is_eigenvector(const Reduction *t, double value, const double *x, double limit) {
+static bool is_eigenvector(const Tridiagonal *t, double value, const double *x, double limit) {
     const double *d = t->diagonal, *e = t->off_diagonal;
     Size last = t->n - 1;
     if (last == 0) return true;
@@ -207,7 +172,7 @@ static void turn(double *to, Size to_down, const double *source, Size down, Size
         }
 }
 
-static bool find_batch(Work work, const Reduction *t, const double *values, const double *noise, Matrix rows,
+static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *noise, Matrix rows,
                        Size start, Size stop) {
     Filter filter = make_filter(&work, t, values + start, stop - start);
     Matrix x = filter.solution;
@@ -217,7 +182,7 @@ static bool find_batch(Work work, const Reduction *t, const double *values, cons
     for (int round = 0; round < ROUNDS; round++) {
         apply_filter(filter, t);
         turn(at(rows, start, 0).re, rows.down, x.first.re, x.down, t->n, stop - start);
-        bool is_done = orthonormalise(work, rows, values, start, stop);
+        bool is_done = orthonormalise(work, rows, values, t->close, start, stop);
         for (Size j = start; j < stop && is_done; j++)
             is_done = is_eigenvector(t, values[j], at(rows, j, 0).re, RESIDUAL_LIMIT * (1 << round));
         if (is_done) return true;
@@ -226,11 +191,13 @@ static bool find_batch(Work work, const Reduction *t, const double *values, cons
     return false;
 }
 
-/* Each of `real_rows` gets n doubles: half in its real part, and half in the imaginary part that follows. So
- * the routines for complex rows serve, as the overlap of two vectors is the real part of their rows' overlap.
- */
-bool find_eigenvectors(Work work, const Reduction *t, const double *values, Matrix real_rows) {
-    Size count = real_rows.rows, batch = t->n < 512 ? 16 : 32;
+/* A vector is treated as a complex row, whose real part is its first half and whose imaginary part is the
+ * rest. So the routines for complex rows serve: the overlap of two vectors is the real part of their rows'. */
+bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, double *rows,
+                       Size down) {
+    Size half = DIVIDE_UP(t->n, 2), batch = t->n < 512 ? 16 : 32;
+    Matrix real_rows = {{rows, rows + half}, count, half, down, 1, 1};
+    for (Size j = 0; j < count; j++) rows[j * down + 2 * half - 1] = 0; /* Padding, if n is odd. */
     double *noise = take(&work, t->n + count + LANES);
     uint64_t state = 1;
     for (Size i = 0; i < t->n + count + LANES; i++) {

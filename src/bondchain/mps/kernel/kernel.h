@@ -5,6 +5,13 @@
 
 #include "vector.h"
 
+/* Marks a function that exists once for each precision. single.c keeps its copies to itself. */
+#if IS_SINGLE
+#define TWIN static __attribute__((unused))
+#else
+#define TWIN
+#endif
+
 /* ---- work.c: memory and threads ---- */
 
 /* Scratch memory and helper threads. It is passed by value, so what a function takes is free on return. */
@@ -20,33 +27,34 @@ double end_work(Work work);                               /* Returns the helpers
 void share(Work work, Size count, Task *task, void *job); /* Tasks run in any order, on any thread. */
 double thread_cpu_s(void);
 
-INLINE double *take(Work *work, Size count) {
+INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;
-    work->next += ROUND_UP(count, LANES);
+    work->next += ROUND_UP(count, 8); /* Whole cache lines. */
     if (work->next > work->end) abort(); /* The bound given to begin_work is wrong: our bug. */
     return start;
 }
+INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, DIVIDE_UP(count, LANES) * 8); }
 INLINE Row take_row(Work *work, Size count) {
-    double *re = take(work, count);
+    Real *re = take(work, count);
     return (Row){re, take(work, count)};
 }
 
 /* ---- product.c: matrices ---- */
 
-/* A view: entry (i, j) lies `i * down + j * across` doubles in, and its imaginary part counts `sign` times.
+/* A view: entry (i, j) lies `i * down + j * across` reals in, and its imaginary part counts `sign` times.
  */
 typedef struct {
     Row first;
     Size rows, columns, down, across;
-    double sign;
+    Real sign;
 } Matrix;
 
 INLINE Matrix take_matrix(Work *work, Size rows, Size columns) {
     Size down = ROUND_UP(columns, LANES) | LANES; /* An odd number of cache lines: rows share no sets. */
     return (Matrix){take_row(work, rows * down), rows, columns, down, 1, 1};
 }
-INLINE Matrix interleaved(const double *data, Size rows, Size columns) {
-    return (Matrix){{(double *)data, (double *)data + 1}, rows, columns, 2 * columns, 2, 1};
+INLINE Matrix interleaved(const Real *data, Size rows, Size columns) {
+    return (Matrix){{(Real *)data, (Real *)data + 1}, rows, columns, 2 * columns, 2, 1};
 }
 INLINE Row at(Matrix m, Size i, Size j) { return from(m.first, i * m.down + j * m.across); }
 INLINE Matrix block(Matrix m, Size i, Size j, Size rows, Size columns) {
@@ -58,9 +66,27 @@ INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
 enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4 }; /* With UPPER, what is below the diagonal is undefined. */
 
-void multiply(Work work, Matrix c, int how, Matrix a, Matrix b);            /* `c` must have across = 1. */
-void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights); /* The upper half of a† W a. */
-void copy(Work work, Matrix to, double factor, Matrix source);
+TWIN void multiply(Work work, Matrix c, int how, Matrix a, Matrix b); /* `c` must have across = 1. */
+TWIN void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights); /* The upper half of a†Wa. */
+TWIN void copy(Work work, Matrix to, Real factor, Matrix source);
+
+/* ---- orthogonal.c ---- */
+
+/* Make rows start..stop orthonormal, and orthogonal to those before. With `values`, they are real
+ * eigenvectors, and only those whose values are `close` need to be compared. */
+TWIN bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start, Size stop);
+
+/* ---- eigen.c: the real tridiagonal eigenproblem. T's norm must be at most 1, and not far below. ---- */
+
+typedef struct {
+    Size n;
+    double *diagonal, *off_diagonal; /* Entry i of the second joins i - 1 and i; entries 0 and n are 0. */
+    double close; /* Vectors whose values are further apart come out orthogonal enough by themselves. */
+} Tridiagonal;
+
+void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, double *descending);
+bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, double *rows,
+                       Size down);
 
 /* ---- tridiagonal.c and band.c: from a Hermitian matrix to a real tridiagonal one, and back ---- */
 
@@ -69,8 +95,7 @@ void copy(Work work, Matrix to, double factor, Matrix source);
 /* H = Q T Q†. Q is a product of reflectors 1 - u u†, with |u|² = 2, and of a diagonal of phases. */
 typedef struct {
     Size n;
-    double *diagonal,
-        *off_diagonal; /* Of T. Entry i of the second joins i - 1 and i; entries 0 and n are 0. */
+    Tridiagonal t;
     Row phases;
     Matrix reflectors; /* One in each row j, from column j + band on. */
     Size band;         /* 1, or BAND if the reduction took two stages. */
@@ -78,20 +103,11 @@ typedef struct {
 } Reduction;
 
 /* Row j of `h` holds column j of H, from the diagonal on. It is overwritten. */
-Reduction tridiagonalise(Work *work, Matrix h);
-void reduce_in_two_stages(Work *work, Reduction *reduction);
-Matrix bulge_chain(const Reduction *reduction, Size level);
-Complex make_reflector(Size n, Row x);
-void transform_back(Work work, const Reduction *reduction, Matrix real_rows, Matrix columns);
-
-/* ---- eigen.c: the real tridiagonal eigenproblem. T's norm must be at most 1, and not far below. ---- */
-
-void find_eigenvalues(Work work, const Reduction *t, Size start, Size stop, double *descending);
-bool find_eigenvectors(Work work, const Reduction *t, const double *values, Matrix real_rows);
-
-/* Make rows start..stop orthonormal, and orthogonal to those before. With `values`, they are real
- * eigenvectors. */
-bool orthonormalise(Work work, Matrix rows, const double *values, Size start, Size stop);
+TWIN Reduction tridiagonalise(Work *work, Matrix h);
+TWIN void reduce_in_two_stages(Work *work, Reduction *reduction);
+TWIN Matrix bulge_chain(const Reduction *reduction, Size level);
+TWIN Complex make_reflector(Size n, Row x);
+TWIN void transform_back(Work work, const Reduction *reduction, const Real *rows, Size down, Matrix columns);
 
 /* ---- split.c ---- */
 

@@ -6,7 +6,7 @@
 #include "kernel.h"
 
 #define DEPTH 128
-#define TILE_ROWS (WIDTH == 4 ? 6 : 8) /* A tile fills the registers. */
+#define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
 #define TILE_COLUMNS (2 * WIDTH)
 #define TASK_ROWS 384
 #define TASK_COLUMNS 128 /* DEPTH rows of these, packed, stay in the second-level cache. */
@@ -20,10 +20,10 @@ typedef struct {
 
 typedef struct {
     Matrix to, source;
-    double factor;
+    Real factor;
 } Copy;
 
-/* Up to WIDTH numbers that lie `step` doubles apart. */
+/* Up to WIDTH numbers that lie `step` reals apart. */
 INLINE Pack gather(Row x, Size step, Size count) {
     if (step == 1) return load_until(x, 0, count);
     Pack z = {0};
@@ -58,7 +58,7 @@ INLINE Pack gather(Row x, Size step, Size count) {
         }
 
 /* Write a number's two parts and their sum to three planes. */
-INLINE void put(double *out, Size plane, Pack z, double weight, double sign) {
+INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
     Vec re = z.re * weight, im = z.im * (weight * sign);
     VEC(out) = re, VEC(out + plane) = im, VEC(out + 2 * plane) = re + im;
 }
@@ -67,12 +67,12 @@ INLINE void put(double *out, Size plane, Pack z, double weight, double sign) {
     put(out + (j) / width * 3 * plane + (i)*width + (j) % width, plane, z, weights ? weights[i] : 1, m.sign)
 
 /* Cut `m` into panels of `width` columns, a power of two, each laid out as [plane][row][column]. */
-INLINE void pack(double *out, Matrix m, size_t width, Size plane, const double *weights) {
+INLINE void pack(Real *out, Matrix m, size_t width, Size plane, const double *weights) {
     FOR_EACH_PACK(m, PUT);
 }
 
-INLINE void real_tile(Vec out[TILE_ROWS][2], Size depth, const double *a, Size down, Size across,
-                      const double *b) {
+INLINE void real_tile(Vec out[TILE_ROWS][2], Size depth, const Real *a, Size down, Size across,
+                      const Real *b) {
     Vec sums[TILE_ROWS][2];
     unrolled (int i = 0; i < TILE_ROWS; i++) sums[i][0] = sums[i][1] = (Vec){0};
     _Pragma("GCC unroll 2") for (Size k = 0; k < depth; k++, a += across, b += TILE_COLUMNS) {
@@ -100,7 +100,7 @@ INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3]
 }
 
 /* Up to TILE_ROWS rows of `c`, from column `start` on. Whatever a tile reads beyond the edges is dropped. */
-static void multiply_rows(Matrix c, Size start, int how, Matrix a, double *packed_a, const double *packed_b) {
+static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b) {
     Size depth = a.columns;
     bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
     Size plane = LANES * (by_rows ? DEPTH : depth);
@@ -116,7 +116,7 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, double *packe
             for (Size v = 0; v < TILE_COLUMNS; v += LANES)
                 __builtin_prefetch(at(tile, i, v).re, 1, 2), __builtin_prefetch(at(tile, i, v).im, 1, 2);
         for (int p = 0; p < 3; p++) {
-            const double *b = packed_b + (3 * j + p * TILE_COLUMNS) * depth;
+            const Real *b = packed_b + (3 * j + p * TILE_COLUMNS) * depth;
             if (by_rows)
                 real_tile(planes[p], depth, packed_a + p * plane, DEPTH, 1, b);
             else
@@ -135,7 +135,7 @@ static void product_task(Work work, void *job, Size index) {
     Size top = index / across * p->task_rows, left = (across - 1 - index % across) * TASK_COLUMNS;
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->task_rows, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
-    double *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
+    Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
@@ -184,6 +184,6 @@ static void copy_task(Work work, void *job, Size index) {
     FOR_EACH_PACK(m, COPY);
 }
 
-void copy(Work work, Matrix to, double factor, Matrix source) {
+void copy(Work work, Matrix to, Real factor, Matrix source) {
     share(work, DIVIDE_UP(to.rows, COPY_ROWS), copy_task, &(Copy){to, source, factor});
 }

@@ -12,7 +12,7 @@ Gesvd *zgesvd;
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
 static bool weights_by_gram(Work *work, Split *s, Matrix gram) {
     Size n = gram.rows, known = n <= 16 ? n : MIN(n, s->count);
-    Reduction t = s->reduction = tridiagonalise(work, gram);
+    Tridiagonal t = (s->reduction = tridiagonalise(work, gram)).t;
     double bound = 0, total = 0, *values = s->eigenvalues = take(work, n);
     for (Size i = 0; i < n; i++)
         bound = MAX(bound, t.diagonal[i] + t.off_diagonal[i] + t.off_diagonal[i + 1]);
@@ -39,12 +39,10 @@ static bool weights_by_gram(Work *work, Split *s, Matrix gram) {
 
 /* Find only those eigenvectors that are kept. */
 static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
-    Size n = vectors.rows, kept = vectors.columns, half = DIVIDE_UP(n, 2), down = ROUND_UP(n, LANES) | LANES;
-    double *reals = take(&work, kept * down);
-    Matrix real_rows = {{reals, reals + half}, kept, half, down, 1, 1};
-    for (Size j = 0; j < kept; j++) reals[j * down + 2 * half - 1] = 0; /* Padding, if n is odd. */
-    if (!find_eigenvectors(work, &s->reduction, s->eigenvalues, real_rows)) return false;
-    transform_back(work, &s->reduction, real_rows, vectors);
+    Size n = vectors.rows, kept = vectors.columns, down = ROUND_UP(n, LANES) | LANES;
+    double *rows = take_doubles(&work, kept * down);
+    if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, kept, rows, down)) return false;
+    transform_back(work, &s->reduction, rows, down, vectors);
     return true;
 }
 
@@ -56,7 +54,7 @@ static bool vectors_of_wide(Work work, const Split *s) {
     Matrix rows = take_matrix(&work, kept, s->wide.columns);
     multiply(work, rows, SET, transposed(other), s->wide);
     for (Size start = 0; start < kept; start += 32)
-        if (!orthonormalise(work, rows, NULL, start, MIN(start + 32, kept))) return false;
+        if (!orthonormalise(work, rows, NULL, 0, start, MIN(start + 32, kept))) return false;
     copy(work, s->vectors, 1, transposed(rows));
     return true;
 }

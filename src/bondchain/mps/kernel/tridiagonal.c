@@ -5,15 +5,19 @@
 #define BLOCKS_FROM 350      /* From here on, a strip of vectors overflows the first-level cache. */
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
+#define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
+#define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Lifts the squares of small entries clear of a float's underflow. */
+#define LEAST_SQUARE (IS_SINGLE ? 1e-20 : 1e-200)
+#define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
 
 /* Overwrite x with the u for which (1 - u u†) x is zero below its first entry, and return that entry. */
 Complex make_reflector(Size n, Row x) {
-    double weight = squared_norm(n, x);
-    if (weight < 1e-200) return clear(n, x), (Complex){0, 0};
+    Real weight = squared_norm(n, x);
+    if (weight < LEAST_SQUARE) return clear(n, x), (Complex){0, 0};
     Complex first = get(x, 0);
-    double norm = sqrt(weight), size = sqrt(times(bar(first), first).re);
-    Complex phase = size > 1e-125 ? scaled(first, 1 / size) : (Complex){1, 0};
-    double factor = 1 / sqrt(norm * (norm + size));
+    Real norm = sqrt(weight), size = sqrt(times(bar(first), first).re);
+    Complex phase = size > LEAST_SIZE ? scaled(first, 1 / size) : (Complex){1, 0};
+    Real factor = 1 / sqrt(norm * (norm + size));
     scale_into(n, x, factor, x);
     set(x, 0, scaled(phase, (size + norm) * factor));
     return scaled(phase, -norm);
@@ -23,7 +27,7 @@ Complex make_reflector(Size n, Row x) {
  * down. */
 typedef struct {
     struct {
-        double re[LANES], im[LANES];
+        Real re[LANES], im[LANES];
     } columns[LANES];
 } Tile;
 
@@ -47,7 +51,7 @@ INLINE void sweep_tile(Tile *tile, Size i, Row v, Row w, Row u, Row y, Pack mirr
 }
 
 /* Add the LANES strands of each of LANES numbers to `sums`, by adding neighbours three times over. */
-INLINE void add_strands(double *sums, Vec strands[LANES * PARTS]) {
+INLINE void add_strands(Real *sums, Vec strands[LANES * PARTS]) {
     unrolled (int count = LANES * PARTS / 2; count >= PARTS; count /= 2)
         unrolled (int i = 0; i < count; i++)
             strands[i] = evens(strands[2 * i], strands[2 * i + 1]) + odds(strands[2 * i], strands[2 * i + 1]);
@@ -84,7 +88,7 @@ static void fill_tiles(Tile *tiles, Size count, Matrix h) {
  * waits for the next reflector, which needs only one column of it, and both are done in one pass. */
 static void reduce_in_one_stage(Work work, Reduction *r) {
     Size n = r->n, padded = ROUND_UP(n, LANES), count = padded / LANES;
-    Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(double));
+    Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
     Row v = take_row(&work, padded), w = take_row(&work, padded), y = take_row(&work, padded);
     fill_tiles(tiles, count, r->reflectors);
     clear(padded, v), clear(padded, w);
@@ -99,7 +103,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
             store(u, i, minus_bar(minus_bar(h, wj, load(v, i)), vj, load(w, i)));
             store(y, i, (Pack){0});
         }
-        r->diagonal[j] = u.re[j];
+        r->t.diagonal[j] = u.re[j];
         if (j == n - 1) return;
         for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
         set(r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
@@ -109,7 +113,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
             Size t = j % 2 ? step : first + count - 1 - step, i = t * LANES; /* To and fro, for the cache. */
             sweep_panel(panel_of(tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
         }
-        double half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
+        Real half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
         add_to(padded - corner, from(y, corner), (Complex){-half, 0}, from(u, corner));
         Row spare = w;
         v = u, w = y, y = spare;
@@ -118,8 +122,9 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
 
 Reduction tridiagonalise(Work *work, Matrix h) {
     Size n = h.rows;
-    Reduction r = {.n = n, .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
-    r.diagonal = take(work, n), r.off_diagonal = take(work, n + 1), r.phases = take_row(work, n);
+    Tridiagonal t = {n, take_doubles(work, n), take_doubles(work, n + 1), .close = CLOSE};
+    Reduction r = {n, t, take_row(work, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
+    for (Size j = 0; IS_SINGLE && j < n; j++) scale_into(n - j, at(h, j, j), SCALE, at(h, j, j));
     if (r.band == 1)
         reduce_in_one_stage(*work, &r);
     else
@@ -127,10 +132,11 @@ Reduction tridiagonalise(Work *work, Matrix h) {
 
     /* So far `phases` holds the complex off-diagonal. */
     set(r.phases, 0, (Complex){1, 0});
-    r.off_diagonal[0] = r.off_diagonal[n] = 0;
+    t.diagonal[0] /= SCALE, t.off_diagonal[0] = t.off_diagonal[n] = 0;
     for (Size i = 1; i < n; i++) {
         Complex turned = times(get(r.phases, i - 1), get(r.phases, i));
-        double size = r.off_diagonal[i] = sqrt(times(bar(turned), turned).re);
+        Real size = sqrt(times(bar(turned), turned).re);
+        t.diagonal[i] /= SCALE, t.off_diagonal[i] = size / SCALE;
         set(r.phases, i, size > 0 ? scaled(turned, 1 / size) : (Complex){1, 0});
     }
     return r;
@@ -156,7 +162,9 @@ static void reflect_strip(Pack *strip, Matrix chain, Size length) {
 
 typedef struct {
     const Reduction *reduction;
-    Matrix real_rows, columns;
+    const Real *rows; /* The real eigenvectors, `down` apart. */
+    Size down;
+    Matrix columns;
 } Strips;
 
 /* Turn STRIP_COLUMNS real eigenvectors into strips, one in each lane, and apply what goes by chains. */
@@ -169,7 +177,7 @@ static void strip_task(Work work, void *job, Size index) {
     for (Size v = 0, first = left; v < count; v++, first += WIDTH)
         for (Size i = 0; i < n; i += WIDTH) {
             Vec x[WIDTH];
-            load_turned(x, at(s.real_rows, first, i).re, s.real_rows.down, s.real_rows.rows - first, n - i);
+            load_turned(x, s.rows + first * s.down + i, s.down, s.columns.columns - first, n - i);
             unrolled (int k = 0; k < WIDTH; k++)
                 if (i + k < n)
                     strips[v * n + i + k] = (Pack){x[k] * r->phases.re[i + k], x[k] * r->phases.im[i + k]};
@@ -236,8 +244,8 @@ static void blocks_task(Work work, void *job, Size index) {
     }
 }
 
-void transform_back(Work work, const Reduction *r, Matrix real_rows, Matrix columns) {
-    share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &(Strips){r, real_rows, columns});
+void transform_back(Work work, const Reduction *r, const Real *rows, Size down, Matrix columns) {
+    share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &(Strips){r, rows, down, columns});
     if (r->n < BLOCKS_FROM) return;
     Blocks blocks = {r, take_matrix(&work, r->n - r->band, block_size(r)), columns};
     share(work, DIVIDE_UP(blocks.mutual.rows, block_size(r)), mutual_task, &blocks);

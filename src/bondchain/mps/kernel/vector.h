@@ -2,6 +2,8 @@
  *
  * Three rules keep them the same: the compiler fuses nothing by itself, `fused` does; a register's lanes
  * mostly hold unrelated numbers; and a sum along a row always runs in LANES strands, whatever WIDTH is.
+ *
+ * `Real` is double, except in single.c, which compiles the arithmetic a second time with float.
  */
 #pragma once
 
@@ -11,15 +13,27 @@
 #include <stdint.h>
 #include <string.h>
 
-#if defined(__AVX512F__)
-#define WIDTH 8
-#elif defined(__AVX2__)
-#define WIDTH 4
+#ifdef IS_SINGLE
+typedef float Real;
+typedef uint32_t Word;
+#define LANES 16 /* A cache line. */
+#define INTRINSIC(name) name##_ps
 #else
-#define WIDTH 2
-#endif
+#define IS_SINGLE 0
+typedef double Real;
+typedef uint64_t Word;
 #define LANES 8
-#define PARTS (LANES / WIDTH)
+#define INTRINSIC(name) name##_pd
+#endif
+
+#if defined(__AVX512F__)
+#define PARTS 1 /* How many registers hold LANES numbers. */
+#elif defined(__AVX2__)
+#define PARTS 2
+#else
+#define PARTS 4
+#endif
+#define WIDTH (LANES / PARTS)
 
 #if defined(__x86_64__)
 #include <immintrin.h>
@@ -37,11 +51,11 @@
 #define ROUND_UP(a, step) (DIVIDE_UP(a, step) * (step))
 
 typedef ptrdiff_t Size;
-typedef double Vec __attribute__((vector_size(8 * WIDTH), aligned(8)));
-typedef uint64_t Bits __attribute__((vector_size(8 * WIDTH)));
+typedef Real Vec __attribute__((vector_size(64 / PARTS), aligned(sizeof(Real))));
+typedef Word Bits __attribute__((vector_size(64 / PARTS)));
 
 typedef struct {
-    double re, im;
+    Real re, im;
 } Complex;
 
 /* WIDTH complex numbers. */
@@ -51,14 +65,14 @@ typedef struct {
 
 /* The parts lie apart, so that no product needs a shuffle. */
 typedef struct {
-    double *re, *im;
+    Real *re, *im;
 } Row;
 
 #define VEC(pointer) (*(Vec *)(pointer))
 
-INLINE Vec splat(double x) {
+INLINE Vec splat(Real x) {
     Vec lanes = x - (Vec){0};
-#if WIDTH > 2 && !defined(__clang__)
+#if PARTS < 4 && !defined(__clang__)
     /* Or GCC would negate the number and spread it again, though `fused` negates for free. */
     __asm__("" : "+v"(lanes));
 #endif
@@ -71,7 +85,10 @@ INLINE Vec splat(double x) {
 #else
 #define SHUFFLE(a, b, lanes) __builtin_shuffle(a, b, (Bits){lanes})
 #endif
-#if WIDTH == 8
+#if WIDTH == 16
+#define EACH_LANE(f)                                                                                         \
+    f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7), f(8), f(9), f(10), f(11), f(12), f(13), f(14), f(15)
+#elif WIDTH == 8
 #define EACH_LANE(f) f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7)
 #elif WIDTH == 4
 #define EACH_LANE(f) f(0), f(1), f(2), f(3)
@@ -89,10 +106,12 @@ INLINE Vec zip_high(Vec a, Vec b) { return SHUFFLE(a, b, EACH_LANE(HIGH)); }
 
 /* a * b + c, rounded once. A processor that cannot do that gets other bits, and so another fingerprint. */
 INLINE Vec fused(Vec a, Vec b, Vec c) {
-#if WIDTH == 8
-    return _mm512_fmadd_pd(a, b, c);
-#elif WIDTH == 4
-    return _mm256_fmadd_pd(a, b, c);
+#if PARTS == 1
+    return INTRINSIC(_mm512_fmadd)(a, b, c);
+#elif PARTS == 2
+    return INTRINSIC(_mm256_fmadd)(a, b, c);
+#elif defined(__aarch64__) && IS_SINGLE
+    return vfmaq_f32(c, a, b);
 #elif defined(__aarch64__)
     return vfmaq_f64(c, a, b);
 #else
@@ -101,19 +120,19 @@ INLINE Vec fused(Vec a, Vec b, Vec c) {
 }
 
 /* Load or store only the first `count` lanes, which may be none or all. The others read as zero. */
-#if WIDTH == 8
-INLINE __mmask8 first_lanes(Size count) { return (1 << MAX(0, MIN(count, 8))) - 1; }
-INLINE Vec load_some(const double *p, Size count) { return _mm512_maskz_loadu_pd(first_lanes(count), p); }
-INLINE void store_some(double *p, Vec x, Size count) { _mm512_mask_storeu_pd(p, first_lanes(count), x); }
+#if PARTS == 1
+INLINE unsigned first_lanes(Size count) { return (1 << MAX(0, MIN(count, WIDTH))) - 1; }
+INLINE Vec load_some(const Real *p, Size n) { return INTRINSIC(_mm512_maskz_loadu)(first_lanes(n), p); }
+INLINE void store_some(Real *p, Vec x, Size n) { INTRINSIC(_mm512_mask_storeu)(p, first_lanes(n), x); }
 #else
-INLINE Vec load_some(const double *p, Size count) {
+INLINE Vec load_some(const Real *p, Size count) {
     if (count >= WIDTH) return VEC(p);
     Vec x = {0};
     unrolled (int i = 0; i < WIDTH - 1; i++)
         if (i < count) x[i] = p[i];
     return x;
 }
-INLINE void store_some(double *p, Vec x, Size count) {
+INLINE void store_some(Real *p, Vec x, Size count) {
     if (count >= WIDTH)
         VEC(p) = x;
     else
@@ -122,8 +141,8 @@ INLINE void store_some(double *p, Vec x, Size count) {
 }
 #endif
 
-/* Read up to WIDTH rows of up to WIDTH numbers, `down` doubles apart, into one register for each column. */
-INLINE void load_turned(Vec out[WIDTH], const double *p, Size down, Size rows, Size columns) {
+/* Read up to WIDTH rows of up to WIDTH numbers, `down` reals apart, into one register for each column. */
+INLINE void load_turned(Vec out[WIDTH], const Real *p, Size down, Size rows, Size columns) {
     unrolled (int i = 0; i < WIDTH; i++) out[i] = load_some(p + i * down, i < rows ? columns : 0);
     unrolled (int round = 1; round < WIDTH; round *= 2) {
         Vec in[WIDTH];
@@ -137,7 +156,7 @@ INLINE Row from(Row x, Size i) { return (Row){x.re + i, x.im + i}; }
 INLINE Complex get(Row x, Size i) { return (Complex){x.re[i], x.im[i]}; }
 INLINE void set(Row x, Size i, Complex z) { x.re[i] = z.re, x.im[i] = z.im; }
 INLINE Complex bar(Complex z) { return (Complex){z.re, -z.im}; }
-INLINE Complex scaled(Complex z, double factor) { return (Complex){z.re * factor, z.im * factor}; }
+INLINE Complex scaled(Complex z, Real factor) { return (Complex){z.re * factor, z.im * factor}; }
 
 INLINE Pack spread(Complex z) { return (Pack){splat(z.re), splat(z.im)}; }
 INLINE Pack load(Row x, Size i) { return (Pack){VEC(x.re + i), VEC(x.im + i)}; }
@@ -162,10 +181,10 @@ INLINE Complex times(Complex a, Complex b) {
     return (Complex){z.re[0], z.im[0]};
 }
 
-INLINE void clear(Size n, Row x) { memset(x.re, 0, n * sizeof(double)), memset(x.im, 0, n * sizeof(double)); }
+INLINE void clear(Size n, Row x) { memset(x.re, 0, n * sizeof(Real)), memset(x.im, 0, n * sizeof(Real)); }
 
 /* y = factor x */
-INLINE void scale_into(Size n, Row y, double factor, Row x) {
+INLINE void scale_into(Size n, Row y, Real factor, Row x) {
     Size i = 0;
     for (; i + WIDTH <= n; i += WIDTH) store(y, i, (Pack){VEC(x.re + i) * factor, VEC(x.im + i) * factor});
     if (i < n) {
@@ -192,11 +211,13 @@ INLINE Complex dot(Size n, Row x, Row y) {
     if (i < n)
         unrolled (int p = 0; p < PARTS; p++)
             sums[p] = plus_bar(sums[p], load_until(x, i + p * WIDTH, n), load_until(y, i + p * WIDTH, n));
-#define STRAND(part, i) sums[(i) / WIDTH].part[(i) % WIDTH]
-#define TOTAL(part)                                                                                          \
-    (((STRAND(part, 0) + STRAND(part, 4)) + (STRAND(part, 2) + STRAND(part, 6))) +                           \
-     ((STRAND(part, 1) + STRAND(part, 5)) + (STRAND(part, 3) + STRAND(part, 7))))
-    return (Complex){TOTAL(re), TOTAL(im)};
+
+    /* Fold the upper half of the strands onto the lower, until one is left. */
+    unrolled (int half = PARTS / 2; half > 0; half /= 2)
+        unrolled (int p = 0; p < half; p++) sums[p].re += sums[p + half].re, sums[p].im += sums[p + half].im;
+    Vec both = zip_low(sums->re, sums->im) + zip_high(sums->re, sums->im);
+    unrolled (int left = WIDTH / 2; left > 1; left /= 2) both = zip_low(both, both) + zip_high(both, both);
+    return (Complex){both[0], both[WIDTH / 2]};
 }
 
-INLINE double squared_norm(Size n, Row x) { return dot(n, x, x).re; }
+INLINE Real squared_norm(Size n, Row x) { return dot(n, x, x).re; }

@@ -1,0 +1,37 @@
+/* Gram-Schmidt, for a batch of rows at a time, so that most of it is matrix products. */
+#include "kernel.h"
+
+/* One pass of Gram-Schmidt. Returns whether so little cancelled that a second is not needed. */
+static bool project_out(Work work, Matrix rows, const double *values, double close, Size start, Size stop) {
+    Size n = rows.columns, near = values ? start : 0;
+    Real *weights = take(&work, stop - start), imaginary = values ? 0 : 1;
+    for (Size j = start; j < stop; j++) weights[j - start] = squared_norm(n, at(rows, j, 0));
+    while (near > 0 && values[near - 1] - values[start] < close) near--;
+    if (start - near >= 16) {
+        Matrix earlier = block(rows, near, 0, start - near, n);
+        Matrix these = block(rows, start, 0, stop - start, n);
+        Matrix overlaps = take_matrix(&work, earlier.rows, these.rows);
+        multiply(work, overlaps, SET, conjugated(earlier), transposed(these));
+        overlaps.sign = imaginary;
+        multiply(work, these, SUBTRACT, transposed(overlaps), earlier);
+        near = start;
+    }
+    bool is_clean = true;
+    for (Size j = start; j < stop; j++) {
+        Row x = at(rows, j, 0);
+        while (values && values[near] - values[j] >= close) near++;
+        for (Size i = near; i < j; i++) {
+            Complex overlap = dot(n, at(rows, i, 0), x);
+            add_to(n, x, (Complex){-overlap.re, -overlap.im * imaginary}, at(rows, i, 0));
+        }
+        Real weight = squared_norm(n, x);
+        is_clean &= weight > 0.5 * weights[j - start];
+        scale_into(n, x, 1 / sqrt(weight), x);
+    }
+    return is_clean;
+}
+
+bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start, Size stop) {
+    return project_out(work, rows, values, close, start, stop) ||
+           project_out(work, rows, values, close, start, stop);
+}
