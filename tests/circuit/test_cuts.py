@@ -141,3 +141,8 @@ def test_too_many_points_are_refused_with_a_spacing_that_works():
     text = "qreg q[3];" + "cx q[0],q[1]; cx q[1],q[2];" * 5000
     assert "read every 3 layers or more" in refusal(text, every_layers=2)
     assert len(compiled(text, every_layers=3).header.barrier_layers) == 3333
+
+
+@pytest.mark.parametrize("every_layers", [-1, 0, 2**64])
+def test_a_spacing_that_makes_no_sense_is_refused(every_layers):
+    assert "cannot read every" in refusal(step("keo"), every_layers=every_layers)

@@ -66,7 +66,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     del data, pieces  # With millions of different gates, each copy is a gigabyte.
 
     site_count = max(2, qubit_count)
-    if options.every_layers and options.every_layers > 0:  # Whoever reads the program refuses the others.
+    if options.every_layers is not None:
         operations = cut_every(options.every_layers, operations, site_count)
     operations = fuse(operations, site_count)
     operations, swap_count = route(operations, site_count)

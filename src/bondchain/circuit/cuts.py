@@ -27,6 +27,8 @@ def cut_every(layer_count: int, operations: Operations, qubit_count: int) -> Ope
     the circuit shows which: if the gates that follow its last layer also follow this one, the cut comes after
     them. Otherwise it comes straight after the layer.
     """
+    if not 0 < layer_count < 2**63:
+        raise Refusal(f"cannot read every {layer_count} layers.", "choose a number of 1 or more.")
     ends = np.frombuffer(_loops.layer_ends(operations.rows, qubit_count), np.int64)
     if len(ends) <= layer_count:
         return operations
