@@ -18,6 +18,7 @@ from tests.faults import losses, namespaces, record
 from tests.faults.check import Trial, audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
 from tests.faults.nemesis import CONTROL, NODE_PORTS, RECOVER_WITHIN_S, Nemesis
+from tests.faults.scene import Traps
 
 MACHINES = ("c0", "c1", "c2", "m0", "m1", "m2", "m3")
 RACKS = {"a": ["c0", "m0", "m1"], "b": ["c1", "m2"], "c": ["c2", "m3"]}  # For the clusters of odd seeds.
@@ -28,14 +29,15 @@ CORES_PER_CLUSTER = 2
 def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> None:
     def launcher(machine: str) -> list[str]:
         """Real machines would not share cores, so the nodes give way to the coordinators."""
-        return [*namespaces.inside(machine), *["nice"] * machine.startswith("m")]
+        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm"]
+        return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else [])]
 
     def tool(name: str, *arguments: object) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
             [sys.executable, "-m", f"tests.faults.{name}", folder / "record", *map(str, arguments)]
         )
 
-    network = namespaces.Network(MACHINES)
+    network, traps = namespaces.Network(MACHINES), Traps(folder / "traps")
     cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:
@@ -45,7 +47,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
     access = ["--servers", ",".join(cluster.servers), "--token-file", folder / "keys" / "operator.token"]
     load = tool("load", *access, "--ca", cluster.ca, "--seed", seed)
     try:
-        Nemesis(cluster, network, seed).campaign(fault_count, only)
+        Nemesis(cluster, network, traps, seed).campaign(fault_count, only)
         load.terminate()
         load.wait()
         cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)

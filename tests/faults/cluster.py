@@ -157,6 +157,8 @@ class Cluster:
             for text in log.read_text(errors="replace").splitlines():
                 if "Traceback" in text:
                     message = json.loads(text)["message"] if text.endswith("}") else text
+                    if message.endswith("ArithmeticError: inflicted by a trap") and " failed: " in text:
+                        continue  # The node logged a task's exception, and lives.
                     found.append(f"{log.stem} crashed: {message[-1500:]}")
         return found
 

@@ -37,6 +37,10 @@ class Job(NamedTuple):
         return "\n".join(workloads.statements(self.workload, self.qubits, self.layers, self.seed)) + "\n"
 
 
+# The trap "harmful gate" knows this circuit by its width, which no other has.
+HARMFUL_JOB = Job("lab", qubits=13, layers=50, max_bond=8)
+
+
 class Reference(NamedTuple):
     result: dict[str, Any]
     sites: dict[int, list[str]]  # Each site's digest, at each gate index where a layer begins.

@@ -2,6 +2,7 @@
 
 import os
 import random
+import resource
 import shutil
 import signal
 import ssl
@@ -12,12 +13,15 @@ from functools import partial
 from pathlib import Path
 
 import httpx
+import psutil
 
 from tests.faults import namespaces
-from tests.faults.caller import UNSETTLED
+from tests.faults.caller import UNSETTLED, Caller
 from tests.faults.cluster import Cluster, wait_for
+from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.namespaces import Network
-from tests.faults.record import Line
+from tests.faults.record import Line, Record
+from tests.faults.scene import Traps
 
 COORDINATOR_PORT, STORE_PORT, NODE_PORTS = 7400, 7402, (7500, 7502)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
@@ -29,9 +33,11 @@ Harm = Iterator[None]
 
 
 class Nemesis:
-    def __init__(self, cluster: Cluster, network: Network, seed: int) -> None:
+    def __init__(self, cluster: Cluster, network: Network, traps: Traps, seed: int) -> None:
         self._cluster, self._network, self._random = cluster, network, random.Random(seed)
-        self._operator = cluster.operator()
+        self._operator, self._traps = cluster.operator(), traps
+        own_record = Record(cluster.folder / "harmful", "driver")  # The checker allows no run to fail.
+        self._poisoner = Caller("operator", cluster.servers, cluster.token, cluster.ca, own_record)
         self._leader = cluster.coordinators[0]
         self._damages: list[str] = []
         self._full: set[Path] = set()
@@ -67,6 +73,9 @@ class Nemesis:
         self.faults = self._harmless | {
             "several at once": self._several,
             "lose a rack": self._lose_rack,
+            "a node short of memory": lambda: self._squeeze(worker(), self._any(NODE_PORTS)),
+            "a task raises": self._raise_in_a_task,
+            "a run that kills its nodes": lambda: self._poison(self._any(["kill", "crash"])),
             "drain a machine": lambda: self._drain(worker()),
             "reboot a machine": lambda: self._reboot(worker()),
             "full disk": lambda: self._fill(worker()),
@@ -175,6 +184,39 @@ class Nemesis:
         _signal(pid := self._network.listener(machine, port), signal.SIGSTOP)
         yield
         _signal(pid, signal.SIGCONT)
+
+    def _squeeze(self, machine: str, port: int) -> Harm:
+        node, unlimited = psutil.Process(self._network.listener(machine, port) or -1), resource.RLIM_INFINITY
+        node.rlimit(resource.RLIMIT_AS, (node.memory_info().vms + 100 * 2**20, unlimited))
+        yield
+        with suppress(psutil.NoSuchProcess):
+            node.rlimit(resource.RLIMIT_AS, (unlimited, unlimited))
+
+    def _raise_in_a_task(self) -> Harm:
+        self._traps.arm("task", "raise")
+        self._traps.wait("task")
+        yield
+
+    def _poison(self, action: str) -> Harm:
+        """It must fail, and cost each of the other runs at most two restarts."""
+
+        def answer(call: Callable[[], Line]) -> Line:
+            return wait_for("a leader", lambda: (line := call())["code"] == 200 and line)["body"]
+
+        def has_failed() -> bool:
+            return answer(lambda: self._poisoner.status(run))["state"] == "failed"
+
+        self._traps.arm("harmful gate", action, once=False)
+        before = {each["run"]: each["attempt"] for each in answer(self._poisoner.runs)}
+        key = f"harmful-{self._random.getrandbits(32)}"
+        run = answer(lambda: self._poisoner.submit(key, HARMFUL_JOB))["run"]
+        yield
+        wait_for(f"the harmful run {run} to fail", has_failed, RECOVER_WITHIN_S)
+        for other in answer(self._poisoner.runs):
+            restarts = other["attempt"] - max(1, before.get(other["run"], 1))
+            if other["run"] != run and restarts > 2:
+                self._cluster.record.add("trouble", what=f"{other['run']}: {restarts} restarts beside {run}")
+        wait_for("a leader", lambda: self._poisoner.delete(run)["code"] not in UNSETTLED)
 
     def _switch_off(self, *machines: str) -> Harm:
         self._cluster.kill(*machines)

@@ -47,6 +47,8 @@ class Machine:
     slowness: float = 1.0
     wall_offset_s: float = 0.0
     has_refused_an_upload: bool = False
+    sickness: str | None = None  # What every task does here; see harm.py.
+    deaths: dict = field(default_factory=dict)  # What its supervisor knows of each node that has just died.
 
 
 class Cluster:
@@ -93,8 +95,10 @@ class Cluster:
         ]
         return not self.store.outages and 2 * len(near) > len(members)
 
-    def crash(self, process, down_s=0.5):
+    def crash(self, process, down_s=0.5, cause="SIGKILL"):
         if process.alive:
+            if isinstance(process, NodeProcess):
+                process.machine.deaths[process.name] = process.death(cause)
             process.alive = False
             self.world.say(process.name, "dies")
             self.world.after(down_s, self.start, process.name)
@@ -110,6 +114,7 @@ class Cluster:
         self.world.say(machine.name, "loses power")
         for process in [*self.processes.values(), *self.twins]:
             process.alive &= process.machine is not machine
+        machine.deaths.clear()
         machine.volume.lose_power()
 
     def power_on(self, machine):

@@ -6,6 +6,7 @@ A seed uses only a few kinds, so that each is also seen without the others to ma
 from functools import partial
 
 from bondchain.protocol.commands import Declare, Refused
+from tests.simulation.harm import DEPTH, HARMS, Poison, Poisoner
 from tests.simulation.kept_runs import fail_over_with_kept_runs
 from tests.simulation.people import insist
 from tests.simulation.processes import NodeProcess
@@ -21,6 +22,7 @@ class Faults:
         self._destroyed = set()
         self._draining = []
         self._is_blipping = False
+        self._poisoner_count = 0
         self.under_way = 0
 
     def strike(self, kinds, mean_gap_s):
@@ -106,6 +108,31 @@ class Faults:
     def troubled_task(self):
         if busy := [process for process in self._cluster.living(NodeProcess) if process.core.parts]:
             self._world.pick(*busy).next_task = self._world.pick("hangs", "hangs", "spins", "fails", "fails")
+
+    def task_raises(self):
+        if busy := [process for process in self._cluster.living(NodeProcess) if process.core.parts]:
+            self._world.pick(*busy).next_task = "raises"
+
+    def short_of_memory(self):
+        machine = self._machine()
+        return None if machine.sickness else self._set(machine, "sickness", "finds no memory", None)
+
+    def sick_machine(self):
+        """Every task there raises or takes its node down. If all machines did that, the run would be blamed."""
+        machine, machines = self._machine(), self._cluster.machines.values()
+        has_peer = any(each is not machine and each.arithmetic == machine.arithmetic for each in machines)
+        if has_peer and not any(each.sickness for each in machines):
+            yield from self._set(
+                machine, "sickness", self._world.pick("raises", "crashes", "is killed"), None
+            )
+
+    def harmful_run(self):
+        """Somebody submits a run that harms whichever node gets to a certain gate, or to its reading."""
+        world = self._world
+        if self._poisoner_count < 2:
+            self._poisoner_count += 1
+            poison = Poison(world.pick(*HARMS), world.pick(1, 2, 4), world.pick(None, 1, DEPTH // 2, DEPTH))
+            yield from Poisoner(self._cluster, poison).story()
 
     def power_cut(self):
         return self._outage(self._machine())

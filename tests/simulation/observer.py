@@ -12,6 +12,7 @@ import msgspec
 from bondchain.mps.point import Point
 from bondchain.mps.site import read_sites
 from bondchain.protocol.effects import LogBug, Send, Tick
+from bondchain.protocol.failures import classify
 from bondchain.protocol.files import content_of
 from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.messages import Envelope, Orders, Report
@@ -32,7 +33,8 @@ class Observer:
         self.ledger = Ledger()
         self.workloads = {}  # By the key that they are submitted under.
         self.allows_rollback = True
-        self.inflicted = set()  # The texts of the failures that faults have put into tasks.
+        self.poisons = {}  # Of the runs that harm their nodes, by key.
+        self._inflicted = set()  # The texts of the failures that faults have put into tasks.
         self._census = Census(self._world, self.ledger)
         self._ids = {}  # By key.
         self._plans, self._layouts = {}, {}  # All that were ever committed.
@@ -41,6 +43,13 @@ class Observer:
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
         self._waits = Waits(cluster)
 
+    def poison_of(self, name):
+        run = self.ledger.runs.get(name)
+        return self.poisons.get(run.spec.key) if run else None
+
+    def see_inflicted(self, error):
+        self._inflicted.add(classify(error).text)
+
     def see_node_step(self, process, effects):
         self._census.see_step(process, effects)
         for effect in effects:
@@ -48,7 +57,7 @@ class Observer:
                 require(report.echo >= self._stamps.get(process, (0, 0)), "deposed leader", "it was obeyed")
                 self._stamps[process] = report.echo
                 for own in report.runs:
-                    if own.failure and own.failure.kind != "disk" and own.failure.text not in self.inflicted:
+                    if own.failure and own.failure.kind != "disk" and own.failure.text not in self._inflicted:
                         raise Breach("assertion", f"{process.name}: {own.failure.text}")
             elif type(effect) is LogBug:
                 raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
@@ -114,7 +123,8 @@ class Observer:
         if run.phase == "failed" and was != "failed":
             copies = saved_before.copies
             is_lost = any(name not in copies or self._is_gone(name, copies) for name in run.input_names)
-            require(is_lost, "only speed may degrade", f"{run.id} failed: {run.reason}")
+            is_harmful = run.spec.key in self.poisons
+            require(is_lost or is_harmful, "only speed may degrade", f"{run.id} failed: {run.reason}")
         if run.phase == "active" and was == "staging":
             unsaved = set(run.input_names) - self.ledger.saved[run.id].copies.keys()
             require(not unsaved, "two copies", f"{run.id} was confirmed without {unsaved}")

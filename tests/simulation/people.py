@@ -11,9 +11,8 @@ from bondchain.protocol.coordinator import Ask
 from bondchain.protocol.files import content_of
 from bondchain.protocol.ledger import Inputs, Shard, Spec, Tuning
 from bondchain.runtime.coordinator_process import ANSWER_WITHIN_S
-from tests.simulation.processes import Killed
 from tests.simulation.workloads import untimed
-from tests.simulation.world import require
+from tests.simulation.world import Killed, require
 
 POLL_S = 0.1
 CONFIRM_WITHIN_S = 30.0

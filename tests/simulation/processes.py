@@ -6,19 +6,18 @@ from itertools import count
 
 from bondchain.protocol.coordinator import Commit, Committed, Coordinator, Deposed, Elected
 from bondchain.protocol.effects import Done, Job, Send, Task, Tick
+from bondchain.protocol.failures import Death
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
 from bondchain.protocol.succession import POST_EVERY_S, Standings
 from bondchain.runtime.disk import Disk
+from tests.simulation.harm import DEATHS, error_of
 from tests.simulation.trace import describe
 from tests.simulation.volume import Mount
+from tests.simulation.world import Killed
 
 FETCH_TIMEOUT_S = 5.0
 STORE_TIMEOUT_S = 3.0
-
-
-class Killed(BaseException):
-    """The process died in the middle of what it was doing."""
 
 
 class Process:
@@ -147,17 +146,26 @@ class NodeProcess(Process):
             guest=machine.guest,
             rack=machine.rack,
         )
-        self.core = Node(identity, cluster.coordinator_names)
+        self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
-        self.next_task = None  # What goes wrong with it: "hangs", "spins" or "fails".
+        self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
+        self.jobs_under_way = {}  # The tasks, as the flight recorder would have them.
+        self._was_refused_memory = False
         self._task_cpu_s, self._computing = 0.0, 0
+
+    def death(self, cause):
+        """What the supervisor would tell the next process."""
+        spots = tuple(job.spot for job in self.jobs_under_way)
+        return Death(self.core.identity.incarnation, cause, cause == "SIGKILL", spots)
 
     def _tick_s(self):
         return self.cluster.shape.tick_s if self.core.parts else 0.45
 
     def _tick(self):
         self._task_cpu_s += 0.01 * self._computing
-        self.feed(Tick(self.world.now_s + self.clock_offset_s, task_cpu_s=self._task_cpu_s))
+        self._was_refused_memory &= self.machine.sickness == "finds no memory"
+        now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self.cluster.shape.memory_bytes
+        self.feed(Tick(now_s, 0.0, self._task_cpu_s, memory_bytes, self._was_refused_memory))
 
     def _observe(self, event, effects):
         self.cluster.observer.see_node_step(self, effects)
@@ -165,11 +173,13 @@ class NodeProcess(Process):
     def _carry_out(self, effect):
         if not isinstance(effect, Task):
             self.world.tally["nodes that quit over a hung task"] += 1
-            self.cluster.crash(self)
+            self.jobs_under_way.clear()
+            self.cluster.crash(self, cause="exit code 1")
             raise Killed
         trouble, self.next_task = self.next_task, None
         self._computing += trouble != "hangs"
-        if trouble in (None, "fails"):
+        self.jobs_under_way[effect] = None
+        if trouble in (None, "fails", "raises"):
             typical_s = self.cluster.shape.gate_s if effect.label == "gates" else 0.002
             took_s = typical_s * self.machine.slowness * self.world.between(0.3, 3)
             self.after(took_s, self._finish_task, effect, took_s, trouble)
@@ -177,7 +187,24 @@ class NodeProcess(Process):
     def _finish_task(self, task, took_s, trouble):
         self._computing -= 1
         self._task_cpu_s += took_s
-        self.feed(Done(task, OSError("the program is damaged") if trouble else self._perform(task), took_s))
+        result = OSError("the program is damaged") if trouble == "fails" else self._perform(task)
+        harm = (
+            None if trouble == "fails" else trouble or self._harm_from(task, result) or self.machine.sickness
+        )
+        if harm in DEATHS:
+            self.cluster.crash(self, cause=DEATHS[harm])
+            raise Killed
+        if harm:
+            result = error_of(harm, self.cluster.shape.memory_bytes)
+            self._was_refused_memory |= harm == "finds no memory"
+            self.cluster.observer.see_inflicted(result)
+        del self.jobs_under_way[task]
+        self.feed(Done(task, result, took_s))
+
+    def _harm_from(self, task, result):
+        poison = self.cluster.observer.poison_of(task.spot.run)
+        is_met = poison and not isinstance(result, Exception) and poison.is_met_by(task, result)
+        return poison.harm if is_met else None
 
 
 class CoordinatorProcess(Process):

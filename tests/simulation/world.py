@@ -7,6 +7,10 @@ from itertools import count
 from random import Random
 
 
+class Killed(BaseException):
+    """The process died in the middle of what it was doing."""
+
+
 class Breach(Exception):
     """A promise was broken."""
 

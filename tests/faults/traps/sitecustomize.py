@@ -7,6 +7,8 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     hold         {"layer": n}: the leader lets no gate at or above this layer run.
     shuffle      {}: the leader draws a random layout five times a second.
 
+If $FAULT_TRAPS_ONLY is set, only the function of that name is put in.
+
 A function that is renamed makes its import fail, so no trap is lost in silence.
 """
 
@@ -28,6 +30,7 @@ from pathlib import Path
 from re import search
 
 FOLDER = Path(os.environ["FAULT_TRAPS"])
+ONLY = os.environ.get("FAULT_TRAPS_ONLY")
 WRAPPERS = defaultdict(list)
 
 
@@ -52,6 +55,10 @@ def reach(point, details="", before_acting=lambda: None):
     match trap["action"]:
         case "kill":
             os.kill(os.getpid(), signal.SIGKILL)
+        case "crash":
+            os.kill(os.getpid(), signal.SIGSEGV)
+        case "raise":
+            raise ArithmeticError("inflicted by a trap")
         case "stop":
             # To this thread. If it went to the process, this thread could run on for a moment.
             signal.pthread_kill(threading.get_ident(), signal.SIGSTOP)
@@ -72,7 +79,8 @@ def wrap(module, name):
     """Once `module` is imported, calls of `name` go to the decorated function, which gets the original."""
 
     def register(wrapper):
-        WRAPPERS[module].append((name, wrapper))
+        if ONLY in (None, wrapper.__name__):
+            WRAPPERS[module].append((name, wrapper))
         return wrapper
 
     return register
@@ -106,6 +114,16 @@ def gate(advance, program, sites, *args, **kwargs):
     advanced = advance(program, sites, *args, **kwargs)
     moved = [new.index for old, new in zip(sites, advanced, strict=True) if new.clock > old.clock]
     reach("gate", " ".join(f"site={index}," for index in moved))
+    return advanced
+
+
+@wrap("bondchain.protocol.segment", "advance")
+def harm(advance, program, sites, *args, **kwargs):
+    """Any task at all; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
+    reach("task")
+    advanced = advance(program, sites, *args, **kwargs)
+    if program.site_count == 13 and any(site.index == 6 and site.clock >= 30 for site in advanced):
+        reach("harmful gate")
     return advanced
 
 
@@ -198,5 +216,6 @@ def shuffle(propose, balancer, now_s, chain, workers, current):
     return Move(Layout(tuple(map(Range, owners, cuts, cuts[1:]))), "drawn at random")
 
 
-os.fsync = bind(fsync, os.fsync)
+if not ONLY:
+    os.fsync = bind(fsync, os.fsync)
 sys.meta_path.insert(0, Finder)

@@ -1,0 +1,130 @@
+"""Runs that harm their nodes, and nodes that are short of memory, on real processes."""
+
+import resource
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.faults.check import ANSWER_FIELDS
+from tests.faults.cluster import Cluster, loopback_hosts, wait_for
+from tests.faults.jobs import HARMFUL_JOB, Job, reference
+from tests.faults.record import Line
+from tests.faults.scene import JOB, PATIENT_S, Traps, scene
+
+MIB = 2**20
+
+
+class Neighbours:
+    """Runs of several users on a few nodes. None passes layer 60 until the test is over."""
+
+    def __init__(self, folder: Path, workers: list[str]) -> None:
+        self.traps = Traps(folder / "traps")
+        hosts = loopback_hosts(["c0", *workers])
+        self.cluster = Cluster(folder, hosts, PATIENT_S, launcher=lambda _: self.traps.launcher)
+        self.operator = self.cluster.operator()
+        self.bystanders: list[str] = []
+
+    def submit(self, key: str, job: Job) -> str:
+        def call() -> Line | None:
+            line = self.operator.submit(key, job, checkpoint_every_s=0)
+            return line["body"] if line["code"] == 200 else None
+
+        return str(wait_for("a leader", call)["run"])
+
+    def wait_for(self, run: str, *states: str) -> Line:
+        """Meanwhile, no bystander may fail or restart more than twice."""
+
+        def look() -> Line | None:
+            call = self.operator.runs()
+            statuses = {each["run"]: each for each in call["body"]} if call["code"] == 200 else {}
+            for other in statuses.keys() & self.bystanders:
+                assert statuses[other]["state"] != "failed", statuses[other]["reason"]
+                assert statuses[other]["attempt"] <= 3, f"{other} has restarted more than twice"
+            return statuses[run] if statuses and statuses[run]["state"] in states else None
+
+        return wait_for(f"{run} to be {' or '.join(states)}", look)
+
+    def assert_finishes(self, run: str, job: Job) -> None:
+        assert (status := self.wait_for(run, "done", "failed"))["state"] == "done", status["reason"]
+        result = wait_for("a result", lambda: (call := self.operator.result(run))["code"] == 200 and call)
+        assert all(result["body"][name] == reference(job).result[name] for name in ANSWER_FIELDS)
+
+
+@contextmanager
+def neighbours(folder: Path, workers: list[str]) -> Iterator[Neighbours]:
+    """There is a bystander on every node, and each must end with the reference's bits."""
+    stage = Neighbours(folder, workers)
+    try:
+        stage.traps.put("hold", layer=60)
+        stage.cluster.start(*stage.cluster.hosts)
+        for worker in workers:
+            stage.bystanders.append(run := stage.submit(f"bystander of {worker}", JOB))
+            stage.wait_for(run, "running")
+        yield stage
+        stage.traps.remove("hold")
+        for run in stage.bystanders:
+            stage.assert_finishes(run, JOB)
+        assert not stage.cluster.crashes()
+    finally:
+        stage.cluster.kill(*stage.cluster.hosts)
+
+
+def leave_room(node: psutil.Process, room_bytes: int) -> None:
+    node.rlimit(resource.RLIMIT_AS, (node.memory_info().vms + room_bytes, resource.RLIM_INFINITY))
+
+
+@pytest.mark.parametrize(
+    ("action", "workers", "reason"),
+    [
+        ("kill", ["m0", "m1"], "it kills its nodes"),
+        ("crash", ["m0"], "SIGSEGV"),
+        ("raise", ["m0", "m1"], "ArithmeticError"),
+    ],
+)
+def test_a_harmful_run_fails_alone_and_can_be_resumed(
+    tmp_path: Path, action: str, workers: list[str], reason: str
+) -> None:
+    with neighbours(tmp_path, workers) as s:
+        s.traps.put("hold", layer=20)
+        s.traps.arm("harmful gate", action, once=False)
+        run = s.submit("harmful", HARMFUL_JOB)
+        wait_for("a checkpoint", lambda: s.wait_for(run, "running")["saved_gate_index"])
+        s.traps.put("hold", layer=60)
+        status = s.wait_for(run, "failed")
+        assert reason in status["reason"] and status["saved_gate_index"]
+
+        s.traps.remove("harmful gate")
+        s.traps.remove("hold")
+        assert s.submit("harmful", HARMFUL_JOB) == run
+        s.assert_finishes(run, HARMFUL_JOB)
+        restarts = [event for event in s.operator.history(run)["body"] if event["event"] == "restart"]
+        assert restarts[-1]["gate_index"] == status["saved_gate_index"]
+
+
+def test_a_run_that_outgrows_the_memory_fails_alone(tmp_path: Path) -> None:
+    with neighbours(tmp_path, ["m0"]) as s:
+        [node] = s.cluster.processes("m0")
+        leave_room(node, 400 * MIB)
+        status = s.wait_for(s.submit("too large", Job("lab", 3000, 40, 100_000)), "failed")
+        assert "outgrown the memory" in status["reason"] and "lower the bond cap" in status["reason"]
+        assert node.is_running()
+
+
+def test_a_node_that_is_short_of_memory_costs_only_time(tmp_path: Path) -> None:
+    with scene(tmp_path, job=JOB._replace(layers=1500, max_bond=32)) as s:
+        s.save_at(20)
+        leave_room(s.cluster.processes("m1")[0], 100 * MIB)
+        s.traps.remove("hold")
+        assert "m1-0: out of memory" in s.wait_for_event("restart")["reason"]
+
+
+def test_a_task_that_raises_once_costs_only_time(tmp_path: Path) -> None:
+    with scene(tmp_path) as s:
+        saved = s.save_at(40)
+        s.traps.arm("task", "raise", where="^m2-0 ")
+        s.allow(80)
+        s.wait_for_status("a second attempt", lambda status: status["attempt"] == 2)
+        assert s.wait_for_event("restart")["gate_index"] >= saved["gate_index"]

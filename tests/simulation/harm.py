@@ -1,0 +1,64 @@
+"""Runs that harm the nodes they are on, and what a task does on a machine that is sick or short of memory."""
+
+from dataclasses import dataclass
+
+from bondchain.errors import OutOfMemory
+from bondchain.mps.request import Request
+from bondchain.protocol.ledger import Tuning
+from tests.simulation.people import POLL_S, Researcher
+from tests.simulation.workloads import Workload, brickwork
+from tests.simulation.world import require
+
+QUBITS, DEPTH = 6, 16
+DEATHS = {"is killed": "SIGKILL", "crashes": "SIGSEGV"}
+HARMS = [*DEATHS, "raises", "outgrows the memory"]
+REASONS = {
+    "is killed": "it kills its nodes",
+    "crashes": "it kills its nodes",
+    "raises": "it fails",
+    "outgrows the memory": "the bonds have outgrown the memory",
+}
+
+
+@dataclass(frozen=True)
+class Poison:
+    """The node that brings this site to this clock comes to harm. With no clock, the node that reads it."""
+
+    harm: str
+    site: int = 2
+    clock: int | None = DEPTH // 2
+
+    def is_met_by(self, task, result):
+        if self.clock is None:
+            return task.label == "reading" and task.spot.first_site == self.site
+        return task.label == "gates" and any(s.index == self.site and s.clock >= self.clock for s in result)
+
+
+def error_of(harm, node_bytes):
+    """What a job gives instead of its result."""
+    if harm == "raises":
+        return ArithmeticError("inflicted")
+    if harm == "outgrows the memory":
+        return OutOfMemory(2 * node_bytes, node_bytes, node_bytes, is_crowded=False)
+    assert harm == "finds no memory", harm
+    return OutOfMemory(1024, 0, node_bytes, is_crowded=True)
+
+
+class Poisoner(Researcher):
+    """Submits a run that can never finish, and is content once it has failed for the right reason."""
+
+    def __init__(self, cluster, poison):
+        workload = Workload(QUBITS, brickwork(QUBITS, DEPTH), Request())
+        super().__init__(cluster, workload, "mal", Tuning(checkpoint_every_s=0.1, run_ahead_layers=2))
+        self._poison = cluster.observer.poisons[self._key] = poison
+
+    def _await_result(self):
+        while True:
+            yield 3 * POLL_S
+            run = self._cluster.observer.ledger.runs[self.run]
+            require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
+            if run.phase == "failed" and run.reason.startswith(REASONS[self._poison.harm]):
+                self._world.tally[f"harmful runs that failed: {self._poison.harm}"] += 1
+                return
+            if run.phase == "failed":  # The observer has made sure that faults took all copies of an input.
+                yield from self._submit()

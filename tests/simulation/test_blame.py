@@ -1,0 +1,127 @@
+"""A harmful run fails alone, and a healthy run is never failed for what machines do."""
+
+import pytest
+
+from bondchain.mps.request import Request
+from bondchain.protocol.ledger import Tuning
+from tests.simulation.harm import HARMS, Poison, Poisoner
+from tests.simulation.people import Researcher
+from tests.simulation.processes import NodeProcess
+from tests.simulation.scripted import scene
+from tests.simulation.simulation import finish
+from tests.simulation.workloads import Workload, brickwork
+
+
+def begin(cluster, researcher):
+    cluster.world.spawn(researcher.story())
+    cluster.until(lambda: researcher.run and record_of(cluster, researcher).plan)
+    return researcher
+
+
+def record_of(cluster, researcher):
+    return cluster.observer.ledger.runs[researcher.run]
+
+
+def bystanders(cluster, count):
+    workload = Workload(8, brickwork(8, 120), Request())
+    tuning = Tuning(checkpoint_every_s=1.0, run_ahead_layers=8)
+    return [begin(cluster, Researcher(cluster, workload, f"user{k}", tuning)) for k in range(count)]
+
+
+def computing_nodes(cluster):
+    return [node for node in cluster.living(NodeProcess) if node.jobs_under_way]
+
+
+@pytest.mark.parametrize("harm", HARMS)
+@pytest.mark.parametrize("clock", [8, None], ids=["in a gate", "in a reading"])
+@pytest.mark.parametrize(("machine_count", "threads"), [(1, 1), (1, 4), (2, 1), (4, 1)])
+def test_a_harmful_run_fails_alone_and_keeps_its_checkpoints(harm, clock, machine_count, threads):
+    with scene(machine_count=machine_count, threads=(threads,)) as cluster:
+        others = bystanders(cluster, machine_count)
+        poisoner = begin(cluster, Poisoner(cluster, Poison(harm, clock=clock)))
+        finish(cluster, lambda: all(each.is_content for each in [poisoner, *others]))
+        assert max(record_of(cluster, each).attempt for each in others) <= 3
+        assert cluster.observer.ledger.saved[poisoner.run].manifests
+        assert "To fix" in record_of(cluster, poisoner).reason
+
+
+def test_two_harmful_runs_do_not_excuse_each_other():
+    with scene(machine_count=2) as cluster:
+        others = bystanders(cluster, 2)
+        poisoners = [begin(cluster, Poisoner(cluster, Poison("is killed"))) for _ in range(2)]
+        finish(cluster, lambda: all(each.is_content for each in [*poisoners, *others]))
+        assert max(record_of(cluster, each).attempt for each in others) <= 3
+
+
+def test_a_new_leader_knows_which_run_is_suspected():
+    with scene(coordinator_count=3) as cluster:
+        others = bystanders(cluster, 3)
+        poisoner = begin(cluster, Poisoner(cluster, Poison("crashes")))
+        for count in 1, 2:
+            cluster.until(lambda count=count: len(record_of(cluster, poisoner).suspicion.strikes) == count)
+            cluster.crash(cluster.until(cluster.leader))
+        finish(cluster, lambda: all(each.is_content for each in [poisoner, *others]))
+        assert record_of(cluster, poisoner).attempt == 3
+
+
+@pytest.mark.parametrize("machine_count", [1, 3])
+def test_a_run_whose_nodes_are_killed_at_random_finishes(machine_count):
+    with scene(machine_count=machine_count) as cluster:
+        cluster.submit(depth=400)
+        for _ in range(30):
+            cluster.world.run_for(cluster.world.between(0.2, 3))
+            cluster.crash(cluster.world.pick(*cluster.until(lambda: computing_nodes(cluster))))
+        cluster.finish()
+
+
+def test_kills_that_come_faster_than_one_gate_are_not_blamed_on_that_gate():
+    with scene(machine_count=1, gate_s=30.0, grace_s=60.0) as cluster:
+        cluster.submit(qubit_count=2, depth=2)
+        for _ in range(20):
+            cluster.world.run_for(8)
+            cluster.crash(cluster.processes["n0"])
+        assert cluster.run.attempt > 10
+        cluster.finish()
+
+
+def test_a_run_that_takes_whole_machines_down_is_isolated_but_not_failed():
+    with scene(machine_count=3) as cluster:
+        cluster.submit(depth=400)
+        for _ in range(12):
+            node = cluster.until(lambda: computing_nodes(cluster))[-1]
+            cluster.power_off(node.machine)
+            cluster.power_on(node.machine)
+        assert cluster.run.suspicion.is_isolated
+        cluster.finish()
+
+
+@pytest.mark.parametrize("sickness", ["raises", "crashes", "is killed", "finds no memory"])
+@pytest.mark.parametrize(("machine_count", "sick_count"), [(2, 1), (3, 2)])
+def test_machines_that_stay_sick_cost_only_time(sickness, machine_count, sick_count):
+    with scene(machine_count=machine_count) as cluster:
+        for number in range(sick_count):
+            cluster.machines[f"m{number}"].sickness = sickness
+        cluster.submit()
+        cluster.finish()
+
+
+def test_a_run_waits_while_other_programs_have_the_memory_of_its_only_node():
+    with scene(machine_count=1) as cluster:
+        cluster.machines["m0"].sickness = "finds no memory"
+        cluster.submit()
+        cluster.world.run_for(300)
+        cluster.until(lambda: cluster.status().state == "paused")
+        assert "out of memory" in cluster.status().reason
+        assert any("other programs" in warning for warning in cluster.status().warnings)
+        cluster.machines["m0"].sickness = None
+        cluster.finish()
+
+
+def test_a_run_is_released_once_it_has_got_past_its_trouble():
+    with scene(machine_count=2) as cluster:
+        cluster.submit(depth=600)
+        cluster.crash(cluster.until(lambda: computing_nodes(cluster))[0])
+        cluster.until(lambda: cluster.run.suspicion.is_isolated)
+        cluster.until(lambda: not cluster.run.suspicion.is_isolated)
+        assert cluster.run.phase == "active"
+        cluster.finish()
