@@ -206,16 +206,20 @@ class Nemesis:
         def has_failed() -> bool:
             return answer(lambda: self._poisoner.status(run))["state"] == "failed"
 
+        def attempts() -> dict[str, int]:
+            calls = (self._poisoner.status(each["run"]) for each in answer(self._poisoner.runs))
+            return {call["run"]: call["body"]["attempt"] for call in calls if call["code"] == 200}
+
         self._traps.arm("harmful gate", action, once=False)
-        before = {each["run"]: each["attempt"] for each in answer(self._poisoner.runs)}
+        before = attempts()
         key = f"harmful-{self._random.getrandbits(32)}"
         run = answer(lambda: self._poisoner.submit(key, HARMFUL_JOB))["run"]
         yield
         wait_for(f"the harmful run {run} to fail", has_failed, RECOVER_WITHIN_S)
-        for other in answer(self._poisoner.runs):
-            restarts = other["attempt"] - max(1, before.get(other["run"], 1))
-            if other["run"] != run and restarts > 2:
-                self._cluster.record.add("trouble", what=f"{other['run']}: {restarts} restarts beside {run}")
+        for other, attempt in attempts().items():
+            restarts = attempt - max(1, before.get(other, 1))
+            if other != run and restarts > 2:
+                self._cluster.record.add("trouble", what=f"{other} restarted {restarts} times beside {run}")
         wait_for("a leader", lambda: self._poisoner.delete(run)["code"] not in UNSETTLED)
 
     def _switch_off(self, *machines: str) -> Harm:

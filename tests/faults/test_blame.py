@@ -38,12 +38,12 @@ class Neighbours:
         """Meanwhile, no bystander may fail or restart more than twice."""
 
         def look() -> Line | None:
-            call = self.operator.runs()
-            statuses = {each["run"]: each for each in call["body"]} if call["code"] == 200 else {}
+            calls = {name: self.operator.status(name) for name in [*self.bystanders, run]}
+            statuses = {name: call["body"] for name, call in calls.items() if call["code"] == 200}
             for other in statuses.keys() & self.bystanders:
                 assert statuses[other]["state"] != "failed", statuses[other]["reason"]
                 assert statuses[other]["attempt"] <= 3, f"{other} has restarted more than twice"
-            return statuses[run] if statuses and statuses[run]["state"] in states else None
+            return statuses[run] if run in statuses and statuses[run]["state"] in states else None
 
         return wait_for(f"{run} to be {' or '.join(states)}", look)
 

@@ -118,7 +118,7 @@ class Faults:
         return None if machine.sickness else self._set(machine, "sickness", "finds no memory", None)
 
     def sick_machine(self):
-        """Every task there raises or takes its node down. If all machines did that, the run would be blamed."""
+        """Every task there raises or takes its node down. If all machines did, the run would be blamed."""
         machine, machines = self._machine(), self._cluster.machines.values()
         has_peer = any(each is not machine and each.arithmetic == machine.arithmetic for each in machines)
         if has_peer and not any(each.sickness for each in machines):

@@ -149,13 +149,13 @@ class NodeProcess(Process):
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
         self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
-        self.jobs_under_way = {}  # The tasks, as the flight recorder would have them.
+        self.jobs_under_way = {}  # Each task, and from when the flight recorder has a note of it.
         self._was_refused_memory = False
         self._task_cpu_s, self._computing = 0.0, 0
 
     def death(self, cause):
         """What the supervisor would tell the next process."""
-        spots = tuple(job.spot for job in self.jobs_under_way)
+        spots = tuple(job.spot for job, from_s in self.jobs_under_way.items() if from_s <= self.world.now_s)
         return Death(self.core.identity.incarnation, cause, cause == "SIGKILL", spots)
 
     def _tick_s(self):
@@ -178,11 +178,11 @@ class NodeProcess(Process):
             raise Killed
         trouble, self.next_task = self.next_task, None
         self._computing += trouble != "hangs"
-        self.jobs_under_way[effect] = None
+        self.jobs_under_way[effect] = self.world.now_s + effect.wait_s
         if trouble in (None, "fails", "raises"):
             typical_s = self.cluster.shape.gate_s if effect.label == "gates" else 0.002
             took_s = typical_s * self.machine.slowness * self.world.between(0.3, 3)
-            self.after(took_s, self._finish_task, effect, took_s, trouble)
+            self.after(effect.wait_s + took_s, self._finish_task, effect, took_s, trouble)
 
     def _finish_task(self, task, took_s, trouble):
         self._computing -= 1

@@ -35,13 +35,13 @@ def computing_nodes(cluster):
 @pytest.mark.parametrize("harm", HARMS)
 @pytest.mark.parametrize("clock", [8, None], ids=["in a gate", "in a reading"])
 @pytest.mark.parametrize(("machine_count", "threads"), [(1, 1), (1, 4), (2, 1), (4, 1)])
-def test_a_harmful_run_fails_alone_and_keeps_its_checkpoints(harm, clock, machine_count, threads):
+def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
+    """That it keeps its checkpoints is among the promises that the observer checks."""
     with scene(machine_count=machine_count, threads=(threads,)) as cluster:
         others = bystanders(cluster, machine_count)
         poisoner = begin(cluster, Poisoner(cluster, Poison(harm, clock=clock)))
         finish(cluster, lambda: all(each.is_content for each in [poisoner, *others]))
         assert max(record_of(cluster, each).attempt for each in others) <= 3
-        assert cluster.observer.ledger.saved[poisoner.run].manifests
         assert "To fix" in record_of(cluster, poisoner).reason
 
 
@@ -70,7 +70,9 @@ def test_a_run_whose_nodes_are_killed_at_random_finishes(machine_count):
         cluster.submit(depth=400)
         for _ in range(30):
             cluster.world.run_for(cluster.world.between(0.2, 3))
-            cluster.crash(cluster.world.pick(*cluster.until(lambda: computing_nodes(cluster))))
+            cluster.until(lambda: computing_nodes(cluster) or cluster.run.phase == "done")
+            if busy := computing_nodes(cluster):
+                cluster.crash(cluster.world.pick(*busy))
         cluster.finish()
 
 

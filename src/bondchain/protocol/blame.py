@@ -10,6 +10,14 @@ different standards of proof:
   on every machine and never gets past it, while chance strikes anywhere. A run is too large only if it ran
   out of memory alone, with all the nodes that could help.
 
+Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
+failed are run again one gate at a time, and only failures at the very same gate add up.
+
+A kill needs more proof than a crash, since anybody can send one. A killer that strikes a fixed time after
+each restart also hits the same gate every time. So the last attempt is a control experiment: the node waits
+just before that gate, for far longer than earlier attempts lived. The run is at fault only if the node
+survives the wait and then dies in the gate.
+
 Machines that fall silent or lose power leave no evidence, so they can isolate a run but never fail it.
 """
 
@@ -18,7 +26,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from bondchain.mps.memory import HOW_TO_NEED_LESS
-from bondchain.protocol.failures import Failure, Strike, Suspicion
+from bondchain.protocol.failures import Control, Failure, Spot, Strike, Suspicion
 from bondchain.protocol.ledger import Draft, Run
 from bondchain.protocol.roster import KnownNode, Roster
 from bondchain.protocol.scheduler import Isolation
@@ -26,11 +34,12 @@ from bondchain.protocol.scheduler import Isolation
 STRIKES_KEPT = 8
 MACHINES_TO_CONVICT = 3  # Or all that there are. Two sick machines are not unheard of.
 REPEATS_TO_CONVICT = 3
-REPEATS_TO_CONVICT_ON_WEAK_EVIDENCE = 5  # Anybody can kill a process, and a lone machine may be sick.
+REPEATS_ON_WEAK_EVIDENCE = 5  # Anybody can kill a process, and a lone machine may be sick.
 FIRST_PROBATION_S = 10.0  # It grows fourfold with each isolation,
 LONGEST_PROBATION_S = 3600.0  # up to this.
 LONGEST_BACKOFF_S = 30.0
-LONGEST_CONTROL_S = 600.0
+CONTROL_FACTOR = 4.0  # A control waits this many times the lives of the last three attempts together,
+CONTROL_LIMITS_S = 2.0, 600.0  # within these limits.
 AWAY_S = 120.0  # A node that has been silent for longer is not waited for by a run that needs more memory.
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
 
@@ -56,7 +65,7 @@ class Blame:
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
-        self._began_s = self._lost_s = roster.clock.now_s  # When the last attempt began, and one was lost.
+        self._began_s = roster.clock.now_s  # Of the last attempt.
         self._retry_at_s = 0.0
         self._well_since_s: float | None = None
 
@@ -103,11 +112,12 @@ class Blame:
         if failure and failure.kind == "too large":
             if before.is_isolated:
                 suspicion, verdict = self._ask_for_more_memory(draft.run, suspicion, granted)
+        elif failure and failure.kind == "killed":
+            suspicion, verdict = self._judge_kill(draft.run, suspicion)
         elif failure:
             repeats = _repeats(suspicion)
-            verdict = self._verdict(draft.run, repeats)
-            self._back_off(failure, len(repeats))
-        self._lost_s = self._roster.clock.now_s
+            verdict = self._verdict(repeats) if self._are_enough(draft.run, repeats) else ""
+            self._back_off(len(repeats))
 
         is_suspect = suspicion.lost_attempts > 1 or (failure is not None and failure.kind != "crowded")
         if is_suspect and not before.is_isolated:
@@ -120,11 +130,13 @@ class Blame:
 
     def _with_loss(self, suspicion: Suspicion, loss: Loss, reach: Reach) -> Suspicion:
         strikes, layers = suspicion.strikes, [suspicion.trouble_layer, reach.front_layer]
-        if self._roster.stray_kill_s >= self._lost_s:  # Something kills nodes whatever they are doing.
+        failed_at = loss.failure.spots if loss.failure else ()
+        if suspicion.control and suspicion.control.spot not in failed_at:  # Nodes die whatever it does.
             strikes = tuple(strike for strike in strikes if strike.failure.kind != "killed")
         if loss.failure:
             machine = self._roster.nodes[loss.node].identity.machine
-            strikes = (*strikes, Strike(loss.failure, loss.node, machine))[-STRIKES_KEPT:]
+            strike = Strike(loss.failure, loss.node, machine, self._roster.clock.now_s - self._began_s)
+            strikes = (*strikes, strike)[-STRIKES_KEPT:]
             layers += [spot.last_layer for spot in loss.failure.spots]
         return replace(
             suspicion,
@@ -132,17 +144,33 @@ class Blame:
             trouble_layer=max(layers),
             passed_layer=max(suspicion.passed_layer, reach.passed_layer),
             strikes=strikes,
+            control=None,
         )
 
-    def _verdict(self, run: Run, repeats: list[Strike]) -> str:
-        """Why the run must fail, given these failures at one spot; or "" if they prove nothing yet."""
-        if not repeats or (failure := repeats[-1].failure).kind == "crowded":
-            return ""
-        machines = sorted({strike.machine for strike in repeats})
-        is_weak = failure.kind == "killed" or len(machines) == 1
-        enough = REPEATS_TO_CONVICT_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_CONVICT
-        if len(repeats) < enough or len(machines) < self._machines_to_convict(run):
-            return ""
+    def _judge_kill(self, run: Run, suspicion: Suspicion) -> tuple[Suspicion, str]:
+        """Give a verdict if the kill followed a control. Order a control if nothing else is lacking."""
+        repeats, control = _repeats(suspicion), run.suspicion.control
+        if not self._are_enough(run, repeats):
+            return suspicion, ""
+        spots = repeats[-1].failure.spots
+        if control and control.spot in spots:
+            return suspicion, self._verdict(repeats)
+        spot = max(spots, key=lambda spot: len(_strikes_at(spot, repeats)))
+        shortest_s, longest_s = CONTROL_LIMITS_S
+        wait_s = CONTROL_FACTOR * sum(strike.lived_s for strike in repeats[-3:])
+        return replace(suspicion, control=Control(spot, min(max(wait_s, shortest_s), longest_s))), ""
+
+    def _are_enough(self, run: Run, repeats: list[Strike]) -> bool:
+        """Do these failures at one spot show that the machines are not the cause?"""
+        if not repeats or (kind := repeats[-1].failure.kind) == "crowded":
+            return False
+        machine_count = len({strike.machine for strike in repeats})
+        is_weak = kind == "killed" or machine_count == 1
+        enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_CONVICT
+        return len(repeats) >= enough and machine_count >= self._machines_to_convict(run)
+
+    def _verdict(self, repeats: list[Strike]) -> str:
+        failure, machines = repeats[-1].failure, sorted({strike.machine for strike in repeats})
         where = f" in {failure.spots[0]}" if failure.spots else ""
         fix = (
             f"if the kernel's log shows the out-of-memory killer, {HOW_TO_NEED_LESS}"
@@ -162,17 +190,10 @@ class Blame:
         at_hand = {node.identity.machine for node in candidates if node.identity.name in working}
         return max(min(2, len(known)), min(MACHINES_TO_CONVICT, len(at_hand)))
 
-    def _back_off(self, failure: Failure, repeat_count: int) -> None:
-        """Wait before trying a spot that keeps failing. After kills, the wait is also a control experiment.
-
-        If something kills nodes at intervals shorter than one task, every kill hits that task. So the run
-        stays away for longer than its last attempt lived. A node that is killed meanwhile clears it.
-        """
-        now_s = self._roster.clock.now_s
-        wait_s = min(2.0 ** (repeat_count - 2), LONGEST_BACKOFF_S) if repeat_count > 1 else 0.0
-        if failure.kind == "killed" and repeat_count == REPEATS_TO_CONVICT_ON_WEAK_EVIDENCE - 1:
-            wait_s = max(wait_s, min(2 * (now_s - self._began_s), LONGEST_CONTROL_S))
-        self._retry_at_s = now_s + wait_s
+    def _back_off(self, repeat_count: int) -> None:
+        """Give a machine that is sick or crowded the time to recover."""
+        if repeat_count > 1:
+            self._retry_at_s = self._roster.clock.now_s + min(2.0 ** (repeat_count - 2), LONGEST_BACKOFF_S)
 
     def _ask_for_more_memory(
         self, run: Run, suspicion: Suspicion, granted: tuple[str, ...]
@@ -220,6 +241,16 @@ def why_isolated(suspicion: Suspicion) -> str:
     return f"{strike.node}: {strike.failure.text}{where}"
 
 
+def suspect_layers(suspicion: Suspicion) -> tuple[int, int]:
+    """The start and stop of the layers whose gates the next attempt must run one at a time."""
+    spots = [
+        spot for strike in suspicion.strikes[-1:] for spot in strike.failure.spots if spot.work == "gates"
+    ]
+    if not spots:
+        return 0, 0
+    return min(spot.first_layer for spot in spots), max(spot.last_layer for spot in spots) + 1
+
+
 def _repeats(suspicion: Suspicion) -> list[Strike]:
     """The strikes that are like the newest one, itself included."""
     newest = suspicion.strikes[-1].failure
@@ -234,8 +265,16 @@ def _repeats(suspicion: Suspicion) -> list[Strike]:
         for spot in newest.spots
         if spot.last_layer >= suspicion.passed_layer or (spot.work == "load" and newest.kind != "killed")
     ]
-    by_spot = ([each for each in alike if any(map(spot.overlaps, each.failure.spots))] for spot in spots)
-    return max(by_spot, key=len, default=[])
+    return max((_strikes_at(spot, alike) for spot in spots if not spot.is_batch), key=len, default=[])
+
+
+def _strikes_at(spot: Spot, strikes: list[Strike]) -> list[Strike]:
+    """Those at exactly this spot, after at most one batch that included it: the one that led there."""
+    exact = [strike for strike in strikes if spot in strike.failure.spots]
+    near = [
+        strike for strike in strikes if strike not in exact and any(map(spot.overlaps, strike.failure.spots))
+    ]
+    return near[-1:] + exact
 
 
 def _machines_to_avoid(strikes: tuple[Strike, ...]) -> set[str]:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.protocol.balancer import Balancer, Move, Worker
-from bondchain.protocol.blame import Blame, Reach, why_isolated
+from bondchain.protocol.blame import Blame, Reach, suspect_layers, why_isolated
 from bondchain.protocol.checkpoints import Checkpoints
 from bondchain.protocol.custody import Errands, name_sites
 from bondchain.protocol.files import work_name
@@ -274,6 +274,7 @@ class Conductor:
         self._attempt, self._started_on = attempt, tuple(worker.name for worker in workers)
         self._blame.see_start()
         plan = Plan(attempt, version, serial, layer, saved.read_through, epoch, move.layout, members)
+        plan = replace(plan, suspect_layers=suspect_layers(run.suspicion), control=run.suspicion.control)
         arithmetic = roster.nodes[workers[0].name].identity.arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch, arithmetic=arithmetic)

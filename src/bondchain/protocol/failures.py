@@ -34,6 +34,12 @@ class Spot(Struct, frozen=True, array_like=True, gc=False):
     first_layer: int
     last_layer: int
 
+    @property
+    def is_batch(self) -> bool:
+        """Of several gates, any of which may have been the one under way."""
+        is_one_gate = self.last_site - self.first_site == 1 and self.first_layer == self.last_layer
+        return self.work == "gates" and not is_one_gate
+
     def overlaps(self, other: "Spot") -> bool:
         """Tasks are cut differently in each attempt, so the same gate is found by overlap, not equality."""
         shares_site = self.first_site <= other.last_site and other.first_site <= self.last_site
@@ -99,6 +105,14 @@ class Strike(Struct, frozen=True):
     failure: Failure
     node: str
     machine: str
+    lived_s: float  # How long the attempt had lasted.
+
+
+class Control(Struct, frozen=True):
+    """An experiment: the job at this spot first waits idle. A kill in that time is not its doing."""
+
+    spot: Spot
+    wait_s: float
 
 
 class Suspicion(Struct, frozen=True, omit_defaults=True):
@@ -110,5 +124,6 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
     trouble_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.
     passed_layer: int = 0  # All work below this layer has been done once without harm.
     strikes: tuple[Strike, ...] = ()  # The last few, oldest first.
+    control: Control | None = None  # For the next attempt.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.

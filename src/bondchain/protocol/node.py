@@ -200,6 +200,7 @@ class Node:
         def emit(effect: Send | Job) -> None:
             if isinstance(effect, Job):
                 self._owners[effect] = fresh
+                fresh.apply_control(effect)
             self._effects.append(effect)
 
         fresh = Part(name, assignment, self._host(emit))
@@ -228,7 +229,7 @@ class Node:
         now_s, stuck = self._clock.now_s, []
         for task, running in self._running.items():
             assert isinstance(task, Task)
-            limit_s = running.part.assignment.patience_s + 100 * task.cost_s
+            limit_s = running.part.assignment.patience_s + task.wait_s + 100 * task.cost_s
             if now_s - max(running.since_s, self._computed_at_s) > limit_s or (
                 now_s - running.since_s > 10 * limit_s
             ):
@@ -252,6 +253,7 @@ class Node:
                 self._contain(part, error)
                 continue
             if task:
+                part.apply_control(task)
                 self._running[task] = _Running(part, self._clock.now_s)
                 self._effects.append(task)
 

@@ -71,7 +71,6 @@ class Roster:
     machines: dict[str, Machine] = field(default_factory=dict)
     files_version: int = 0  # Rises whenever what is known about files changes.
     highest_term: int = 0  # That any node has had orders from.
-    stray_kill_s: float = -1.0  # When a node was last found killed although it had no job under way.
     isolated: frozenset[str] = frozenset()  # The runs that may share no node with another.
     runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the patrol takes them.
     _arithmetics: tuple[float, set[str]] = field(default_factory=lambda: (-1.0, set()))
@@ -98,8 +97,6 @@ class Roster:
         if node is None or node.identity.incarnation != identity.incarnation:
             if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
                 return
-            if node and (death := report.last_death) and death.was_killed and not death.spots:
-                self.stray_kill_s = now_s
             lives = node.earlier_lives | {node.identity.incarnation} if node else frozenset()
             node = self.nodes[identity.name] = KnownNode(report, runs, now_s, lives)
         elif report.serial <= node.report.serial:

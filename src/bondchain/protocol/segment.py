@@ -44,6 +44,7 @@ class Segment:
         self._name, self._program, self._reader, self._truncation = name, program, reader, truncation
         self._run, self._host, self._send, self._fail = run, host, send, fail
         self._readings = [layer for layer in reader.layers if layer > plan.read_after]
+        self._suspect_layers = range(*plan.suspect_layers)
         self.horizon = plan.start_layer
         self.snapshot: Snapshot | None = None
         self.retained = RetainedSites()
@@ -196,6 +197,8 @@ class Segment:
             stops.append(self.snapshot.mark.layer)
         if retained_layer := self.retained.next_layer(layer):
             stops.append(retained_layer)
+        if suspect := self._suspect_layers:
+            stops += [end for end in (suspect.start, suspect.stop) if end > layer]
         return min(stops)
 
     def _gate_task(self, layer: int, bond: int, threads: int, share: int) -> Task:
@@ -203,6 +206,8 @@ class Segment:
         left, right = resting[bond].site.tensor.shape[0], resting[bond + 1].site.tensor.shape[2]
         cost_s = pair_cost_s(resting[bond].site.tensor, resting[bond + 1].site.tensor)
         budget_s = self._budget_s(bond, cost_s * len(self._owned) / 2 / threads)
+        if layer in self._suspect_layers:
+            budget_s = 0.0  # One gate only, so that a failure here names it.
         # A row of w sites can run about w * w / 4 gates before its ends need their other neighbours.
         width = min(int((4 * budget_s / cost_s) ** 0.5), len(self._owned) // threads + 1)
         first, last = self._row_around(

@@ -150,10 +150,12 @@ class NodeProcess:
             result = error
             if isinstance(error, OutOfMemory):
                 self._measured_s = 0.0  # The leader should soon hear if this node is crowded.
-        return Done(job, result, time.perf_counter() - began_s)
+        return Done(job, result, time.perf_counter() - began_s - job.wait_s)
 
     def _within_budget(self, job: Job, spot: Spot) -> object:
         """Do a run's job once its memory is reserved, with a note of it in the flight recorder."""
+        if job.wait_s:
+            time.sleep(job.wait_s)
         self._budget.reserve(job.memory_bytes)
         slot = self._recorder.begin(spot)
         try:
