@@ -1,11 +1,14 @@
 import subprocess
 import sys
 from pathlib import Path
+from threading import Thread
+from types import SimpleNamespace
 
 import pytest
 
-from bondchain.errors import BadInput
-from bondchain.mps.memory import RESERVE_BYTES, ensure_room, room_bytes
+from bondchain.errors import BadInput, OutOfMemory
+from bondchain.mps import memory
+from bondchain.mps.memory import RESERVE_BYTES, Budget, ensure_room, room_bytes, total_bytes
 
 MIB = 2**20
 
@@ -39,6 +42,7 @@ def test_a_control_groups_limit_counts(tmp_path, files):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
     assert room_bytes(tmp_path) == pytest.approx(380 * MIB - RESERVE_BYTES, abs=1)
+    assert total_bytes(tmp_path) == 500 * MIB
 
 
 SHORT_OF_MEMORY = """
@@ -63,3 +67,39 @@ def test_a_huge_cap_is_refused_only_when_the_bonds_outgrow_the_memory():
     command = [sys.executable, "-c", SHORT_OF_MEMORY]
     child = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
     assert child.stdout.startswith("16\nthe bonds have outgrown the memory"), child.stderr
+
+
+@pytest.fixture
+def machine(monkeypatch):
+    """A machine whose free memory the test sets. This process uses none of it."""
+    state = SimpleNamespace(room=1000 * MIB)
+    monkeypatch.setattr(memory, "room_bytes", lambda **_: state.room)
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: 0)
+    monkeypatch.setattr(memory, "WAIT_FOR_ROOM_S", 0.0)
+    return state
+
+
+def test_jobs_that_do_not_fit_together_go_one_after_the_other(machine):
+    budget, events = Budget(1024 * MIB), []
+    budget.reserve(600 * MIB)
+    second = Thread(target=lambda: (budget.reserve(600 * MIB), events.append("second begins")))
+    second.start()
+    second.join(0.1)
+    events.append("first ends")
+    budget.release(600 * MIB)
+    second.join()
+    assert events == ["first ends", "second begins"]
+
+
+def test_a_job_that_is_too_large_is_told_from_a_node_that_is_crowded(machine):
+    budget = Budget(1024 * MIB)
+    with pytest.raises(OutOfMemory) as too_large:
+        budget.reserve(2000 * MIB)
+    assert not too_large.value.is_crowded and not budget.is_crowded()
+
+    machine.room = 10 * MIB
+    with pytest.raises(OutOfMemory) as crowded:
+        budget.reserve(100 * MIB)
+    assert crowded.value.is_crowded and budget.is_crowded()
+    machine.room = 1000 * MIB
+    assert not budget.is_crowded()

@@ -1,0 +1,39 @@
+import os
+import signal
+
+import pytest
+
+from bondchain.protocol.failures import Death, Spot
+from bondchain.runtime.recorder import Recorder
+from bondchain.runtime.supervisor import Inheritance
+
+FINISHED, UNDER_WAY = Spot("r1", "gates", 0, 1, 5, 5), Spot("r2", "reading", 7, 7, 2**31, 2**31)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_the_next_process_learns_what_a_killed_one_was_doing():
+    inheritance = Inheritance()
+    if (child := os.fork()) == 0:
+        recorder = Recorder(inheritance, incarnation=17)
+        slot = recorder.begin(FINISHED)
+        recorder.begin(UNDER_WAY)
+        recorder.end(slot)
+        os.kill(os.getpid(), signal.SIGKILL)
+    inheritance.exit_code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    assert Recorder(inheritance, 18).last_death == Death(17, "SIGKILL", True, (UNDER_WAY,))
+    assert Recorder(inheritance, 19).last_death.spots == ()
+
+
+@pytest.mark.parametrize(
+    ("exit_code", "kind"), [(-signal.SIGSEGV, "crash"), (1, "crash"), (-signal.SIGTERM, "killed")]
+)
+def test_a_crash_is_told_from_a_kill(exit_code, kind):
+    inheritance = Inheritance()
+    Recorder(inheritance, 1).begin(UNDER_WAY)
+    inheritance.exit_code = exit_code
+    death = Recorder(inheritance, 2).last_death
+    assert death.failure_of("r2").kind == kind and death.failure_of("r1") is None
+
+
+def test_the_first_process_has_no_death_to_tell_of():
+    assert Recorder(Inheritance(), 1).last_death is None
