@@ -1,6 +1,7 @@
 """The readout against a dense copy of the same truncated state, and driven the way a cluster drives it."""
 
 import random
+import tracemalloc
 from collections import defaultdict
 
 import msgspec
@@ -234,6 +235,22 @@ def test_long_lanes_take_turns_when_memory_is_short(monkeypatch):
     monkeypatch.setattr(readout, "LONG_LANES_BYTES", 2 * 16 * 4 * 128)
     assert read_in_any_order(reader, 3, sites, 0, watch) == expected
     assert most == 2
+
+
+def test_every_step_declares_the_memory_that_it_takes():
+    program, sites = evolved(16, 12, 128)
+    reader, largest = Reader(program, everything(16)), [0, 0]
+
+    def watch(pieces):
+        tracemalloc.start()
+        reader.run(pieces)
+        taken, declared = tracemalloc.get_traced_memory()[1], reader.workspace_bytes(pieces)
+        tracemalloc.stop()
+        assert taken <= declared + 2**18, pieces[0].step  # Python's own objects are not declared.
+        largest[:] = map(max, largest, (taken, declared))
+
+    read_in_any_order(reader, 12, sites, 0, watch)
+    assert largest[1] < 4 * largest[0]  # Or runs that fit would be refused.
 
 
 def test_strings_that_begin_alike_share_their_work():

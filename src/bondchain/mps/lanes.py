@@ -45,6 +45,8 @@ class Lane(Protocol):
 
     def cargo_bytes(self, bond: int) -> int: ...
 
+    def workspace_bytes(self, index: int, tensor: Array) -> int: ...
+
 
 class Strand(Struct, frozen=True):
     """One left environment with Pauli letters inside, which serves every string that begins with them.
@@ -161,6 +163,11 @@ class PauliLane:
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond**2 * len(self._strands)
 
+    def workspace_bytes(self, index: int, tensor: Array) -> int:
+        """A few halves, and an environment for each strand that goes on. One of them exists twice."""
+        leaving = sum(first <= index < last for first, last, _ in self._strands)
+        return int(4 * tensor.nbytes + 16 * tensor.shape[2] ** 2 * (leaving + bool(leaving)))
+
 
 def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     """The positions of the strands that share each lane: a few that begin close together."""
@@ -213,6 +220,10 @@ class SampleLane:
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond * self._shots
+
+    def workspace_bytes(self, index: int, tensor: Array) -> int:
+        """Each shot is carried through both outcomes before one is drawn."""
+        return 6 * self.cargo_bytes(max(tensor.shape)) + int(tensor.nbytes)
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
@@ -271,6 +282,9 @@ class AmplitudeLane:
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond * len(self._strings)
+
+    def workspace_bytes(self, index: int, tensor: Array) -> int:
+        return 5 * self.cargo_bytes(max(tensor.shape))
 
 
 def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:

@@ -231,9 +231,7 @@ class _Reading:
             case ["cut"]:
                 return 8 * first.arrays[0].nbytes  # Two factors, their product, and LAPACK's scratch.
             case ["lane", number]:
-                tensor = first.arrays[0]
-                cargo_bytes = self._plan.lanes[int(number)].cargo_bytes(max(tensor.shape))
-                return 5 * cargo_bytes + 4 * tensor.nbytes  # Shots carry both outcomes before they choose.
+                return self._plan.lanes[int(number)].workspace_bytes(first.site, first.arrays[0])
             case _:
                 return environment.crossing_bytes(first.arrays[0], rightwards=kind == "left")
 

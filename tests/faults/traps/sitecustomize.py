@@ -56,7 +56,7 @@ def reach(point, details="", before_acting=lambda: None):
         case "kill":
             os.kill(os.getpid(), signal.SIGKILL)
         case "crash":
-            os.kill(os.getpid(), signal.SIGSEGV)
+            signal.raise_signal(signal.SIGSEGV)  # In this thread, which stops here, as in a real fault.
         case "raise":
             raise ArithmeticError("inflicted by a trap")
         case "stop":
