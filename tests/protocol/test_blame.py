@@ -1,4 +1,4 @@
-"""When a run that is out of memory gets another try. tests/simulation/test_blame.py has the other failures."""
+"""When a run that is out of memory gets another try. The simulator tests the other failures."""
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.blame import Blame, Loss, Reach

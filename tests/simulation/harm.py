@@ -16,6 +16,7 @@ REASONS = {
     "is killed": "it kills its nodes",
     "crashes": "it kills its nodes",
     "raises": "it fails",
+    "makes the leader raise": "the leader cannot conduct it",
     "outgrows the memory": "the bonds have outgrown the memory",
 }
 

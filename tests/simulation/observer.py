@@ -72,6 +72,8 @@ class Observer:
         if type(event) is Tick and process.core.term:
             self._waits.see_tick(process, effects)
         for effect in effects:
+            if type(effect) is LogBug and classify(effect.error).text not in self._inflicted:
+                raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
             if type(effect) is Send and type(orders := effect.message) is Orders:
                 is_new = orders.stamp >= self._stamps.get(process, (0, 0))
                 require(is_new, "no needless rollback", f"nodes will ignore orders stamped {orders.stamp}")

@@ -5,7 +5,7 @@ from functools import partial
 from itertools import count
 
 from bondchain.protocol.coordinator import Commit, Committed, Coordinator, Deposed, Elected
-from bondchain.protocol.effects import Done, Job, Send, Task, Tick
+from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
@@ -77,7 +77,7 @@ class Process:
             elif isinstance(effect, Job) and not isinstance(effect, Task):
                 self.machine.jobs[effect] = self
                 self.after(self._disk_s(), self._do_job, effect)
-            else:
+            elif not isinstance(effect, LogBug):
                 self._carry_out(effect)
 
     def _keep_ticking(self):

@@ -3,7 +3,10 @@
 import pytest
 
 from bondchain.mps.request import Request
-from bondchain.protocol.ledger import Tuning
+from bondchain.protocol import coordinator
+from bondchain.protocol.conductor import Conductor
+from bondchain.protocol.dispatch import Dispatcher
+from bondchain.protocol.ledger import Draft, Run, Tuning
 from tests.simulation.harm import HARMS, Poison, Poisoner
 from tests.simulation.people import Researcher
 from tests.simulation.processes import NodeProcess
@@ -127,3 +130,48 @@ def test_a_run_is_released_once_it_has_got_past_its_trouble():
         cluster.until(lambda: not cluster.run.suspicion.is_isolated)
         assert cluster.run.phase == "active"
         cluster.finish()
+
+
+LEADERS_STEPS = [
+    *((Conductor, name) for name in ("__init__", "claim", "observe", "decide")),
+    (Dispatcher, "_assign"),
+    (coordinator, "estimate_claim"),
+    (coordinator.custody, "review"),
+]
+
+
+def plant_exception(monkeypatch, cluster, owner, name, count):
+    """The function raises when it is called about r2, so many times."""
+    original, error, left = getattr(owner, name), IndexError("inflicted"), [count]
+    cluster.observer.see_inflicted(error)
+
+    def faulty(*arguments):
+        runs = [each.run if isinstance(each, Draft) else each for each in arguments]
+        if left[0] and any(isinstance(run, Run) and run.id == "r2" for run in runs):
+            left[0] -= 1
+            raise error
+        return original(*arguments)
+
+    monkeypatch.setattr(owner, name, faulty)
+    return left
+
+
+@pytest.mark.parametrize("step", LEADERS_STEPS, ids=lambda step: step[1])
+def test_a_run_that_makes_the_leader_raise_fails_alone(monkeypatch, step):
+    with scene() as cluster:
+        [bystander] = bystanders(cluster, 1)
+        plant_exception(monkeypatch, cluster, *step, count=10**9)
+        poisoner = Poisoner(cluster, Poison("makes the leader raise", site=-1))
+        cluster.world.spawn(poisoner.story())
+        cluster.until(lambda: poisoner.is_content and bystander.is_content)
+        assert "IndexError: inflicted" in record_of(cluster, poisoner).reason
+        assert record_of(cluster, bystander).attempt == 1
+
+
+@pytest.mark.parametrize("step", LEADERS_STEPS, ids=lambda step: step[1])
+def test_one_exception_in_the_leader_costs_only_time(monkeypatch, step):
+    with scene() as cluster:
+        left = plant_exception(monkeypatch, cluster, *step, count=1)
+        researchers = bystanders(cluster, 2)
+        finish(cluster, lambda: all(each.is_content for each in researchers))
+        assert left == [0]

@@ -29,9 +29,10 @@ from bondchain.protocol import custody
 from bondchain.protocol.balancer import Worker
 from bondchain.protocol.commands import Command, NotLeader, Refused, Submit, carry_out, run_named_by
 from bondchain.protocol.conductor import Conductor
+from bondchain.protocol.containment import Containment, check_readable
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S, Errands
 from bondchain.protocol.dispatch import Dispatcher
-from bondchain.protocol.effects import Clock, Done, Job, Send, Tick
+from bondchain.protocol.effects import Clock, Done, Job, LogBug, Send, Tick
 from bondchain.protocol.files import Want, content_of, size_of
 from bondchain.protocol.ledger import (
     OLD_AFTER_S,
@@ -95,7 +96,7 @@ class Ask:
 
 
 Event = Message | Tick | Done | Elected | Deposed | Committed | Ask | Standings
-Effect = Send | Job | Commit
+Effect = Send | Job | Commit | LogBug
 
 
 @dataclass
@@ -115,6 +116,7 @@ class Term:
     timelines: dict[str, bytes]  # Of unfinished runs that have no conductor, by their keys in the store.
     dispatcher: Dispatcher
     patrol: Patrol
+    containment: Containment
     scheduler: Scheduler = field(default_factory=Scheduler)
     unfinished: dict[str, None] = field(default_factory=dict)
     # An unfinished run goes through these in order. It stays in `waiting` while it is opened.
@@ -211,9 +213,9 @@ class Coordinator:
         ledger = Ledger()
         ledger.apply(elected.keys)
         timelines = {key: value for key, value in elected.keys.items() if not key.startswith(Ledger.PREFIX)}
-        self.term = Term(
-            elected.term, ledger, timelines, Dispatcher(self._address, self.roster), Patrol(self.roster)
-        )
+        containment = Containment(self.clock, lambda bug: self._effects.append(bug))
+        dispatcher = Dispatcher(self._address, self.roster, containment)
+        self.term = Term(elected.term, ledger, timelines, dispatcher, Patrol(self.roster), containment)
         self.roster.begin_term(elected.term)
         self._index(self.term, [name for name, run in ledger.runs.items() if run.phase in UNFINISHED])
 
@@ -253,7 +255,8 @@ class Coordinator:
                 continue
             term.staged.pop(name, None)
             if name not in term.conductors and not run.held:
-                term.waiting.put(estimate_claim(run, ledger.saved[name]))
+                with term.containment.guard(name):
+                    term.waiting.put(estimate_claim(run, ledger.saved[name]))
             if name not in term.conductors and run.plan:  # An attempt that an earlier leader began.
                 self._begin_opening(term, run)
 
@@ -261,7 +264,8 @@ class Coordinator:
         ledger = term.ledger
         self.roster.appoint_keepers()
         for name, conductor in term.conductors.items():
-            conductor.observe(ledger.runs[name], ledger.saved[name])
+            with term.containment.guard(name):
+                conductor.observe(ledger.runs[name], ledger.saved[name])
         if term.committing is None:
             term.asks_go_first = not term.asks_go_first  # In turn, so that neither people nor runs starve.
             first, second = (self._obey, self._decide) if term.asks_go_first else (self._decide, self._obey)
@@ -271,7 +275,8 @@ class Coordinator:
         wants = term.wants()
         for name, machine in self.roster.machines.items():
             machine.backlog_s = custody.backlog_s(wants.get(name, ()))
-        runs = [ledger.runs[name] for name in [*term.conductors, *term.opening]]
+        broken = [name for name in term.containment.broken if name in ledger.runs]
+        runs = [ledger.runs[name] for name in dict.fromkeys([*term.conductors, *term.opening, *broken])]
         self._effects += term.dispatcher.orders(ledger, runs, term.conductors, wants)
 
     def _obey(self, term: Term) -> Changes:
@@ -284,8 +289,11 @@ class Coordinator:
             answer: str | Exception
             try:
                 own, answer = carry_out(ask.command, ledger, self.clock.wall_s, self.roster.is_listed)
+                check_readable(own)
             except Refused as refusal:
                 own, answer = {}, refusal
+            except Exception as error:
+                own, answer = {}, error  # Whoever asked gets our bug, and logs it.
             ledger.apply(own)
             if isinstance(ask.command, Submit) and isinstance(answer, str):
                 self._note_upload(term, ledger.runs[answer], ask.command.folder)
@@ -308,33 +316,51 @@ class Coordinator:
         if back := [m for m, state in declared.items() if state == "gone" and self.roster.is_listed(m)]:
             return ledger.cluster_with(machines={m: state for m, state in declared.items() if m not in back})
 
+        if settled := self._settle_broken_runs(term):
+            return settled
+
         grants = self._grant_nodes(term)
         changes: Changes = {}
         size = 0
         for name in self._agenda(term):
-            draft = Draft(ledger.runs[name], ledger.saved[name], self.clock.wall_s)
-            if draft.run.phase == "staging":
-                if not self._stage(term, draft):
-                    changes |= erase(draft.run)
-                    continue
-            else:
-                self._review(term, draft)
-            if draft.run.phase == "active" and name in term.conductors:
-                term.conductors[name].decide(draft, grants.get(name, []))
-                self._close_if_idle(term, draft, has_nodes=name in grants)
-            elif draft.run.phase == "active" and name in term.opening:
-                self._open(term, draft.run)
-            changes |= (own := draft.changes(ledger))
-            size += _size(own)
+            with term.containment.guard(name):
+                own = self._decide_about(term, name, grants.get(name, []))
+                check_readable(own)
+                changes |= own
+                size += _size(own)
             if size > COMMIT_BYTES:
                 term.filled_commit = name
                 break
         return changes
 
+    def _decide_about(self, term: Term, name: str, workers: list[Worker]) -> Changes:
+        draft = Draft(term.ledger.runs[name], term.ledger.saved[name], self.clock.wall_s)
+        if draft.run.phase != "staging":
+            self._review(term, draft)
+        elif not self._stage(term, draft):
+            return erase(draft.run)
+        if draft.run.phase == "active" and name in term.conductors:
+            term.conductors[name].decide(draft, workers)
+            self._close_if_idle(term, draft, has_nodes=bool(workers))
+        elif draft.run.phase == "active" and name in term.opening:
+            self._open(term, draft.run)
+        return draft.changes(term.ledger)
+
+    def _settle_broken_runs(self, term: Term) -> Changes:
+        """Forget what is in memory about runs that raised an exception. The commit queues them again."""
+        for name in term.containment.broken:
+            term.opening.pop(name, None)
+            if name in term.conductors:
+                self._close(term, name)
+        return term.containment.settle(term.ledger)
+
     def _grant_nodes(self, term: Term) -> dict[str, list[Worker]]:
         """Waiting runs that are granted nodes begin to be opened."""
         runs, workers = term.ledger.runs, self.roster.workers()
-        claims = [each.claim(runs[name]) for name, each in term.conductors.items() if not runs[name].held]
+        claims = []
+        for name, conductor in term.conductors.items():
+            with term.containment.guard(name):
+                claims += [] if runs[name].held else [conductor.claim(runs[name])]
         claims += term.waiting.heads(partial(self._could_start, term)) if workers else []
         self.roster.isolated = frozenset(claim.run for claim in claims if claim.isolation)
         kinds = {worker.name: self.roster.nodes[worker.name].identity.arithmetic for worker in workers}
@@ -433,12 +459,14 @@ class Coordinator:
                 term.waiting.remove(run.id)
                 frames = decode_frames(term.timelines.pop(timeline_key(run.id), None))
                 now, saved = term.ledger.runs[run.id], term.ledger.saved[run.id]
-                term.conductors[run.id] = Conductor(
-                    now, saved, program, reading_layers(request, program.header), frames, self.roster
-                )
+                with term.containment.guard(run.id):
+                    readings = reading_layers(request, program.header)
+                    term.conductors[run.id] = Conductor(now, saved, program, readings, frames, self.roster)
 
-        def failed(_: Exception) -> None:
+        def failed(error: Exception) -> None:
             opening.next_try_s = self.clock.now_s + RETRY_OPEN_S
+            if not isinstance(error, OSError | MemoryError):
+                term.containment.note(run.id, error)
 
         opening.next_try_s = float("inf")
         self._effects.append(
@@ -453,11 +481,15 @@ class Coordinator:
         if has_nodes or run.plan or is_changing or keeps_timers:
             term.had_nodes_s[run.id] = now_s
         elif now_s - term.had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
-            conductor = term.conductors.pop(run.id)
-            del term.had_nodes_s[run.id]
-            term.timelines[timeline_key(run.id)] = encode_frames(conductor.timeline.frames)
+            conductor = self._close(term, run.id)
             if not run.held:
                 term.waiting.put(conductor.claim(run))
+
+    def _close(self, term: Term, name: str) -> Conductor:
+        conductor = term.conductors.pop(name)
+        term.had_nodes_s.pop(name, None)
+        term.timelines[timeline_key(name)] = encode_frames(conductor.timeline.frames)
+        return conductor
 
 
 def _copying_s(names: Iterable[str]) -> float:

@@ -7,6 +7,7 @@ from itertools import chain, islice
 from msgspec.structs import replace
 
 from bondchain.protocol.conductor import Conductor, reports_on, shards_for
+from bondchain.protocol.containment import Containment
 from bondchain.protocol.custody import dead_folders
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Want
@@ -21,8 +22,8 @@ WANTS_PER_ORDER = 64
 
 
 class Dispatcher:
-    def __init__(self, address: str, roster: Roster) -> None:
-        self._address, self._roster = address, roster
+    def __init__(self, address: str, roster: Roster, containment: Containment) -> None:
+        self._address, self._roster, self._containment = address, roster, containment
         self._sent: dict[str, tuple[float, object]] = {}
 
     def orders(
@@ -35,7 +36,7 @@ class Dispatcher:
         roster, now_s = self._roster, self._roster.clock.now_s
         assignments: defaultdict[str, list[Assignment]] = defaultdict(list)
         for run in runs:
-            for name, assignment in self._assign(ledger, run, conductors.get(run.id)):
+            for name, assignment in self._assignments(ledger, run, conductors.get(run.id)):
                 assignments[name].append(assignment)
         self._sweep(ledger)
 
@@ -66,6 +67,15 @@ class Dispatcher:
                     machine.dead_folders[run] = dead
                 else:
                     machine.dead_folders.pop(run, None)
+
+    def _assignments(
+        self, ledger: Ledger, run: Run, conductor: Conductor | None
+    ) -> list[tuple[str, Assignment]]:
+        with self._containment.guard(run.id):
+            return list(self._assign(ledger, run, conductor))
+        # Members that were told nothing would drop their sites, while the attempt still counts on them.
+        stand_still = Assignment(run.id, 0, -1, self._roster.grace_s)
+        return [(name, stand_still) for name in (run.plan.members if run.plan else ())]
 
     def _assign(
         self, ledger: Ledger, run: Run, conductor: Conductor | None

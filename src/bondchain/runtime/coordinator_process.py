@@ -23,7 +23,7 @@ from bondchain.protocol.coordinator import (
     Event,
     Term,
 )
-from bondchain.protocol.effects import Done, Job, Send, Tick
+from bondchain.protocol.effects import Done, Job, LogBug, Send, Tick
 from bondchain.protocol.ledger import Changes, Ledger, timeline_key
 from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
 from bondchain.runtime.config import Config
@@ -141,6 +141,8 @@ class CoordinatorProcess:
                         self._outbox.send(address, message)
                     case Commit():
                         self._store_thread.submit(crash_on_error(self._commit), effect)
+                    case LogBug(run, error):
+                        log.error("cannot conduct %s", run, exc_info=error)
                     case Job():
                         self._disk_threads.submit(crash_on_error(self._do_job), effect)
 
