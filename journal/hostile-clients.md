@@ -10,7 +10,7 @@ everybody needs. We looked for the rest by asking, of each thing that a request 
 | A chunked upload, held open | It filled the disk and stopped the cluster | Refused at a third of the free space |
 | A program of 195 KB with 2 × 10⁸ barriers | 1.6 GiB, across restarts | Refused |
 | A start state of 199 MiB that is all zip directory | 2.6 GiB | Refused; the coordinator's peak rises by 3 MiB |
-| 16 fetches at once of a result of 67 MiB | 2 GiB | A peak of 502 MiB; one fetch alone peaks at 286 |
+| 16 fetches at once of a result of 67 MiB | 2 GiB | A peak of about 500 MiB; one fetch alone peaks at 285 |
 
 The middle column is from those trials. The last was measured with the same inputs on real processes, on a busy host.
 Found by reading, and closed too: a program's table of layers and its pages, which could unpack to any size; a small
