@@ -93,7 +93,7 @@ def _role(process: psutil.Process, machine: str) -> str:
 
 def _below_coordinators(machine: str) -> list[str]:
     """Real machines would not share cores, so the nodes give way."""
-    return ["nice", "-n", "19"] * machine.startswith("m")
+    return ["nice"] * machine.startswith("m")
 
 
 def kept(folder: Path, options: argparse.Namespace) -> None:
@@ -122,9 +122,8 @@ def _fill(bench: Bench, kept_count: int, queued_count: int) -> list[str]:
     wait_for("a first run", lambda: bench.status(done)["state"] == "done")
     copies = add_copies(cluster, {done: kept_count, bench.submit(WIDE): queued_count})
     cluster.kill(*MACHINES)
-    print(
-        f"made {kept_count:,} finished and {queued_count:,} waiting runs in {time.monotonic() - began_s:.0f} s"
-    )
+    took_s = time.monotonic() - began_s
+    print(f"made {kept_count:,} finished and {queued_count:,} waiting runs in {took_s:.0f} s")
     began_s = time.monotonic()
     cluster.start(*MACHINES)
     bench.submit(TINY)
@@ -145,7 +144,8 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
     cluster.start(old)
     after = bench.keep_submitting(watch_s)
     print(
-        f"killed {old}: confirmed again after {first_s:.1f} s; slowest confirmation before {max(before):.2f} s, "
+        f"killed {old}: confirmed again after {first_s:.1f} s; "
+        f"slowest confirmation before {max(before):.2f} s, "
         f"in the next {watch_s:.0f} s {max(after):.2f} s of {len(after)}; "
         f"{bench.count_in_logs('resigning') - resignations} resignations",
         flush=True,

@@ -45,7 +45,7 @@ def as_leader(cluster: Cluster) -> Iterator[tuple[Store, int]]:
 
 
 def add_copies(cluster: Cluster, counts: Mapping[str, int]) -> list[str]:
-    """So many copies of each of these runs. Those of an unfinished run have yet to start. Returns their ids."""
+    """Make so many copies of each run, and return their ids. Those of an unfinished run start afresh."""
     with as_leader(cluster) as (store, term):
         ledger, made = Ledger(), list[str]()
         ledger.apply(store.read(Ledger.PREFIX))

@@ -16,7 +16,7 @@ def submit(key: str, max_bond: int = 4) -> Submit:
 @pytest.fixture
 def asked():
     coordinator, answers = Coordinator("here", "m0", 10.0, 1), []
-    coordinator.handle(Elected(1, {}))
+    coordinator.handle(Elected(1, Ledger()))
     for command in (
         submit("a"),
         submit("b"),

@@ -33,7 +33,8 @@ def history_after(*dates: tuple[float, float]) -> list[bytes]:
     """What is left of a long run that ended at date 0, once its leader has believed each date for so long."""
     keys = long_run().changes(Ledger())
     coordinator = Coordinator("here", "m0", 10.0, 1)
-    coordinator.handle(Elected(1, {key: value for key, value in keys.items() if value}))
+    (stored := Ledger()).apply(keys)
+    coordinator.handle(Elected(1, stored))
     for wall_s, lasts_s in dates:
         for step_s in (1.0, lasts_s):
             coordinator.clock.now_s += step_s

@@ -10,7 +10,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from bondchain.protocol.ledger import note_key
 from bondchain.runtime.config import Config, Coordinator
+from bondchain.runtime.standby import Standby
 from bondchain.runtime.store import Store, StoreError, open_store
 from tests.etcd_cluster import eventually, running_cluster
 
@@ -125,3 +127,30 @@ def test_large_commits_and_reads(connect: Opener) -> None:
         store.commit(term, changes)
         expected |= changes
     assert store.read("") == expected
+
+
+def test_a_standby_has_the_ledger_as_it_is_after_any_writes_and_deletions(connect: Opener) -> None:
+    store, draw, notes = connect(), random.Random(0), dict[str, bytes]()
+    term, standby = store.lead("a"), Standby(connect())
+    for set_count, delete_count in [(3500, 0), (0, 1), (5, 5), (0, 0), (900, 2000), (1, 9999)]:
+        changes: dict[str, bytes | None] = dict.fromkeys(
+            draw.sample(list(notes), min(delete_count, len(notes)))
+        )
+        changes |= {f"{draw.randrange(10_000)}": draw.randbytes(4) for _ in range(set_count)}
+        store.commit(term, {note_key(name): value for name, value in changes.items()} | {"other": b""})
+        notes = {name: value for name, value in (notes | changes).items() if value is not None}
+        standby.catch_up()
+        assert standby.ledger.notes == notes
+
+
+def test_changes_are_read_afresh_from_a_store_that_has_gone_back(connect: Opener) -> None:
+    store = connect()
+    revision = store.commit(store.lead("a"), {"run/1": b"one", "run/10": b"ten"})
+    assert store.read("run/1", limit=1) == {"run/1": b"one"}
+    changes = store.read_changes("run/", revision + 10**6, {"run/1", "run/2"})[1]
+    assert changes == {"run/1": b"one", "run/10": b"ten", "run/2": None}
+
+
+def test_coordinators_that_do_not_lead_exchange_notes(connect: Opener, config: Config) -> None:
+    connect().exchange("a", b"first")
+    assert connect().exchange("b", b"second") == ({"a": b"first"} if config.store == "etcd" else {})

@@ -7,6 +7,7 @@ from itertools import count
 from bondchain.protocol.coordinator import Commit, Committed, Coordinator, Deposed, Elected
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Death
+from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
 from bondchain.protocol.succession import POST_EVERY_S, Standings
@@ -294,12 +295,14 @@ class CoordinatorProcess(Process):
         return self.cluster.shape.store_s * self.world.between(0.2, 5)
 
     def _begin_term(self, term):
+        self.feed(Deposed())
         if term is None:
-            self.feed(Deposed())
-        elif self._store_answers():
-            keys = {key: value for key, value in self._store.keys.items() if not key.startswith("history/")}
+            return
+        if self._store_answers():
+            (ledger := Ledger()).apply(self._store.keys)
+            timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
             yield self._store_s()
-            self.feed(Elected(term, keys))
+            self.feed(Elected(term, ledger, timelines))
         else:
             yield self.world.between(0.01, STORE_TIMEOUT_S)
             self._resign()

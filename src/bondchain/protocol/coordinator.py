@@ -68,7 +68,10 @@ COMMIT_BYTES = 2**20  # Beyond this, further runs wait for the next commit.
 @dataclass
 class Elected:
     term: int
-    keys: dict[str, bytes]  # The ledger, and the timelines of unfinished runs, read after the term began.
+    ledger: Ledger  # As the store had it after the term began. The leader applies its commits to it.
+    timelines: dict[str, bytes] = field(
+        default_factory=dict
+    )  # Of unfinished runs, by their keys in the store.
 
 
 @dataclass
@@ -210,9 +213,7 @@ class Coordinator:
         return effects
 
     def _step_up(self, elected: Elected) -> None:
-        ledger = Ledger()
-        ledger.apply(elected.keys)
-        timelines = {key: value for key, value in elected.keys.items() if not key.startswith(Ledger.PREFIX)}
+        ledger, timelines = elected.ledger, elected.timelines
         containment = Containment(self.clock, lambda bug: self._effects.append(bug))
         dispatcher = Dispatcher(self._address, self.roster, containment)
         self.term = Term(elected.term, ledger, timelines, dispatcher, Patrol(self.roster), containment)

@@ -24,11 +24,12 @@ from bondchain.protocol.coordinator import (
     Term,
 )
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Tick
-from bondchain.protocol.ledger import Changes, Ledger, timeline_key
+from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_curve
+from bondchain.runtime.standby import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store import StoreError, open_store
 from bondchain.runtime.supervisor import Notice, crash_on_error
 from bondchain.runtime.transfer import fetch_file
@@ -52,6 +53,7 @@ class CoordinatorProcess:
         self._inbox = Inbox(network, config.bind_address(settings.host), settings.host, settings.port)
         self._outbox = Outbox(network)
         self.store = open_store(config, name)
+        self._standby = Standby(self.store)
         self.member: EtcdMember | None = None
         if config.store == "etcd":
             from bondchain.runtime import etcd_member  # Here, because one host starts sooner without it.
@@ -111,9 +113,8 @@ class CoordinatorProcess:
         """A notice means that the whole cluster will be stopped."""
         threading.Thread(target=self._keep_lease, name="lease", daemon=True).start()
         if len(self.config.coordinators) > 1:
-            threading.Thread(
-                target=crash_on_error(self._compare_standings), name="standing", daemon=True
-            ).start()
+            for chore in (self._compare_standings, self._keep_standing_by):
+                threading.Thread(target=crash_on_error(chore), name="succession", daemon=True).start()
         if self.member:
             threading.Thread(
                 target=self.member.run, args=[threading.Event()], name="etcd", daemon=True
@@ -191,27 +192,41 @@ class CoordinatorProcess:
             time.sleep(POST_EVERY_S)
 
     def _begin_term(self, term: int | None) -> None:
+        self._feed(Deposed())  # An earlier term may have begun on this thread after it was lost.
         if term is None:
-            self._feed(Deposed())
             return
         try:
-            keys, ledger = self.store.read(Ledger.PREFIX), Ledger()
-            ledger.apply(keys)
+            self._standby.catch_up()
+            ledger, timelines = self._standby.ledger, dict[str, bytes]()
             for run in ledger.runs.values():
                 if run.phase == "active" and run.attempt:
-                    keys |= self.store.read(timeline_key(run.id))
+                    timelines |= self.store.read(timeline_key(run.id))
         except StoreError as error:
             self._resign(error)
         else:
-            self._feed(Elected(term, keys))
+            self._feed(Elected(term, ledger, timelines))
+
+    def _keep_standing_by(self) -> None:
+        def catch_up() -> None:
+            if self._core.term is None:  # Terms begin on the same thread, so none begins meanwhile.
+                with suppress(StoreError):
+                    self._standby.catch_up()
+
+        while True:
+            self._store_thread.submit(crash_on_error(catch_up)).result()
+            time.sleep(CATCH_UP_EVERY_S)
 
     def _commit(self, commit: Commit) -> None:
         try:
-            self.store.commit(commit.term, commit.changes)
+            revision = self.store.commit(commit.term, commit.changes)
         except StoreError as error:
             self._resign(error)
         else:
             self._feed(Committed(commit.term))
+            if self._core.term is not None:  # Otherwise it may have been deposed before it applied them.
+                self._standby.note_applied(revision, commit.changes)
+            else:
+                self._standby.note_unsure(commit.changes)
             self.on_commit(commit.changes)
             self._log_history(commit.changes)
 

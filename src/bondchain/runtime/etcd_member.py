@@ -221,7 +221,8 @@ class EtcdMember:
         """Damage that etcd cannot see would spread to each learner that copies this disk."""
         with closing(EtcdStore(self._config, [self._me])) as store:
             try:
-                store.read("", stale=True)
+                for _ in store.pages("", stale=True):
+                    pass  # Reading a value checks it.
             except StoreError as error:
                 if isinstance(error.__cause__, DamagedValue):
                     return False

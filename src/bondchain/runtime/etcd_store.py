@@ -13,10 +13,13 @@ clocks, and only decides when to take over: what fences a deposed leader is the 
 
 import itertools
 import os
+import sys
 import threading
 import time
 import zlib
-from collections.abc import Mapping, Sequence
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from typing import Any
 
@@ -30,6 +33,9 @@ _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/",
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
 _COMPRESS_FROM_BYTES = 512
+_PAGE_KEYS = 16, 4096  # The fewest and the most in a page.
+_PAGE_BYTES = 2**23
+_STRETCH_KEYS = 1000
 _PLAIN, _COMPRESSED = b"p", b"z"
 
 
@@ -41,6 +47,7 @@ class _Entry(msgspec.Struct):
 
 class _Range(msgspec.Struct):
     kvs: list[_Entry] = []
+    count: int = 0
 
 
 class _Lease:
@@ -119,13 +126,78 @@ class EtcdStore:
         notes.pop(name, None)
         return notes
 
-    def read(self, prefix: str, *, stale: bool = False) -> dict[str, bytes]:
-        start = _DATA + prefix.encode()
-        request = {"key": start, "range_end": start + b"\xff", "serializable": stale}
+    def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
+        return self._read_range(_span(prefix, _end_of(prefix)) | {"limit": limit}, stale)
+
+    def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
+        """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
+        start, limit = prefix, _PAGE_KEYS[0]
+        while page := self._read_range(_span(start, _end_of(prefix)) | {"limit": limit}, stale):
+            yield page
+            start = next(reversed(page)) + "\0"
+            fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
+            limit = max(_PAGE_KEYS[0], min(fitting_count, 4 * limit, _PAGE_KEYS[1]))
+
+    def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
+        if since:
+            revision, changes = self._read_changes_since(prefix, since, keys)
+            if revision >= since:
+                return revision, changes
+        revision, _ = self._read_ranges([_span(prefix, prefix + "\0")])
+        values = {key: value for page in self.pages(prefix) for key, value in page.items()}
+        revision, meanwhile = self._read_changes_since(prefix, revision, values.keys())
+        return revision, dict.fromkeys(keys - values.keys()) | values | meanwhile
+
+    def _read_changes_since(
+        self, prefix: str, since: int, keys: Set[str]
+    ) -> tuple[int, dict[str, bytes | None]]:
+        """etcd names the keys that were written, but not those that were deleted.
+
+        So it is also asked to count each stretch of the known keys, and to list those that come out short.
+        """
+        known = sorted(keys)
+        starts = [prefix, *known[_STRETCH_KEYS::_STRETCH_KEYS]]
+        spans = list(map(_span, starts, [*starts[1:], _end_of(prefix)]))
+        written = _span(prefix, _end_of(prefix)) | {"min_mod_revision": since + 1}
+        requests = [written, *(span | {"count_only": True} for span in spans)]
+        revision, (found, *counted) = self._read_ranges(requests)
+        changes: dict[str, bytes | None] = {**_unpack(found)}
+        new_counts = Counter(bisect_right(starts, key) - 1 for key in changes if key not in keys)
+        for number, span in enumerate(spans):
+            stretch = known[number * _STRETCH_KEYS : (number + 1) * _STRETCH_KEYS]
+            if counted[number].count < len(stretch) + new_counts[number]:
+                _, [listed] = self._read_ranges([span | {"keys_only": True}])
+                present = {entry.key for entry in listed.kvs}
+                changes |= {key: None for key in stretch if _DATA + key.encode() not in present}
+        return revision, changes
+
+    def _read_range(self, request: dict[str, Any], stale: bool) -> dict[str, bytes]:
         entries: dict[str, bytes] = self._client.call(
-            "kv/range", request, needs_quorum=not stale, slow_after_s=1.5, timeout_s=15, parse=_unpack_range
+            "kv/range",
+            request | {"serializable": stale},
+            needs_quorum=not stale,
+            slow_after_s=1.5,
+            timeout_s=15,
+            parse=lambda answer: _unpack(msgspec.json.decode(answer, type=_Range, strict=False)),
         )
         return entries
+
+    def _read_ranges(self, requests: list[dict[str, Any]]) -> tuple[int, list[_Range]]:
+        """All at one revision, which is returned too."""
+
+        def parse(raw: bytes) -> tuple[int, list[_Range]]:
+            answer = msgspec.json.decode(raw)
+            found = [response["response_range"] for response in answer["responses"]]
+            ranges = msgspec.convert(found, list[_Range], strict=False)
+            if not requests[0].get("keys_only"):
+                _unpack(ranges[0])  # If this member's copy is damaged, another is asked.
+            return int(answer["header"]["revision"]), ranges
+
+        request = {"success": [{"request_range": each} for each in requests]}
+        result: tuple[int, list[_Range]] = self._client.call(
+            "kv/txn", request, slow_after_s=1.0, timeout_s=15, parse=parse
+        )
+        return result
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         writes, size_bytes = [], 0
@@ -171,6 +243,15 @@ def _range(key: bytes) -> dict[str, Any]:
     return {"request_range": {"key": key}}
 
 
+def _span(start: str, end: str) -> dict[str, Any]:
+    """Of the callers' keys."""
+    return {"key": _DATA + start.encode(), "range_end": _DATA + end.encode()}
+
+
+def _end_of(prefix: str) -> str:
+    return prefix + chr(sys.maxunicode)
+
+
 def _put(key: bytes, value: bytes) -> dict[str, Any]:
     return {"request_put": {"key": key, "value": value}}
 
@@ -190,9 +271,9 @@ def _pack(key: str, value: bytes) -> bytes:
     return seal(key, _PLAIN + value if is_small else _COMPRESSED + zlib.compress(value, 1))
 
 
-def _unpack_range(answer: bytes) -> dict[str, bytes]:
+def _unpack(found: _Range) -> dict[str, bytes]:
     values = {}
-    for entry in msgspec.json.decode(answer, type=_Range, strict=False).kvs:
+    for entry in found.kvs:
         key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
         values[key] = packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])
     return values

@@ -10,7 +10,7 @@ import os
 import sqlite3
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal
@@ -43,9 +43,11 @@ def peek(path: Path, prefix: str) -> dict[str, bytes]:
         raise StoreError(f"{path}: {error}") from error
 
 
-def _select(db: sqlite3.Connection, prefix: str) -> dict[str, bytes]:
-    query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key"
-    return dict(unseal(*row) for row in db.execute(query, [prefix.encode(), prefix.encode() + b"\xff"]))
+def _select(db: sqlite3.Connection, prefix: str, limit: int = 0) -> dict[str, bytes]:
+    query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+    return dict(
+        unseal(*row) for row in db.execute(query, [prefix.encode(), prefix.encode() + b"\xff", limit or -1])
+    )
 
 
 class SqliteStore:
@@ -88,9 +90,15 @@ class SqliteStore:
         """Coordinators that share this store share a host, so they have nothing to compare."""
         return {}
 
-    def read(self, prefix: str, *, stale: bool = False) -> dict[str, bytes]:
+    def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
         with self._transaction("DEFERRED") as db:
-            return _select(db, prefix)
+            return _select(db, prefix, limit)
+
+    def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
+        """It does not know which keys have changed, only whether any has."""
+        with self._transaction("DEFERRED") as db:
+            (revision,) = db.execute("SELECT revision FROM head").fetchone()
+            return revision, {} if revision == since else dict.fromkeys(keys) | _select(db, prefix)
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         puts = [(key.encode(), seal(key, value)) for key, value in changes.items() if value is not None]

@@ -1,7 +1,7 @@
 """The store: a small map that only the leader may change. Only coordinators talk to it."""
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import Protocol
 
 from bondchain.runtime.config import Config
@@ -33,8 +33,17 @@ class Store(Protocol):
     def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
         """Post a coordinator's note, whether it leads or not. Returns the last of each other coordinator."""
 
-    def read(self, prefix: str, *, stale: bool = False) -> dict[str, bytes]:
-        """All keys with this prefix at one revision, sorted. A stale read needs no quorum."""
+    def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
+        """The keys with this prefix at one revision, sorted: all, or the first `limit`.
+
+        A stale read needs no quorum.
+        """
+
+    def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
+        """For a caller that has `keys` as they were at revision `since`: a later revision, and the changes.
+
+        Deleted keys have None. Unchanged keys may be among them, and with `since` 0 all are.
+        """
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         """Set keys, and delete those given None, all or nothing, if `term` still leads.

@@ -243,7 +243,8 @@ class Desk:
             with self._process.leading() as term:
                 return _find(term.ledger, caller, run_id)
         except NotLeader:
-            if not stale or run_id not in (ledger := records.ledger(self._read_stale, run_id)).saved:
+            read_one = partial(self._read_stale, limit=1)  # The keys of r1 are prefixes of those of r1000.
+            if not stale or run_id not in (ledger := records.ledger(read_one, run_id)).saved:
                 raise  # The run may be newer than our copy.
             return _find(ledger, caller, run_id)
 
