@@ -90,7 +90,7 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 		ASAN_OPTIONS=detect_leaks=0 UBSAN_OPTIONS=print_stacktrace=1 PYTHONMALLOC=malloc PYTHONPATH=$(SANITISED) \
 		$(BIN)/python -m tests.fuzz --processes $$(nproc) $(FUZZ)
 
-ROWS ?= gates lab small hotspot peers whole uneven compile readout series transport recovery nodes queue
+ROWS ?= gates lab small hotspot peers whole uneven compile readout series transport recovery leader nodes queue
 BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
 CORES = $(shell nproc)
 bench: dev etcd $(ROWS:%=bench-%)  ## Every one-host figure of docs/performance.md: hours. Or choose: ROWS="gates lab".
@@ -116,6 +116,9 @@ bench-queue: dev etcd
 	$(BENCH) benchmarks/busy_queue.py
 bench-recovery: dev etcd
 	$(BENCH) -m benchmarks.recovery
+bench-leader: dev etcd
+	$(BENCH) -m benchmarks.leader kept
+	$(BENCH) -m benchmarks.leader cut
 bench-compile bench-readout bench-series bench-transport: dev
 	$(BENCH) benchmarks/$(@:bench-%=%).py
 

@@ -58,10 +58,6 @@ class Bench:
             self.cluster.servers.index(self.insist(self.operator.machines)["server"])
         ]
 
-    def count_in_logs(self, words: str) -> int:
-        logs = (self.cluster.folder / f"{name}.log" for name in self.cluster.coordinators)
-        return sum(log.read_text().count(words) for log in logs)
-
     def note_memory(self) -> None:
         """The kernel's own high-water marks, so no peak is missed."""
         for name in MACHINES:
@@ -135,7 +131,7 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
     cluster = bench.cluster
     wait_for("every store member to vote", lambda: _members_serving(bench) == len(cluster.coordinators))
     before = bench.keep_submitting(10)
-    old, resignations = bench.leader(), bench.count_in_logs("resigning")
+    old, resignations = bench.leader(), cluster.count_in_logs("resigning")
     bench.note_memory()
     began_s = time.monotonic()
     cluster.kill(old)
@@ -147,7 +143,7 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
         f"killed {old}: confirmed again after {first_s:.1f} s; "
         f"slowest confirmation before {max(before):.2f} s, "
         f"in the next {watch_s:.0f} s {max(after):.2f} s of {len(after)}; "
-        f"{bench.count_in_logs('resigning') - resignations} resignations",
+        f"{cluster.count_in_logs('resigning') - resignations} resignations",
         flush=True,
     )
 
@@ -168,7 +164,7 @@ def cut(folder: Path, options: argparse.Namespace) -> None:
     ):
         wait_for("a checkpoint", lambda: bench.status(run)["saved_gate_index"])
         time.sleep(5)
-        old, before, terms = bench.leader(), bench.status(run), bench.count_in_logs("leading, in term")
+        old, before, terms = bench.leader(), bench.status(run), cluster.count_in_logs("leading, in term")
         began_s = time.monotonic()
         tables = network.drop(nodes, [old]) if ways != "from the leader" else []
         tables += network.drop([old], nodes) if ways != "to the leader" else []
@@ -177,7 +173,7 @@ def cut(folder: Path, options: argparse.Namespace) -> None:
         print(
             f"{old} cut off, {ways}: gates flow under another leader after {flowing_s:.1f} s; "
             f"{bench.status(run)['attempt'] - before['attempt']} rollbacks and "
-            f"{bench.count_in_logs('leading, in term') - terms} elections in {2.5 * GRACE_S:.0f} s",
+            f"{cluster.count_in_logs('leading, in term') - terms} elections in {2.5 * GRACE_S:.0f} s",
             flush=True,
         )
         network.mend(tables)

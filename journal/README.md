@@ -34,6 +34,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [retiring-checkpoints.md](retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again; racks |
 | [files-by-content.md](files-by-content.md) | Files belong to machines, and are named by their content |
 | [store-lease.md](store-lease.md) | The leader's lease |
+| [handing-over.md](handing-over.md) | The coordinator that reaches the most nodes leads |
+| [kept-runs.md](kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |
 | [simulator.md](simulator.md) | The seeded simulator |
 | [fault-campaign.md](fault-campaign.md) | Checking the promises on real processes |

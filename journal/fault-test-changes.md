@@ -17,6 +17,8 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's researchers (`Researcher._read_result`) | They read a result from the machines that hold it, through the same `Disk.load` as the service, and not from the leader's disk | The leader [no longer copies finished runs to itself](kept-runs.md). The points are compared with the reference as before | Not yet |
 | `waits.py`, `trace.py` | They read `Machine.is_listed` and `Inventory.added` | The fields that they read were replaced; the rule is the same | Not yet |
 | The traps' action "stop" | SIGSTOP goes to the thread that reached the trap, not to its process | On a loaded host, "everything dies at a manifest [before commit]" failed because the commit went through after the trap had sprung. A thread that stops its process with `os.kill` ran on in 85 trials of 100, and with `pthread_kill` in none. The trap is now stricter | Not yet |
+| The campaign | It has two new kinds of fault, a long cut between the leader and the nodes and a failover with thousands of kept files, so a seed deals other faults than before | New faults | Not yet |
+| The simulator's coordinator (`CoordinatorProcess`) | It posts standings, hands over and begins a term as the real shell now does | It mirrors `runtime/coordinator_process.py`; no limit or timing changed | Not yet |
 | The simulator's seeds | There is a new kind of fault, a leader cut off from the nodes, so a seed draws other faults than before. One gentle seed in twenty has a failover with 700 kept runs, and no gentle seed may have a leader step aside for its disk | [New faults](handing-over.md) | Not yet |
 | The simulator's observer, "assertion" and "only speed may degrade" | A node's failure is a breach unless it is a disk's or a fault inflicted that very error; it used to go by the flag `fatal`, which is gone. A contained exception in a node or the leader is a breach too. A run may fail if the seed made it harmful, and then it must | [Failures have types](blame.md). Any other run that fails is a breach as before | Not yet |
 | The simulator's seeds, and the campaign | New kinds of fault (short of memory, a task that raises, a sick machine, a harmful run), so a seed draws other faults than before. A simulated crash now tells the next process which tasks were under way. The campaign's nodes load one trap | The same | Not yet |

@@ -150,6 +150,11 @@ class Cluster:
         except TimeoutError as error:
             raise TimeoutError(f"{error}, of {', '.join(sorted(pending))}") from None
 
+    def count_in_logs(self, words: str) -> int:
+        """Of the coordinators."""
+        logs = (self.folder / f"{name}.log" for name in self.coordinators)
+        return sum(log.read_text(errors="replace").count(words) for log in logs)
+
     def crashes(self) -> list[str]:
         """Tracebacks in the logs, and machines whose command has ended by itself."""
         found = [f"{name} has ended" for name, child in self._running.items() if child.poll() is not None]

@@ -12,6 +12,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec.structs import replace
 
 from bondchain.protocol.files import content_of, input_name
@@ -28,9 +29,12 @@ KEYS_PER_COMMIT = 5000
 def as_leader(cluster: Cluster) -> Iterator[tuple[Store, int]]:
     """The store, and a term in it."""
     everything = (process for name in cluster.coordinators for process in cluster.processes(name))
-    frozen = [process for process in everything if process.name() != "etcd"]
-    for process in frozen:
-        process.suspend()
+    frozen = []
+    for process in everything:
+        with suppress(psutil.NoSuchProcess):  # Compilers come and go.
+            if process.name() != "etcd":
+                process.suspend()
+                frozen.append(process)
     try:
         with closing(open_store(cluster.config)) as store:
 
@@ -41,7 +45,8 @@ def as_leader(cluster: Cluster) -> Iterator[tuple[Store, int]]:
             yield store, wait_for("the lease", lead)
     finally:
         for process in frozen:
-            process.resume()
+            with suppress(psutil.NoSuchProcess):
+                process.resume()
 
 
 def add_copies(cluster: Cluster, counts: Mapping[str, int]) -> list[str]:

@@ -19,6 +19,7 @@ from tests.faults import namespaces
 from tests.faults.caller import UNSETTLED, Caller
 from tests.faults.cluster import Cluster, wait_for
 from tests.faults.jobs import HARMFUL_JOB
+from tests.faults.kept_runs import add_copies
 from tests.faults.namespaces import Network
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
@@ -27,6 +28,7 @@ COORDINATOR_PORT, STORE_PORT, NODE_PORTS = 7400, 7402, (7500, 7502)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
 RECOVER_WITHIN_S = 120.0
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
+KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
 CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
 
 Harm = Iterator[None]
@@ -76,6 +78,8 @@ class Nemesis:
             "a node short of memory": lambda: self._squeeze(worker(), self._any(NODE_PORTS)),
             "a task raises": self._raise_in_a_task,
             "a run that kills its nodes": lambda: self._poison(self._any(["kill", "crash"])),
+            "long cut between the leader and the nodes": self._long_cut,
+            "failover with thousands of kept files": self._fail_over_with_kept_files,
             "drain a machine": lambda: self._drain(worker()),
             "reboot a machine": lambda: self._reboot(worker()),
             "full disk": lambda: self._fill(worker()),
@@ -240,6 +244,23 @@ class Nemesis:
             before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
             wait_for("the runs to go on without a rack", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 
+    def _fail_over_with_kept_files(self) -> Harm:
+        """No disk is harmed, so no leader may resign over one. The kept runs are deleted afterwards."""
+        cluster, copies = self._cluster, []
+        while not copies:  # The original may be deleted before it is copied.
+            original = min(wait_for("a finished run", lambda: self._runs("done"), RECOVER_WITHIN_S))
+            copies = add_copies(cluster, {original: KEPT_RUN_COUNT})
+        resignations = cluster.count_in_logs("resigning: the disk")
+        self._leader = wait_for("a leader", self._find_leader, RECOVER_WITHIN_S)
+        with contextmanager(self._switch_off)(self._leader):
+            yield
+        time.sleep(5 * cluster.config.grace_s)
+        cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)
+        if cluster.count_in_logs("resigning: the disk") > resignations:
+            cluster.record.add("trouble", what="a leader resigned after a failover, with every disk sound")
+        for run in copies:
+            wait_for("a leader", lambda run=run: self._operator.delete(run)["code"] not in UNSETTLED)
+
     def _reboot(self, machine: str) -> Harm:
         self._cluster.stop(machine)
         yield
@@ -267,6 +288,15 @@ class Nemesis:
         tables = self._network.drop(left, right) + self._network.drop(right, left)
         yield
         self._network.mend(tables)
+
+    def _long_cut(self) -> Harm:
+        """Both ways or one. It is not mended until the runs have gone on in spite of it."""
+        cluster, cut = self._cluster, self._any([self._cut, self._one_way])
+        with contextmanager(cut)([self._leader], cluster.workers):
+            yield
+            time.sleep(3 * cluster.config.grace_s)
+            before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
+            wait_for("the runs to go on in a long cut", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 
     def _one_way(self, left: Sequence[str], right: Sequence[str]) -> Harm:
         tables = self._network.drop(

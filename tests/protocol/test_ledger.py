@@ -49,6 +49,15 @@ def test_the_history_of_a_run_is_shortened_only_long_after_its_end():
     assert len(history) == OLD_HISTORY_LENGTH and b"cancelled" in history[-1]
 
 
+def test_a_history_of_large_events_is_bounded_in_bytes():
+    draft = Draft(long_run().run, Saved(), 0.0)
+    for _ in range(400):
+        draft.record("checkpoint", shards="x" * 260_000)
+    kept = {key: len(value) for key, value in draft.extra.items() if value}
+    assert 2**26 - 2**23 < sum(kept.values()) <= 2**26
+    assert len(kept) == draft.run.event - draft.run.forgotten
+
+
 def test_a_wrong_date_on_the_leader_costs_no_history():
     wrong, right = (30 * OLD_AFTER_S, 60.0), (1.0, WRONG_DATE_LASTS_S)
     assert len(history_after(wrong, right, wrong)) == HISTORY_LENGTH

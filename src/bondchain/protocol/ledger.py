@@ -16,6 +16,7 @@ from bondchain.protocol.files import content_of, input_name, size_of
 from bondchain.protocol.layout import Layout
 
 HISTORY_LENGTH = 10_000  # Events kept for each run; older ones are dropped.
+HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
 OLD_HISTORY_LENGTH = 50  # And once the run has been over for so long:
 OLD_AFTER_S = 14 * 24 * 3600.0
 MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
@@ -130,6 +131,8 @@ class Run(Struct, frozen=True):
     held: bool = False  # Its owner has suspended it.
     computed_s: float = 0.0  # A recent reading of its WorkClock, for the next leader.
     forgotten: int = 0  # How many of its first events have been dropped from the history.
+    history_bytes: int = 0  # Of all the events that it has ever had.
+    block_ends: tuple[int, ...] = ()  # The last event of each of the history's full blocks.
     suspicion: Suspicion = Suspicion()
     # Each of these is the last number given out.
     attempt: int = 0
@@ -312,8 +315,20 @@ class Draft:
         serial = self.run.event + 1
         self.update(event=serial)
         line = {"time": self.wall_s, "event": event, **fields}
-        self.extra[history_key(self.run.id, serial)] = msgspec.json.encode(line)
+        self.extra[history_key(self.run.id, serial)] = encoded = msgspec.json.encode(line)
+        self._count_history_bytes(len(encoded))
         self.shorten_history(HISTORY_LENGTH)
+
+    def _count_history_bytes(self, size_bytes: int) -> None:
+        """Events are dropped a block at a time, so that the size of each need not be remembered."""
+        run = self.run
+        total_bytes, block_ends = run.history_bytes + size_bytes, run.block_ends
+        if total_bytes // HISTORY_BLOCK_BYTES > run.history_bytes // HISTORY_BLOCK_BYTES:
+            block_ends = (*block_ends, run.event)
+        if len(block_ends) >= HISTORY_BLOCKS:
+            self.shorten_history(run.event - block_ends[0])
+            block_ends = block_ends[1:]
+        self.update(history_bytes=total_bytes, block_ends=block_ends)
 
     def shorten_history(self, length: int) -> None:
         if serials := range(self.run.forgotten + 1, self.run.event - length + 1):
