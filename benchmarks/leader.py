@@ -10,6 +10,7 @@ both ways or one, in network namespaces; it needs Linux, iproute2 and nftables.
 
 import argparse
 import itertools
+import os
 import re
 import subprocess
 import sys
@@ -87,13 +88,16 @@ def _role(process: psutil.Process, machine: str) -> str:
     return "node" if machine.startswith("m") else "keeper or compiler beside a coordinator"
 
 
-def _below_coordinators(machine: str) -> list[str]:
-    """Real machines would not share cores, so the nodes give way."""
-    return ["nice"] * machine.startswith("m")
+def _on_own_cores(machine: str) -> list[str]:
+    """Busy nodes would not share a coordinator's cores, so they get the last quarter of ours."""
+    cores = sorted(os.sched_getaffinity(0))
+    split = -max(1, len(cores) // 4)
+    own = cores[split:] if machine.startswith("m") else cores[:split] or cores
+    return ["taskset", "--cpu-list", ",".join(map(str, own))]
 
 
 def kept(folder: Path, options: argparse.Namespace) -> None:
-    cluster = Cluster(folder, loopback_hosts(MACHINES), GRACE_S, launcher=_below_coordinators)
+    cluster = Cluster(folder, loopback_hosts(MACHINES), GRACE_S, launcher=_on_own_cores)
     bench = Bench(cluster)
     try:
         cluster.start(*MACHINES)

@@ -25,6 +25,7 @@ SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
+PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
 PARTIAL = ".part"
 
 
@@ -60,8 +61,6 @@ class Keeper:
                 self._list_afresh()
         else:
             self._unheard = {name: n for name, n in self._unheard.items() if n > chores.inventory_seen}
-            if self._runs_to_list and len(self._unheard) < PAGE_FILES:
-                self._list_next_page()
         self.work()
 
     def inventory(self) -> Inventory | None:
@@ -82,6 +81,8 @@ class Keeper:
             return
         now_s = self._clock.now_s
         self._not_before_s = {key: at_s for key, at_s in self._not_before_s.items() if at_s > now_s}
+        if self._runs_to_list and len(self._unheard) < PAGE_FILES and self._may("page"):
+            self._list_next_page()
         if self._is_readable and not self._is_current:
             self._not_before_s.pop("scan", None)
         if self._may("scan"):
@@ -136,6 +137,7 @@ class Keeper:
         while self._runs_to_list and len(self._unheard) < PAGE_FILES:
             names = sorted(self._files.of_run(self._runs_to_list.pop()))
             self._unheard |= dict.fromkeys(names, self._serial + 1)
+        self._not_before_s["page"] = self._clock.now_s + PAGE_EVERY_S
         self._announce()
 
     def _add(self, name: str, checked_s: float | None) -> None:

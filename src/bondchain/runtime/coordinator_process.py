@@ -42,6 +42,7 @@ RENEW_EVERY_S = 0.2
 SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
 ANSWER_WITHIN_S = 20.0
+PARALLEL_READS = 8
 
 log = logging.getLogger(__name__)
 
@@ -198,9 +199,10 @@ class CoordinatorProcess:
         try:
             self._standby.catch_up()
             ledger, timelines = self._standby.ledger, dict[str, bytes]()
-            for run in ledger.runs.values():
-                if run.phase == "active" and run.attempt:
-                    timelines |= self.store.read(timeline_key(run.id))
+            begun = [run.id for run in ledger.runs.values() if run.phase == "active" and run.attempt]
+            with ThreadPoolExecutor(PARALLEL_READS, "timeline") as readers:
+                for found in readers.map(self.store.read, map(timeline_key, begun)):
+                    timelines |= found
         except StoreError as error:
             self._resign(error)
         else:
