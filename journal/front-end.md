@@ -90,3 +90,7 @@ A separate, rougher fuzzer then found that files on physical qubits (`$0`) were 
 `make fuzz` installs a second copy of the package in `build/sanitised`, with AddressSanitizer and UBSan. A planted overrun of one
 element in `fuse` was reported at once, with its seed. An overrun from one of the kernel's scratch arrays into the next would not be
 seen, where both lie in one allocation.
+
+Two runs under the sanitisers (seven minutes on four cores, five on three) found nothing. They compared 3,519
+circuit objects, 1,547 exports, 1,334 awkward texts, 809 damaged texts and 870 gates of the kernel; 9,596 damaged texts and 30,463
+damaged programs were refused.
