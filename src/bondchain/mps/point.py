@@ -10,7 +10,7 @@ import xxhash
 from msgspec import Struct
 
 from bondchain.errors import BadInput
-from bondchain.mps import lanes
+from bondchain.mps import lanes, probes
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.program import Header
 from bondchain.mps.request import Quantities
@@ -44,6 +44,7 @@ class Point(Struct, frozen=True):
     entropies: list[float] = []
     spectra: dict[int, list[float]] = {}
     amplitudes: dict[str, Amplitude] = {}
+    pair_paulis: bytes = b""  # See probes.py.
     samples: list[str] = []  # This and the next are filled in only at a final point.
     state_digest: str = ""
     kernel_cpu_s: float = 0.0
@@ -94,7 +95,8 @@ class Plan:
     def __init__(self, header: Header, quantities: Quantities) -> None:
         self._header, self._quantities = header, quantities
         strings = {string for terms in quantities.observables.values() for _, string in terms if string}
-        self._strings = lanes.string_strands(strings)
+        self._probes = probes.probe_strings(quantities, header.qubit_count)
+        self._strings = lanes.string_strands(strings.union(self._probes))
         self._tables = {key: lanes.table_strands(table) for key, table in quantities.correlations.items()}
         strands = [strand for strand, _ in self._strings]
         strands += [strand for rows in self._tables.values() for strand in rows]
@@ -119,8 +121,8 @@ class Plan:
 
     def answers(
         self, findings: Sequence[bytes]
-    ) -> tuple[dict[str, float], dict[str, Correlations], dict[str, Amplitude], list[str]]:
-        """Observables, correlations, amplitudes and samples, from each lane's finding."""
+    ) -> tuple[dict[str, float], dict[str, Correlations], dict[str, Amplitude], list[str], bytes]:
+        """Observables, correlations, amplitudes, samples and probes, from each lane's finding."""
         found = iter(findings)
         by_strand: dict[int, Array] = {}
         for lane, hand in zip(self._pauli_lanes, self._dealt, strict=True):
@@ -145,4 +147,5 @@ class Plan:
             amplitudes |= walk.amplitudes(next(found))
         qubit_count = self._header.qubit_count
         samples = [bits for batch in self._sample_lanes for bits in batch.samples(next(found), qubit_count)]
-        return observables, correlations, amplitudes, samples
+        pair_paulis = probes.pack([means[string] for string in self._probes])
+        return observables, correlations, amplitudes, samples, pair_paulis

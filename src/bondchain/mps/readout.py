@@ -39,6 +39,7 @@ SHORT_LANE_SITES = 32  # Lanes no longer than this cannot pile up, and so need n
 LONG_LANES_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
 FIDELITY_CHECK_LAYERS = 8
+PROBE_CHECKS = 16  # A run with probes has these instead, to say from which layer on it has not converged.
 
 
 class Piece(Struct, frozen=True, eq=False, gc=False):
@@ -57,8 +58,9 @@ class Piece(Struct, frozen=True, eq=False, gc=False):
 def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
     """Where to read, ascending. The last is the depth. It is quick however much the request asks for."""
     layers = {*series_layers(request, header), header.depth}
-    if request.stop_below_fidelity is not None:
-        gap = max(FIDELITY_CHECK_LAYERS, math.ceil(header.depth / FIDELITY_CHECKS))
+    if request.stop_below_fidelity is not None or request.probes:
+        check_count = PROBE_CHECKS if request.stop_below_fidelity is None else FIDELITY_CHECKS
+        gap = max(FIDELITY_CHECK_LAYERS, math.ceil(header.depth / check_count))
         layers.update(range(gap, header.depth, gap))
     return tuple(sorted(layers))
 
@@ -78,7 +80,7 @@ class Reader:
         self._readings = {"final": _Reading("final", program, quantities)}
         if self._series_layers:
             self._readings["series"] = _Reading("series", program, replace(quantities, shots=0))
-        if self._threshold is not None:
+        if self._threshold is not None or request.probes:
             self._readings["watch"] = _Reading("watch", program, Quantities())
         self.layers = reading_layers(request, program.header)
         self.memory_factor = self._readings["final"].memory_factor  # A reading's size, over the state's.
@@ -86,7 +88,7 @@ class Reader:
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The first pieces, from a site that has had exactly its gates below `layer`. Takes no time."""
         if layer == self._depth or self._threshold is None:
-            return self._readings["final" if layer == self._depth else "series"].begin(layer, site)
+            return self._readings[self._planned_reading(layer)].begin(layer, site)
         finding = {site.index: msgpack.encode(pessimistic_log_of(site))}
         return [
             self._tree.report(layer, site.index, "verdict gather", finding),
@@ -126,10 +128,15 @@ class Reader:
         reading, _, kind = step.partition(" ")
         return self._readings[reading].run(kind, pieces, threads)
 
+    def _planned_reading(self, layer: int) -> str:
+        if layer == self._depth:
+            return "final"
+        return "series" if layer in self._series_layers else "watch"
+
     def _decide(self, layer: int, findings: dict[int, bytes]) -> list[Piece]:
         assert self._threshold is not None
         log_fidelity = total(msgpack.decode(findings[index]) for index in sorted(findings))
-        reading = "series" if layer in self._series_layers else "watch"
+        reading = self._planned_reading(layer)
         if log_fidelity < math.log(self._threshold):
             reading = "final"
         return [Piece(layer, 0, "verdict hold", 1, data=reading.encode())]
@@ -317,7 +324,7 @@ class _Reading:
         plan, indices = self._plan, range(self._program.site_count)
         summaries = list(map(_decode_summary, each(_Finding.SUMMARY, indices)))
         lane_findings = each(_Finding.LANE, range(len(plan.lanes)))
-        observables, correlations, amplitudes, samples = plan.answers(lane_findings)
+        observables, correlations, amplitudes, samples, pair_paulis = plan.answers(lane_findings)
         tallies, inner_bonds = tally_columns(summaries), slice(1, self._program.header.qubit_count)
         # If no gate has met the loss yet, only this reading has seen it.
         wiped_out = any(tallies["wipeouts"]) or plan.found_no_state(lane_findings)
@@ -342,6 +349,7 @@ class _Reading:
             entropies=list(map(msgpack.decode, each(_Finding.ENTROPY, plan.entropy_bonds))),
             spectra=dict(zip(bonds, map(msgpack.decode, each(_Finding.SPECTRUM, bonds)), strict=True)),
             amplitudes=amplitudes,
+            pair_paulis=pair_paulis,
             samples=samples,
             state_digest=state_digest(each(_Finding.DIGEST, indices)) if self._final else "",
             kernel_cpu_s=total(tallies["cpu_s"]) if self._final else 0.0,

@@ -42,6 +42,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     at_barriers: bool = False  # Also read at each barrier.
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
+    probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see probes.py.
 
     @property
     def wants_series(self) -> bool:
@@ -73,6 +74,7 @@ class Quantities(Struct, frozen=True):
     amplitudes: tuple[str, ...] = ()
     shots: int = 0
     seed: int = 0
+    probes: bool = False
 
 
 def parse_request(request: Request, header: Header) -> Quantities:
@@ -91,9 +93,9 @@ def parse_request(request: Request, header: Header) -> Quantities:
     for bits in request.amplitudes + (request.start_bits,) * bool(request.start_bits):
         check_bits(bits, qubit_count)
 
-    observables = request.observables or [f"Z{qubit}" for qubit in range(qubit_count)]
-    number_count = len(observables) + 2 * qubit_count + 4 * len(request.amplitudes)
+    number_count = (len(request.observables) or qubit_count) + 2 * qubit_count + 4 * len(request.amplitudes)
     number_count += length // 8 + 128 * len(request.spectra)  # Each point has the keys; spectra are a guess.
+    number_count += 4 * qubit_count * request.probes  # They are packed, and take the room of so many.
     point_count = len({*series_layers(request, header), header.depth})
     tables = {}
     for text in request.correlations:
@@ -102,13 +104,14 @@ def parse_request(request: Request, header: Header) -> Quantities:
         number_count += len(tables[text].qubits) ** 2
     _check_size(number_count, point_count)
     return Quantities(
-        _parse_observables(observables, qubit_count),
+        parse_observables(request.observables, qubit_count),
         tables,
         request.entropies,
         tuple(sorted(set(request.spectra))),
         tuple(dict.fromkeys(request.amplitudes)),
         request.shots,
         request.seed or 0,
+        request.probes,
     )
 
 
@@ -145,10 +148,11 @@ def observable_name(text: str) -> str:
     return text.rpartition("=")[0].strip() or text
 
 
-def _parse_observables(texts: Sequence[str], qubit_count: int) -> dict[str, PauliSum]:
+def parse_observables(texts: Sequence[str], qubit_count: int) -> dict[str, PauliSum]:
+    """By name. With none, Z on every qubit."""
     parsed: dict[str, PauliSum] = {}
     room = MAX_TERMS
-    for text in texts:
+    for text in texts or [f"Z{qubit}" for qubit in range(qubit_count)]:
         name, terms = observable_name(text), parse_observable(text.rpartition("=")[2], qubit_count, room)
         room -= len(terms)
         if parsed.setdefault(name, terms) != terms:

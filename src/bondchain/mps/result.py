@@ -10,9 +10,12 @@ from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
+from bondchain.mps.probes import Probes, pack
 from bondchain.mps.program import Header
 from bondchain.mps.request import Request
 from bondchain.mps.wiring import count_outcomes, wiring_warnings
+
+Bar = float | None  # An error bar. None means not converged: no honest one can be given.
 
 
 class Timing(Struct, frozen=True):
@@ -53,12 +56,17 @@ class Series(Struct, frozen=True):
     spectra: dict[int, list[list[float]]]
     amplitudes: dict[str, list[Amplitude]]
     log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
+    error_bars: dict[str, list[Bar]] = {}
+    correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
 
 
 class Result(Struct, frozen=True, kw_only=True):
     """Bond i joins qubits i and i+1. Character i of a bit string is qubit i: the reverse of Qiskit's."""
 
     observables: dict[str, float]
+    error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
+    correlation_error_bars: dict[str, list[list[Bar]]] = {}
+    not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
     truncation_error: float  # The sum over gates of the discarded share.
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
@@ -82,6 +90,7 @@ class Result(Struct, frozen=True, kw_only=True):
     outcomes: dict[str, int] = {}  # The samples, counted as Qiskit counts the circuit's classical bits.
     measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
     series: Series | None
+    probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
     state_digest: str  # Empty while the run goes on.
     arithmetic: str
     program_digest: str
@@ -113,7 +122,8 @@ def assemble(
     Points may come in any order. The two times that the kernel measures are filled in from the final point.
     """
     read: list[Point] = []
-    for point in sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final)):
+    points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
+    for point in points:
         if point.observables or point.final:
             read.append(point)
         if point.final:
@@ -145,6 +155,7 @@ def assemble(
         outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
         measured_qubits=header.wiring.measured_qubits,
         series=_series(read, last) if request.wants_series else None,
+        probes=[_probes(point) for point in points if request.probes and point.layer <= last.layer],
         state_digest=last.state_digest,
         arithmetic=arithmetic,
         program_digest=header.digest,
@@ -171,6 +182,11 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             "been away from their places, so a value may belong to another qubit than its name says."
         )
     return [warning for warning in warnings if warning]
+
+
+def _probes(point: Point) -> Probes:
+    arrays = point.pair_paulis, pack(point.discarded_weights), pack(point.discarded_amplitudes)
+    return Probes(point.layer, point.gate_index, bool(point.observables), point.wiped_out, *arrays)
 
 
 def _series(points: Sequence[Point], last: Point) -> Series:

@@ -1,0 +1,99 @@
+"""Hold the error bars against exact answers.
+
+    python -m benchmarks.calibration collect held-out FOLDER    run the ladders that FOLDER lacks
+    python -m benchmarks.calibration score held-out FOLDER --out figures.json [--plot calibration.png]
+    python -m benchmarks.calibration fit tuning FOLDER          print the constants that suit those ladders
+
+The constants are fitted to the `tuning` families only. The `held-out` families were scored once, afterwards;
+a rule that is changed after looking at them needs new ones.
+"""
+
+import argparse
+import json
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from benchmarks.calibration import extrapolation, scoring
+from benchmarks.calibration.collect import collect, load
+from benchmarks.calibration.families import SETS, Family
+from benchmarks.calibration.fit import fit
+from benchmarks.calibration.plot import plot
+
+
+def collect_one(job: tuple[str, Family, int, Path]) -> None:
+    began_s = time.monotonic()
+    collect(*job)
+    print(f"{job[-1].stem}: {time.monotonic() - began_s:.0f} s", flush=True)
+
+
+def on_file(function: Callable[..., Any], path: Path) -> Any:
+    return function(load(path))
+
+
+def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace) -> None:
+    cases = {name: scoring.Cases.join(parts) for name, parts in by_family(scoring.cases_of).items()}
+    misses = {name: np.concatenate(parts) for name, parts in by_family(scoring.tolerance_misses).items()}
+    ratios = {name: np.concatenate(parts) for name, parts in by_family(extrapolation.error_ratios).items()}
+    cases["all"] = scoring.Cases.join(list(cases.values()))
+    for table in misses, ratios:
+        table["all"] = np.concatenate(list(table.values()))
+    figures = {
+        name: scoring.breakdown(cases[name])
+        | {"tolerance": scoring.tolerance_summary(misses[name])}
+        | {"extrapolation": extrapolation.summary(ratios[name])}
+        for name in cases
+    }
+    options.out.write_text(json.dumps(figures, indent=1) + "\n")
+    print("| Family | Values | Given a bar | Covered | Median bar / error | Covered by the last step |")
+    print("|---" * 6 + "|")
+    for name, own in figures.items():
+        cells = [name.replace("_", " "), f"{own['cases']:,}", f"{own['bars'] / max(1, own['cases']):.0%}"]
+        if own["bars"]:
+            cells += [f"{own['coverage']:.1%}", f"{own['median_width']:.1f}"]
+            cells += [f"{own['coverage_of_last_step']:.0%}"]
+        print("|", " | ".join(cells), "|")
+    if options.plot:
+        plot({name: own for name, own in cases.items() if name != "all"}, options.plot)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("command", choices=["collect", "score", "fit"])
+    parser.add_argument("set", choices=SETS)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--only", nargs="+", help="these families of the set")
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--out", type=Path, default=Path("calibration.json"))
+    parser.add_argument("--plot", type=Path)
+    options = parser.parse_args()
+    options.folder.mkdir(parents=True, exist_ok=True)
+    families = {name: SETS[options.set][name] for name in options.only or SETS[options.set]}
+    paths = {
+        name: [options.folder / f"{name}-{seed}.msgpack" for seed in range(family.seeds)]
+        for name, family in families.items()
+    }
+    with ProcessPoolExecutor(options.jobs) as pool:
+
+        def by_family(function: Callable[..., Any]) -> dict[str, list]:
+            begun = {name: pool.map(partial(on_file, function), own) for name, own in paths.items()}
+            return {name: list(results) for name, results in begun.items()}
+
+        if options.command == "collect":
+            jobs = [(name, families[name], *each) for name in paths for each in enumerate(paths[name])]
+            list(pool.map(collect_one, [job for job in jobs if not job[-1].exists()]))
+        elif options.command == "score":
+            score(by_family, options)
+        else:
+            cases = by_family(partial(scoring.cases_of, most_ratio=4))
+            print(fit({name: scoring.Cases.join(parts) for name, parts in cases.items()}))
+
+
+if __name__ == "__main__":
+    main()

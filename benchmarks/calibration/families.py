@@ -1,0 +1,285 @@
+"""The families of circuits on which error bars are tuned, and those on which they are then scored.
+
+A family draws one circuit from a random generator. A circuit is a list of *steps*, and a step a list of
+gates; observables are read after some of the steps. Every family has an exact answer (exact.py).
+"""
+
+import math
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
+from functools import reduce
+
+import numpy as np
+import rustworkx
+from scipy.linalg import expm
+from scipy.stats import unitary_group
+
+PAULIS = dict(
+    zip("IXYZ", np.array([[1, 0, 0, 1], [0, 1, 1, 0], [0, -1j, 1j, 0], [1, 0, 0, -1]]), strict=True)
+)
+PAULIS = {letter: entries.reshape(2, 2) for letter, entries in PAULIS.items()}
+
+Random = np.random.Generator
+Edge = tuple[int, int]
+Gate = tuple[tuple[int, ...], np.ndarray]  # Its qubits, the first most significant, and its matrix.
+Steps = list[list[Gate]]
+
+
+@dataclass(frozen=True)
+class Family:
+    build: Callable[[int, Random], Steps]
+    qubits: int
+    oracle: str  # "vector", "fermions" or "published".
+    caps: Sequence[int]
+    seeds: int = 3
+    points: int = 8  # How often it is read.
+    cutoff: float = 1e-14
+
+
+def turn(**angles: float) -> np.ndarray:
+    """exp(-i/2 Σ angle × Pauli string), as in turn(XX=0.1, ZI=0.2) or turn(X=0.3)."""
+    terms = (angle * reduce(np.kron, map(PAULIS.get, letters)) for letters, angle in angles.items())
+    return expm(-0.5j * sum(terms))
+
+
+def on_each(qubits: Iterable[int], matrix: np.ndarray) -> list[Gate]:
+    return [((qubit,), matrix) for qubit in qubits]
+
+
+def bricks(n: int) -> list[Edge]:
+    """The even bonds of a chain, then the odd ones."""
+    return [(left, left + 1) for first in (0, 1) for left in range(first, n - 1, 2)]
+
+
+def evolve(start: list[Gate], count: int, step: Callable[[], list[Gate]]) -> Steps:
+    return [start + step(), *(step() for _ in range(count - 1))]
+
+
+def trotter(start: list[Gate], count: int, edges: Sequence[Edge], matrix: np.ndarray, kicks=()) -> Steps:
+    return evolve(start, count, lambda: [*kicks, *((edge, matrix) for edge in edges)])
+
+
+def random_bricks(n: int, start: list[Gate], count: int, draw: Callable[[], np.ndarray]) -> Steps:
+    return evolve(start, count, lambda: [(edge, draw()) for edge in bricks(n)])
+
+
+def neel(n: int) -> list[Gate]:
+    return on_each(range(1, n, 2), PAULIS["X"])
+
+
+def random_filling(n: int, rng: Random) -> list[Gate]:
+    return on_each(np.flatnonzero(rng.random(n) < 0.5).tolist(), PAULIS["X"])
+
+
+def grid(n: int, width: int) -> list[Edge]:
+    across = [(a, b) for a, b in bricks(n) if b % width]
+    return across + [(qubit, qubit + width) for qubit in range(n - width)]
+
+
+def heavy_hex() -> list[Edge]:
+    """The 127 qubits of IBM's Eagle: seven rows, and four bridges between each two, numbered row by row."""
+    columns = [range(14), *[range(15)] * 5, range(1, 15)]
+    places: list[tuple[int, int]] = []  # Rows are at even heights, and bridges at odd ones.
+    for row, used in enumerate(columns):
+        places += [(2 * row, column) for column in used]
+        places += [(2 * row + 1, column) for column in range(2 * (row % 2), 15, 4) if row < 6]
+    number = {place: qubit for qubit, place in enumerate(places)}
+    pairs = [((y, x), other) for y, x in places for other in ((y, x + 1), (y + 1, x))]
+    return [(number[a], number[b]) for a, b in pairs if b in number]
+
+
+# The families for tuning.
+
+
+def kicked_ising(n: int, rng: Random) -> Steps:
+    kick = turn(Z=rng.uniform(0.2, 0.5)) @ turn(X=rng.uniform(0.5, 0.8))
+    return trotter([], 24, bricks(n), turn(ZZ=rng.uniform(0.6, 1.0)), on_each(range(n), kick))
+
+
+def heisenberg(n: int, rng: Random, step: float = 0.2) -> Steps:
+    angle = step * rng.uniform(0.8, 1.2)
+    return trotter(neel(n), round(4 / step), bricks(n), turn(XX=angle, YY=angle, ZZ=angle))
+
+
+def fine_heisenberg(n: int, rng: Random) -> Steps:
+    return heisenberg(n, rng, step=0.025)
+
+
+def domain_wall(n: int, rng: Random) -> Steps:
+    wall = on_each(range(n // 2 - 1), PAULIS["X"])
+    return trotter(wall, 64, bricks(n), turn(XX=0.3, YY=0.3, ZZ=rng.uniform(0.1, 0.35)))
+
+
+def disordered(n: int, rng: Random) -> Steps:
+    fields = [((qubit,), turn(Z=rng.uniform(-1.2, 1.2))) for qubit in range(n)]
+    return trotter(neel(n), 48, bricks(n), turn(XX=0.3, YY=0.3, ZZ=0.3), fields)
+
+
+def haar(n: int, rng: Random) -> Steps:
+    return random_bricks(n, [], 8, lambda: unitary_group.rvs(4, random_state=rng))
+
+
+def weak_random(n: int, rng: Random) -> Steps:
+    terms = ["XX", "YY", "ZZ", "XI", "IX", "ZI", "IZ"]
+    return random_bricks(n, [], 24, lambda: turn(**{term: rng.normal(0, 0.25) for term in terms}))
+
+
+def doped_clifford(n: int, rng: Random) -> Steps:
+    """Nearly flat Schmidt spectra."""
+
+    def draw() -> np.ndarray:
+        quarters = [turn(**{rng.choice(["XI", "ZI", "IX", "IZ"]): math.pi / 2}) for _ in range(8)]
+        t_gate = turn(ZI=math.pi / 4 * (rng.random() < 0.2))
+        return reduce(np.matmul, [turn(ZZ=math.pi / 2), *quarters, t_gate])
+
+    return random_bricks(n, [], 16, draw)
+
+
+def echo(n: int, rng: Random) -> Steps:
+    """Forwards and back again: entanglement falls, but what was discarded stays lost."""
+    forwards = kicked_ising(n, rng)[: rng.integers(9, 15)]
+    return forwards + [[(on, matrix.conj().T) for on, matrix in step[::-1]] for step in forwards[::-1]]
+
+
+def ising_grid(n: int, rng: Random, width: int = 4) -> Steps:
+    kicks = on_each(range(n), turn(X=rng.uniform(0.3, 0.7)))
+    return trotter([], 8, grid(n, width), turn(ZZ=rng.uniform(0.4, 1.5)), kicks)
+
+
+def xx_chain(n: int, rng: Random, step: float = 0.25) -> Steps:
+    angle = step * rng.uniform(0.8, 1.2)
+    return trotter(neel(n), round(5 / step), bricks(n), turn(XX=angle, YY=angle))
+
+
+def transverse_ising(n: int, rng: Random, step: float = 0.4) -> Steps:
+    field = on_each(range(n), turn(Z=step * rng.uniform(0.6, 1.2)))
+    return trotter([], round(10 / step), bricks(n), turn(XX=step), field)
+
+
+def fine_transverse_ising(n: int, rng: Random) -> Steps:
+    return transverse_ising(n, rng, step=0.06)
+
+
+def matchgates(n: int, rng: Random) -> Steps:
+    terms = ["XX", "YY", "XY", "YX", "ZI", "IZ"]
+    return random_bricks(n, [], 16, lambda: turn(**{term: rng.normal(0, 0.3) for term in terms}))
+
+
+def expanding_cloud(n: int, rng: Random) -> Steps:
+    """Entanglement begins in one region and spreads into an empty chain."""
+    cloud = on_each(range(n // 3, n // 3 + 24, 2), PAULIS["X"])
+    return trotter(cloud, 32, bricks(n), turn(XX=(angle := rng.uniform(0.3, 0.5)), YY=angle))
+
+
+# The families that are held out.
+
+
+def fine_chaotic_ising(n: int, rng: Random) -> Steps:
+    step = rng.uniform(0.04, 0.06)
+    fields = on_each(range(n), turn(X=-1.05 * step, Z=0.5 * step))
+    return trotter(on_each(range(n), turn(X=rng.uniform(0.8, 1.6))), 240, bricks(n), turn(ZZ=step), fields)
+
+
+def fine_xxz(n: int, rng: Random) -> Steps:
+    matrix = turn(XX=0.02, YY=0.02, ZZ=0.02 * rng.uniform(0.4, 1.8))
+    return trotter(random_filling(n, rng), 240, bricks(n), matrix)
+
+
+def xyz_spiral(n: int, rng: Random) -> Steps:
+    pitch = rng.uniform(0.8, 2.0)
+    spiral = [((qubit,), turn(Y=pitch * qubit)) for qubit in range(n)]
+    return trotter(spiral, 24, bricks(n), turn(XX=0.35, YY=rng.uniform(0.1, 0.25), ZZ=-0.15))
+
+
+def random_fsim(n: int, rng: Random) -> Steps:
+    def draw() -> np.ndarray:
+        hop = rng.uniform(0.2, 0.9)
+        return turn(XX=hop, YY=hop) @ turn(ZZ=rng.uniform(0, 1), ZI=rng.uniform(-3, 3))
+
+    return random_bricks(n, neel(n), 12, draw)
+
+
+def variational(n: int, rng: Random) -> Steps:
+    def draw() -> np.ndarray:
+        return turn(ZZ=math.pi / 2) @ turn(YI=rng.normal(0, 0.5), IY=rng.normal(0, 0.5))
+
+    return random_bricks(n, [], 16, draw)
+
+
+def next_neighbours(n: int, rng: Random) -> Steps:
+    near, far = 0.2, rng.uniform(0.06, 0.14)
+    hops = [((qubit, qubit + 2), turn(XX=far, YY=far, ZZ=far)) for qubit in range(n - 2)]
+    return trotter(neel(n), 16, bricks(n), turn(XX=near, YY=near, ZZ=near), hops)
+
+
+def xy_grid(n: int, rng: Random, width: int = 3) -> Steps:
+    chequered = on_each((qubit for qubit in range(n) if sum(divmod(qubit, width)) % 2), PAULIS["X"])
+    return trotter(chequered, 12, grid(n, width), turn(XX=(angle := rng.uniform(0.12, 0.2)), YY=angle))
+
+
+def qaoa_graph(n: int, rng: Random) -> Steps:
+    graph = rustworkx.undirected_gnm_random_graph(n, 5 * n // 4, seed=int(rng.integers(2**31)))
+    mixer, cost = on_each(range(n), turn(X=rng.uniform(0.4, 0.7))), turn(ZZ=rng.uniform(0.3, 0.5))
+    plus = on_each(range(n), turn(Y=math.pi / 2))
+    return evolve(plus, 4, lambda: [*((edge, cost) for edge in graph.edge_list()), *mixer])
+
+
+def dimerised_hopping(n: int, rng: Random, count: int = 12) -> Steps:
+    strong, weak = (turn(XX=angle, YY=angle) for angle in (rng.uniform(0.45, 0.6), rng.uniform(0.3, 0.4)))
+    hops = [((a, b), weak if a % 2 else strong) for a, b in bricks(n)]
+    return evolve(random_filling(n, rng), count, lambda: hops)
+
+
+def quasiperiodic_hopping(n: int, rng: Random) -> Steps:
+    phase = rng.uniform(0, 2 * math.pi)
+    fields = [((qubit,), turn(Z=0.5 * math.cos(3.883 * qubit + phase))) for qubit in range(n)]
+    return trotter(neel(n), 16, bricks(n), turn(XX=0.5, YY=0.5), fields)
+
+
+def kitaev_chain(n: int, rng: Random) -> Steps:
+    """It conserves parity, but not the number of fermions."""
+    field = on_each(range(n), turn(Z=rng.uniform(0.2, 0.5)))
+    return trotter(neel(n), 24, bricks(n), turn(XX=0.4, YY=rng.uniform(0.05, 0.25)), field)
+
+
+def eagle(n: int, rng: Random) -> Steps:
+    """The kicked Ising experiment of Kim et al., Nature 618, 500 (2023), with five kicks of π/4."""
+    return trotter([], 5, heavy_hex(), turn(ZZ=-math.pi / 2), on_each(range(n), turn(X=math.pi / 4)))
+
+
+def doubling(first: int, last: int) -> list[int]:
+    return [first * 2**power for power in range((last // first).bit_length())]
+
+
+CLOSE_CAPS = sorted(doubling(8, 128) + doubling(12, 96))  # To see ladders of other ratios than 2 as well.
+TUNING = {
+    **{
+        build.__name__: Family(build, 20, "vector", CLOSE_CAPS)
+        for build in (kicked_ising, heisenberg, domain_wall, disordered, haar, weak_random, doped_clifford)
+    },
+    **{
+        build.__name__: Family(build, 20, "vector", CLOSE_CAPS)
+        for build in (echo, ising_grid, fine_heisenberg)
+    },
+    **{
+        build.__name__: Family(build, 60, "fermions", CLOSE_CAPS, seeds=2)
+        for build in (xx_chain, transverse_ising, fine_transverse_ising, matchgates, expanding_cloud)
+    },
+    "long_xx_chain": Family(xx_chain, 40, "fermions", doubling(64, 512), seeds=1, points=5),
+    "kicked_ising_cutoff": Family(kicked_ising, 20, "vector", doubling(16, 256), seeds=2, cutoff=1e-6),
+    "xx_chain_cutoff": Family(xx_chain, 60, "fermions", doubling(16, 128), seeds=2, cutoff=1e-8),
+}
+HELD_OUT = {
+    "eagle": Family(eagle, 127, "published", doubling(16, 512), seeds=1, points=1),
+    "hopping_cap_1024": Family(quasiperiodic_hopping, 36, "fermions", doubling(128, 1024), seeds=1, points=4),
+    "hopping_1000_qubits": Family(dimerised_hopping, 1000, "fermions", doubling(8, 128), seeds=1, points=4),
+    "kitaev_chain": Family(kitaev_chain, 80, "fermions", doubling(8, 128)),
+    **{
+        build.__name__: Family(build, 22, "vector", doubling(8, 256))
+        for build in (fine_chaotic_ising, fine_xxz, xyz_spiral, random_fsim, variational, next_neighbours)
+    },
+    "xy_grid": Family(xy_grid, 21, "vector", doubling(8, 256)),
+    "qaoa_graph": Family(qaoa_graph, 20, "vector", doubling(8, 256), points=4),
+    "xyz_spiral_cutoff": Family(xyz_spiral, 22, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
+}
+SETS = {"tuning": TUNING, "held-out": HELD_OUT}

@@ -1,0 +1,140 @@
+"""Set each bar beside the true error of its value, and sum up how well the bars did."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, fields
+from typing import Any, Self
+
+import numpy as np
+
+from benchmarks.calibration.collect import Ladder
+from bondchain.mps.error_bars import Comparison, Evidence, with_error_bars
+from bondchain.mps.result import Result
+
+NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
+KINDS = ["local", "string", "table", "sum"]
+TOLERANCES = [1e-1, 3e-2, 1e-2, 3e-3, 1e-3, 3e-4, 1e-4, 1e-5]
+
+
+@dataclass(frozen=True)
+class Cases(Evidence):
+    """Values that truncation has changed: the rule's evidence about each, and the outcome."""
+
+    error: np.ndarray
+    bar: np.ndarray  # NaN where it was withheld.
+    kind: np.ndarray
+    cap: np.ndarray
+    smaller_cap: np.ndarray
+
+    @classmethod
+    def join(cls, parts: list[Self]) -> Self:
+        return cls(*(np.concatenate([getattr(part, each.name) for part in parts]) for each in fields(cls)))
+
+    def where(self, chosen: np.ndarray) -> Self:
+        return type(self)(*(getattr(self, each.name)[chosen] for each in fields(self)))
+
+
+def columns(observables: dict[str, list], tables: dict[str, list]) -> np.ndarray:
+    """[point, value]: the observables of a series, and then its tables row by row. None becomes NaN."""
+    flat = [np.array(table, float).reshape(len(table), -1) for table in tables.values()]
+    return np.hstack([np.array(list(observables.values()), float).T, *flat])
+
+
+def errors_of(ladder: Ladder, rung: Result) -> np.ndarray:
+    exact = columns(ladder.exact_observables, ladder.exact_correlations)
+    return columns(rung.series.observables, rung.series.correlations) - exact
+
+
+def bars_of(smaller: Result, larger: Result) -> np.ndarray:
+    series = with_error_bars(smaller, larger).series
+    return columns(series.error_bars, series.correlation_error_bars)
+
+
+def kinds_of(ladder: Ladder) -> tuple[np.ndarray, np.ndarray]:
+    """The kind of each column, and whether it counts: the lower half of a ZZ table repeats the upper."""
+    kinds = [name.split()[0] for name in ladder.exact_observables]
+    counts = [True] * len(kinds)
+    for tables in ladder.exact_correlations.values():
+        kinds += ["table"] * np.size(tables[0])
+        counts += np.triu(np.ones_like(tables[0], bool)).ravel().tolist()
+    return np.array(kinds), np.array(counts)
+
+
+def pairs_of(ladder: Ladder, most_ratio: float | None = None) -> Iterator[tuple[Result, Result]]:
+    """Each cap with its half; or with every smaller cap down to `most_ratio` times smaller."""
+    for larger in ladder.rungs:
+        for smaller in ladder.rungs:
+            ratio = larger.settings.max_bond / smaller.settings.max_bond
+            if ratio == 2 or 1 < ratio <= (most_ratio or 0):
+                yield smaller, larger
+
+
+def cases_of(ladder: Ladder, most_ratio: float | None = None) -> Cases:
+    (kinds, counts), parts = kinds_of(ladder), []
+    for smaller, larger in pairs_of(ladder, most_ratio):
+        comparison, bars = Comparison(smaller, larger), bars_of(smaller, larger)
+        caps = [np.full(len(kinds), rung.settings.max_bond) for rung in (larger, smaller)]
+        for at, errors in enumerate(np.abs(errors_of(ladder, larger))):
+            of_observables, of_tables = comparison.evidence(at)
+            seen = of_observables, *of_tables.values()
+            evidence = (
+                np.concatenate([getattr(part, each.name) for part in seen]) for each in fields(Evidence)
+            )
+            cases = Cases(*evidence, errors, bars[at], kinds, *caps)
+            parts.append(cases.where(counts & (errors > NEGLIGIBLE)))
+    return Cases.join(parts)
+
+
+def summary(cases: Cases) -> dict[str, Any]:
+    """Coverage is the share of the bars given that hold the exact value. Width is a bar over its error."""
+    given = cases.where(~np.isnan(cases.bar))
+    figures = {"cases": len(cases.bar), "bars": len(given.bar)}
+    if not len(given.bar):
+        return figures
+    return figures | {
+        "coverage": _rounded(np.mean(given.error <= given.bar)),
+        "median_width": _rounded(np.median(given.bar / given.error)),
+        "worst_miss": _rounded(np.max(given.error / given.bar)),
+        "coverage_of_last_step": _rounded(np.mean(given.error <= given.step)),
+    }
+
+
+def breakdown(cases: Cases) -> dict[str, Any]:
+    by_kind = {kind: summary(cases.where(cases.kind == kind)) for kind in KINDS}
+    by_cap = {str(cap): summary(cases.where(cases.cap == cap)) for cap in np.unique(cases.cap)}
+    return summary(cases) | {"by_kind": by_kind, "by_cap": by_cap}
+
+
+def tolerance_misses(ladder: Ladder) -> list[float]:
+    """Climb the doubling caps until all bars of a job are within a tolerance. How large is its worst error,
+    in tolerances? A job is one sum, one table, or one Pauli pattern all along the chain, at one point."""
+    names = [*ladder.exact_observables]
+    patterns = [name if name.startswith("sum") else name.rstrip().translate(_NO_DIGITS) for name in names]
+    jobs = np.array(patterns + ["table"] * (len(kinds_of(ladder)[0]) - len(names)))
+    rungs = [(bars_of(*pair), np.abs(errors_of(ladder, pair[1]))) for pair in pairs_of(ladder)]
+    misses = []
+    for job in np.unique(jobs):
+        bars, errors = (
+            np.array([rung[side][:, jobs == job].max(axis=1) for rung in rungs]) for side in (0, 1)
+        )
+        for tolerance in TOLERANCES:
+            is_met = bars <= tolerance  # [rung, point]. A bar that is withheld meets nothing.
+            for point in np.flatnonzero(is_met.any(axis=0) & (errors[0] > NEGLIGIBLE)):
+                misses.append(errors[is_met[:, point].argmax(), point] / tolerance)
+    return misses
+
+
+def tolerance_summary(misses: np.ndarray) -> dict[str, Any]:
+    if not len(misses):
+        return {"claims": 0}
+    return {
+        "claims": len(misses),
+        "met": _rounded(np.mean(misses <= 1)),
+        "worst_miss": _rounded(misses.max()),
+    }
+
+
+_NO_DIGITS = str.maketrans("", "", "0123456789")
+
+
+def _rounded(number: float) -> float:
+    return float(f"{number:.4g}")

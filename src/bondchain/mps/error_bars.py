@@ -1,0 +1,314 @@
+"""Error bars for observables, from the results of one circuit at two bond caps. A pure function.
+
+The idea. The *step* of an observable, from the smaller cap to the larger, is nearly the smaller cap's whole
+error. The larger cap's error is a fraction of that, which follows from how much less weight it discarded
+nearby. One step can be small by accident, so the steps of all two-qubit Paulis around it (probes.py) back it
+up. Two errors that the runs share are added, and where too much was discarded no bar is given at all.
+
+A bar is an estimate and not a bound. Its constants were fitted to circuits with exact answers, and then scored
+on others: see docs/accuracy.md. Whoever changes one must do that again, with benchmarks/calibration.
+"""
+
+import math
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from itertools import takewhile
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.probes import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
+from bondchain.mps.request import PauliSum, Quantities, parse_observables, parse_table
+from bondchain.mps.result import Bar, Result
+from bondchain.mps.site import Array
+
+WEIGHT_REACH = 8.0  # A bond's discarded weight counts e times less for an observable so many bonds away.
+LOST_WEIGHT = 0.45  # Cutting one Bell pair discards 0.5, and can turn a 1 into a 0 at both caps alike.
+LOST_SHARE = 0.1  # Of a sum's coefficients. If more are on terms near such a loss, the sum gets no bar.
+WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
+MOST_FRACTION = 0.9  # Of the smaller cap's error that the larger is taken to have. It keeps bars finite.
+ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
+FAR_ENOUGH = 0.75  # A cap that is closer to the larger one than this share of it says little about its error.
+
+
+@dataclass(frozen=True)
+class Constants:
+    """What `python -m benchmarks.calibration fit` finds, rounded."""
+
+    step: float = 0.9
+    probe: float = 0.45
+    probe_limit: float = 7.0
+    saturation: float = 4.0
+    exponent: float = 0.34
+    local_exponent: float = 0.52
+    fading: float = 2.0
+    cutoff: float = 0.17
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """What two caps show of some observables at one point in time. Each array has one entry for each."""
+
+    step: Array  # How far the value moved between the caps.
+    probe: Array  # How far the Paulis around it moved.
+    size: Array  # The value's distance from 0, at whichever cap it is larger.
+    locality: Array  # 1 over the number of qubits that it spans.
+    weight: Array  # What the larger cap discarded nearby,
+    smaller_weight: Array  # and what the smaller did.
+    cutoff_amplitude: Array  # The most amplitude that the cutoff can have taken nearby.
+    scale: Array  # The sum of its coefficients' sizes: 1 for a Pauli string.
+    lost: Array  # The part of that sum which is on terms near more than LOST_WEIGHT.
+
+
+def widths(seen: Evidence, constants: Constants) -> Array:
+    """The rule. It has three parts, which add in squares."""
+    # A value that is close to 0 at both caps is held there by a symmetry, or by a light cone.
+    probe = np.minimum(seen.probe, constants.probe_limit * seen.size)
+    step = np.hypot(constants.step * seen.step, constants.probe * probe)
+    ratio = (seen.weight + ROUNDING**2) / (seen.smaller_weight + ROUNDING**2)
+    # Values are bounded, so a cap that is far off has a smaller error than its discarded weight suggests.
+    ratio *= 1 + constants.saturation * seen.probe / (seen.scale + ROUNDING**2)
+    # Truncation spoils long strings first: their error goes as the discarded amplitude, or more slowly still.
+    # One qubit feels it only later, and nearly as the weight, which is the amplitude squared.
+    exponent = constants.exponent + constants.local_exponent * seen.locality
+    fraction = np.minimum(ratio**exponent, MOST_FRACTION)
+    # If each further step is that fraction of the last, what is left is a geometric series.
+    steps_to_come = step * fraction / (1 - fraction)
+
+    fading = constants.fading * seen.weight * seen.size  # Both caps lose a share of the value itself.
+    cutoff = constants.cutoff * seen.cutoff_amplitude * seen.scale  # No cap changes what the cutoff takes.
+    cutoff /= 1 + 3 * seen.locality  # One qubit feels a quarter of it.
+    return np.asarray(np.sqrt(steps_to_come**2 + fading**2 + cutoff**2) + seen.lost + ROUNDING * seen.scale)
+
+
+def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
+    """Which rung of a ladder says most about the error at `cap`: the nearest one that is not too near."""
+    below = [each for each in caps if each < cap]
+    return max((each for each in below if each <= FAR_ENOUGH * cap), default=min(below, default=None))
+
+
+def with_error_bars(smaller: Result, larger: Result) -> Result:
+    """The larger cap's result, with a bar for each of its values. Both runs must have read probes.
+
+    Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
+    """
+    comparison, count = Comparison(smaller, larger), len(_readings(larger))
+    points = [comparison.bars(at) for at in range(count)]
+    observables = {key: [point[0][key] for point in points] for key in larger.observables}
+    tables = {key: [point[1][key] for point in points] for key in larger.correlations}
+    final = {key: bars[-1] for key, bars in observables.items()}
+    withheld_from = comparison.withheld_from(observables)
+    return replace(
+        larger,
+        error_bars=final,
+        correlation_error_bars={key: bars[-1] for key, bars in tables.items()},
+        not_converged_from=withheld_from,
+        series=larger.series
+        and replace(larger.series, error_bars=observables, correlation_error_bars=tables),
+        warnings=larger.warnings + _warnings(withheld_from, len(final)),
+    )
+
+
+def _warnings(withheld_from: dict[str, int], count: int) -> list[str]:
+    if not withheld_from:
+        return []
+    return [
+        f"Not converged: {len(withheld_from):,} of {count:,} observables have no error bar, the first of them "
+        f"from about layer {min(withheld_from.values()):,} on. Raise the bond cap, or read earlier."
+    ]
+
+
+@dataclass(frozen=True)
+class _Reading:
+    """One point in time of one run."""
+
+    probes: Probes
+    values: Array
+    tables: dict[str, list[list[float]]]
+
+
+def _readings(result: Result) -> list[_Reading]:
+    probes = {each.gate_index: each for each in result.probes if each.has_values}
+    if series := result.series:
+        values = np.array(list(series.observables.values())).T
+        tables = series.correlations.items()
+        return [
+            _Reading(probes[gate_index], values[at], {key: each[at] for key, each in tables})
+            for at, gate_index in enumerate(series.gate_indices)
+        ]
+    last_tables = {key: table.values for key, table in result.correlations.items()}
+    last_values = np.array(list(result.observables.values()))
+    return [_Reading(each, last_values, last_tables) for each in probes.values()]
+
+
+class Comparison:
+    """Two runs side by side. Points are numbered as in the larger cap's series; with no series there is one."""
+
+    def __init__(self, smaller: Result, larger: Result) -> None:
+        request, qubit_count = larger.settings.request, larger.qubit_count
+        observables = parse_observables(request.observables, qubit_count)
+        tables = {text: parse_table(text, qubit_count) for text in request.correlations}
+        self._result, self._names = larger, list(observables)
+        self._bonds = probed_bonds(Quantities(observables, tables), qubit_count)
+        self._sums = _Terms.of_sums(list(observables.values()))
+        self._tables = {key: _Terms.of_table(table.qubits) for key, table in tables.items()}
+        self._larger = _readings(larger)
+        self._smaller = {each.probes.gate_index: each for each in _readings(smaller)}
+
+    def evidence(self, at: int) -> tuple[Evidence, dict[str, Evidence]] | None:
+        """About the observables, and about each table row by row. None if only one cap has this point."""
+        larger = self._larger[at]
+        if (smaller := self._smaller.get(larger.probes.gate_index)) is None:
+            return None
+        chain = _Chain(smaller.probes, larger.probes, self._bonds, self._result.settings.cutoff)
+        return self._sums.evidence(chain, smaller.values, larger.values), {
+            key: terms.evidence(chain, np.ravel(smaller.tables[key]), np.ravel(larger.tables[key]))
+            for key, terms in self._tables.items()
+        }
+
+    def bars(self, at: int) -> tuple[dict[str, Bar], dict[str, list[list[Bar]]]]:
+        values, tables = self._larger[at].values, self._larger[at].tables
+        if (found := self.evidence(at)) is None or self._larger[at].probes.wiped_out:
+            bars = np.full(values.shape, np.nan)
+            table_bars = {key: np.full(np.shape(table), np.nan) for key, table in tables.items()}
+        else:
+            bars = _bars(found[0])
+            table_bars = {key: _bars(seen).reshape(len(tables[key]), -1) for key, seen in found[1].items()}
+        named = dict(zip(self._names, _listed(bars), strict=True))
+        return named, {key: list(map(_listed, rows)) for key, rows in table_bars.items()}
+
+    def withheld_from(self, bars: dict[str, list[Bar]]) -> dict[str, int]:
+        """For each observable that ends with no bar, the first layer from which on it was seen to have none.
+
+        Between two points with values, the discarded weight alone may show that a bar is out of reach.
+        """
+        layers = np.full(len(self._names), self._result.probes[-1].layer)
+        for probes in reversed(self._result.probes):
+            lost = self._sums.lost(_Nearby(unpack(probes.discarded_weights)))
+            layers[(lost > LOST_SHARE * self._sums.scale) | probes.wiped_out] = probes.layer
+        withheld = {}
+        for name, layer in zip(self._names, layers.tolist(), strict=True):
+            if without_bars := len(list(takewhile(lambda bar: bar is None, reversed(bars[name])))):
+                withheld[name] = min(layer, self._larger[-without_bars].probes.layer)
+        return withheld
+
+
+def _bars(seen: Evidence) -> Array:
+    """NaN where there is none. They are rounded up to two digits, which is all that they are good for."""
+    bars = widths(seen, Constants())
+    power = 10.0 ** (1 - np.floor(np.log10(np.maximum(bars, 1e-300))))
+    is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
+    return np.where(is_withheld, np.nan, np.ceil(bars * power) / power)
+
+
+def _listed(bars: Array) -> list[Bar]:
+    return [None if math.isnan(bar) else bar for bar in bars.tolist()]
+
+
+class _Nearby:
+    """Sums a number over the bonds near a string: those inside it in full, and others less the further away."""
+
+    def __init__(self, by_bond: Array) -> None:
+        qubits = np.arange(len(by_bond) + 1)
+        reach = min(len(by_bond), int(24 * WEIGHT_REACH))  # Further bonds count for less than 1e-10.
+        kernel = np.exp(-np.arange(reach + 1) / WEIGHT_REACH)
+        self._to_the_left = np.convolve(np.append(0.0, by_bond), kernel)[qubits]  # Each is by qubit.
+        self._to_the_right = np.convolve(np.append(by_bond, 0.0)[::-1], kernel)[qubits][::-1]
+        self._running = np.append(0.0, np.cumsum(by_bond))
+
+    def of(self, first: Array, last: Array) -> Array:
+        inside = self._running[last] - self._running[first]
+        return np.asarray(self._to_the_left[first] + inside + self._to_the_right[last])
+
+
+class _Chain:
+    """What two caps show along the chain at one point in time, whatever the observables."""
+
+    def __init__(self, smaller: Probes, larger: Probes, bonds: Sequence[int], cutoff: float) -> None:
+        self.weight, self.smaller_weight = (
+            _Nearby(unpack(each.discarded_weights)) for each in (larger, smaller)
+        )
+        amplitudes = unpack(larger.discarded_amplitudes)
+        self.squared_amplitude = _Nearby(amplitudes**2)
+        self.most_by_cutoff = 2 * larger.layer * math.sqrt(cutoff)  # If it took all it may, at every layer.
+
+        self.pair_steps = np.zeros((len(amplitudes) + 1, len(PAIR_LETTERS)))  # By the pair's left qubit.
+        moved = unpack(larger.pair_paulis) - unpack(smaller.pair_paulis)
+        self.pair_steps[bonds] = moved.reshape(len(bonds), len(PAIR_LETTERS))
+        self.qubit_steps = self._largest_mean_step(self.pair_steps)
+
+    @staticmethod
+    def _largest_mean_step(pair_steps: Array) -> Array:
+        """For each qubit: of the 15 Paulis, the largest root mean square step on the bonds around it."""
+
+        def around(by_bond: Array) -> Array:
+            padded = np.pad(by_bond, ((PROBE_REACH + 1, PROBE_REACH), (0, 0)))
+            return np.sum([padded[at : at + len(by_bond)] for at in range(2 * PROBE_REACH + 2)], axis=0)
+
+        is_bond = np.arange(len(pair_steps))[:, None] < len(pair_steps) - 1
+        return np.asarray(np.sqrt(around(pair_steps**2) / np.maximum(around(is_bond), 1)).max(axis=1))
+
+
+class _Terms:
+    """The Pauli strings of some observables, in arrays. Of a string, the rule needs only its two ends."""
+
+    def __init__(
+        self, constants: Array, owners: Array, coefficients: Array, first: Array, last: Array
+    ) -> None:
+        self._constants = constants  # Each observable's multiple of the identity, which has no error.
+        self._owners, self._coefficients, self._first, self._last = owners, coefficients, first, last
+        self._in_a_sum = np.bincount(owners, minlength=len(constants))[owners] > 1
+        self.scale = self._total(np.abs(coefficients))
+
+    @classmethod
+    def of_sums(cls, sums: Sequence[PauliSum]) -> "_Terms":
+        constants = np.array([math.fsum(weight for weight, string in terms if not string) for terms in sums])
+        terms = [(owner, *term) for owner, terms in enumerate(sums) for term in terms if term[1]]
+        places = [(owner, string[0][0], string[-1][0]) for owner, _, string in terms]
+        owners, first, last = np.array(places, np.int64).reshape(-1, 3).T
+        return cls(constants, owners, np.array([weight for _, weight, _ in terms]), first, last)
+
+    @classmethod
+    def of_table(cls, qubits: Sequence[int]) -> "_Terms":
+        """Row by row. The diagonal is known exactly, and so has no terms."""
+        rows, columns = (each.ravel() for each in np.meshgrid(qubits, qubits, indexing="ij"))
+        owners = np.flatnonzero(rows != columns)
+        first, last = np.minimum(rows, columns)[owners], np.maximum(rows, columns)[owners]
+        return cls(np.zeros(len(rows)), owners, np.ones(len(owners)), first, last)
+
+    def evidence(self, chain: _Chain, smaller: Array, larger: Array) -> Evidence:
+        first, last, step = self._first, self._last, np.abs(larger - smaller)
+        amplitude = np.minimum(np.sqrt(chain.squared_amplitude.of(first, last)), chain.most_by_cutoff)
+        return Evidence(
+            step=step,
+            probe=self._probe(chain),
+            size=np.abs(larger - self._constants) + step,
+            locality=self._mean(1 / (last - first + 1)),
+            weight=self._mean(chain.weight.of(first, last)),
+            smaller_weight=self._mean(chain.smaller_weight.of(first, last)),
+            cutoff_amplitude=self._mean(amplitude),
+            scale=self.scale,
+            lost=self.lost(chain.weight),
+        )
+
+    def lost(self, weight: _Nearby) -> Array:
+        return self._total(np.abs(self._coefficients) * (weight.of(self._first, self._last) > LOST_WEIGHT))
+
+    def _probe(self, chain: _Chain) -> Array:
+        """The terms' probes add in squares if their errors are unrelated. In a uniform chain they are not, so
+        we also put each of the 15 Paulis in the place of a sum's terms, and see how far that sum moved."""
+        at_ends = (chain.qubit_steps[self._first] ** 2 + chain.qubit_steps[self._last] ** 2) / 2
+        probe = np.sqrt(self._total(self._coefficients**2 * at_ends))
+        if self._in_a_sum.any():
+            for steps in chain.pair_steps.T:
+                probe = np.maximum(
+                    probe, np.abs(self._total(self._in_a_sum * self._coefficients * steps[self._first]))
+                )
+        return probe
+
+    def _total(self, by_term: Array) -> Array:
+        return np.bincount(self._owners, by_term, len(self._constants)).astype(float)
+
+    def _mean(self, by_term: Array) -> Array:
+        """Terms count by the size of their coefficients."""
+        return self._total(np.abs(self._coefficients) * by_term) / np.where(self.scale > 0, self.scale, 1)

@@ -1,0 +1,56 @@
+"""Probes: what a reading records, beside the observables, so that two bond caps can give error bars.
+
+The change in one observable between two caps can be small by accident. So a run that is asked for probes
+also reads all 15 Pauli strings on each pair of neighbouring qubits near an observable. Together they say how
+far the state has changed there, whatever the observable happened to do. error_bars.py uses them.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from bondchain.mps.request import PauliString, Quantities
+from bondchain.mps.site import Array
+
+PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.
+PAIR_LETTERS = [left + right for left in "IXYZ" for right in "IXYZ"][1:]
+STORED_AS = "<f4"  # A series has many of these numbers, and a bar needs only a few digits of them.
+
+
+class Probes(Struct, frozen=True):
+    """Of one point in time. The bytes are arrays of STORED_AS."""
+
+    layer: int
+    gate_index: int
+    has_values: bool  # Some points are read only to learn when the discarded weight grew.
+    wiped_out: bool
+    pair_paulis: bytes  # [probed bond, PAIR_LETTERS]
+    discarded_weights: bytes  # For every bond, the sum of its gates' discarded shares,
+    discarded_amplitudes: bytes  # and the sum of their square roots.
+
+
+def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:
+    """The bonds near either end of any Pauli string that is read, ascending."""
+    strings = (string for terms in quantities.observables.values() for _, string in terms if string)
+    qubits = {string[end][0] for string in strings for end in (0, -1)}
+    qubits.update(qubit for table in quantities.correlations.values() for qubit in table.qubits)
+    near = {bond for qubit in qubits for bond in range(qubit - 1 - PROBE_REACH, qubit + 1 + PROBE_REACH)}
+    return sorted(near.intersection(range(qubit_count - 1)))
+
+
+def probe_strings(quantities: Quantities, qubit_count: int) -> list[PauliString]:
+    """What to read, in the order of `Probes.pair_paulis`."""
+    return [
+        tuple((bond + at, letter) for at, letter in enumerate(letters) if letter != "I")
+        for bond in (probed_bonds(quantities, qubit_count) if quantities.probes else ())
+        for letters in PAIR_LETTERS
+    ]
+
+
+def pack(numbers: Sequence[float]) -> bytes:
+    return np.array(numbers, STORED_AS).tobytes()
+
+
+def unpack(data: bytes) -> Array:
+    return np.frombuffer(data, STORED_AS).astype(float)
