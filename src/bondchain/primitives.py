@@ -30,9 +30,9 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
 
 from bondchain.api.execution import Execution
-from bondchain.api.front import Place, whole_number
+from bondchain.api.front import Place, bond_caps
 from bondchain.api.host import Host
-from bondchain.api.job import Job
+from bondchain.api.job import Job, rungs
 from bondchain.api.operators import observable_texts
 from bondchain.api.progress import Display
 from bondchain.api.record import Record
@@ -50,9 +50,10 @@ Task = tuple[list[Job], Callable[[list[Record]], PubResult]]  # A pub's runs, an
 class _Primitive:
     def __init__(
         self,
-        max_bond: int,
+        max_bond: int | Iterable[int],
         *,
         cutoff: float = 1e-14,
+        error_bars: bool = False,
         nodes: int | None = None,
         threads: int | None = None,
         server: str | None = None,
@@ -60,7 +61,8 @@ class _Primitive:
         progress: bool = False,
     ) -> None:
         """The arguments are those of `bondchain.run`."""
-        self._truncation = Truncation(whole_number("the bond cap", max_bond), float(cutoff))
+        self._caps, self._error_bars = bond_caps(max_bond), error_bars
+        self._truncation = Truncation(max(self._caps, default=0), float(cutoff))
         check_truncation(self._truncation)
         self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress
 
@@ -69,14 +71,16 @@ class _Primitive:
 
     def _start(self, tasks: Sequence[Task]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)
-        execution = Execution([job for jobs, _ in tasks for job in jobs], display)
+        ladders = [rungs(job, self._caps, self._error_bars) for jobs, _ in tasks for job in jobs]
+        execution = Execution([rung for ladder in ladders for rung in ladder], display)
 
         def work() -> PrimitiveResult:
             with display:
-                records = self._place.run(execution, keep=False)  # A long search would fill the quota.
+                finished = iter(self._place.run(execution, keep=False))  # A search would fill the quota.
+            records = [Record.of_rungs(list(islice(finished, len(ladder)))) for ladder in ladders]
             if doubtful := [record for record in records if record.warnings]:
                 worst = min(doubtful, key=lambda record: (not record.wiped_out, record.fidelity_pessimistic))
-                warnings.warn(worst.warnings[0], stacklevel=1)
+                warnings.warn(" ".join(worst.warnings), stacklevel=1)
             each = iter(records)
             results = [finish(list(islice(each, len(jobs)))) for jobs, finish in tasks]
             return PrimitiveResult(results, metadata={"version": 2})
@@ -86,6 +90,9 @@ class _Primitive:
 
 class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
     """Expectation values of the truncated state. They have no shot noise, whatever precision is asked for.
+
+    With `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN where a
+    value has not converged. A bar is meant to hold the exact value 95 times in 100. With one cap they are 0.
 
     A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
     like the parameter values.
@@ -107,11 +114,10 @@ class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
             wanted[run][texts[operator]] = None
 
         def finish(records: list[Record]) -> PubResult:
-            pairs = zip(run_of, operator_of, strict=True)
-            values = np.reshape(
-                [records[run].observables[str(operator)] for run, operator in pairs], pub.shape
-            )
-            data = DataBin(evs=values, stds=np.zeros(pub.shape), shape=pub.shape)
+            pairs = [(records[run], str(operator)) for run, operator in zip(run_of, operator_of, strict=True)]
+            values = np.reshape([record.observables[name] for record, name in pairs], pub.shape)
+            bars = np.array([record.error_bars.get(name, 0.0) for record, name in pairs], float)
+            data = DataBin(evs=values, stds=bars.reshape(pub.shape), shape=pub.shape)
             return PubResult(data, _metadata(pub, records) | {"target_precision": pub.precision})
 
         requests = (Request(observables=tuple(own)) for own in wanted)
@@ -129,6 +135,8 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
         self, max_bond: int, *, default_shots: int = 1024, seed: int | None = None, **settings: Any
     ) -> None:
         super().__init__(max_bond, **settings)
+        if self._error_bars or len(self._caps) > 1:
+            raise BadInput("samples have no error bars.", "give one bond cap, or use the Estimator.")
         self.default_shots, self.seed = default_shots, seed
 
     def run(self, pubs: Iterable[Any], *, shots: int | None = None) -> "PrimitiveJob":

@@ -48,7 +48,21 @@ def test_all_three_commands_give_the_same_answers(circuit, environment, tmp_path
     assert answers(json.loads((tmp_path / "out.json").read_text())) == answers(expected)
     row = next(line for line in shown.stdout.splitlines() if line.startswith("Y2"))
     low, high = (rung["observables"]["Y2"] for rung in expected["ladder"])
-    assert row.split()[1:] == [f"{low:.10f}", f"{high:.10f}", f"{abs(high - low):.1e}"]
+    verdict = f"not converged from layer {expected['not_converged_from']['Y2']}"
+    assert row.split(maxsplit=3)[1:] == [f"{low:.10f}", f"{high:.10f}", verdict]
+
+
+def test_all_three_commands_give_the_same_error_bars(environment, tmp_path):
+    circuit = workload("ising", tmp_path, 14, 30)
+    settings = "--max-bond", 16, "--error-bars", "--observe", "Z6", "--every-layers", 10
+    expected = result_of("reference", circuit, tmp_path, *settings)
+    bar = expected["error_bars"]["Z6"]
+    assert [rung["settings"]["max_bond"] for rung in expected["ladder"]] == [8, 16]
+    assert 1e-4 < bar == expected["series"]["error_bars"]["Z6"][-1] and not expected["probes"]
+
+    assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)
+    runs = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.split()
+    assert f"± {bar:.1e}" in bondchain("result", *runs, "--wait", env=environment, check=True).stdout
 
 
 def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circuit, tmp_path):

@@ -1,6 +1,6 @@
 """A result as NumPy arrays. Bond i joins qubits i and i+1, and column i of the samples is qubit i."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,7 +25,10 @@ class Series:
     layers: Integers
     values: Floats  # [point, observable]
     observables: dict[str, Floats]  # The columns of `values`, by name.
+    errors: Floats  # The error bars of `values`, and below by name and of the tables: see `Result`.
+    error_bars: dict[str, Floats]
     correlations: dict[str, Floats]  # [point, qubit, qubit]
+    correlation_error_bars: dict[str, Floats]
     entropies: Floats  # [point, bond]
     spectra: dict[int, Floats]  # [point, value], padded with zeros.
     amplitudes: NDArray[np.complex128]  # [point, bit string]
@@ -38,14 +41,18 @@ class Series:
     def of(cls, result: plain.Result) -> "Series":
         series = result.series
         assert series is not None
-        observables = {key: np.array(values) for key, values in series.observables.items()}
+        observables = _arrays(series.observables)
         amplitudes = [_complex(series.amplitudes[bits]) for bits in result.settings.request.amplitudes]
         unknown = [None] * len(series.layers)
+        bars, no_bars = _arrays(series.error_bars), np.full(len(series.layers), np.nan)
         return cls(
             layers=np.array(series.layers, np.int64),
             values=np.array([observables[key] for key in _keys(result)]).T,
             observables=observables,
-            correlations={key: np.array(tables) for key, tables in series.correlations.items()},
+            errors=np.array([bars.get(key, no_bars) for key in _keys(result)]).T,
+            error_bars=bars,
+            correlations=_arrays(series.correlations),
+            correlation_error_bars=_arrays(series.correlation_error_bars),
             entropies=np.array(series.entropies),
             spectra={bond: _padded(rows) for bond, rows in series.spectra.items()},
             amplitudes=np.array(amplitudes, complex).reshape(-1, len(series.layers)).T,
@@ -62,7 +69,11 @@ class Result:
 
     values: Floats  # One for each observable, in the order given.
     observables: dict[str, float]  # The same, by name.
+    errors: Floats  # The error bars of `values`. NaN if there was only one cap, or it has not converged.
+    error_bars: dict[str, float | None]  # By name. Empty if there was only one cap; None if not converged.
+    not_converged_from: dict[str, int]  # For each observable whose bar is None, the layer where it lost it.
     correlations: dict[str, Floats]  # <P_i Q_j> over the table's qubits, with no means taken away.
+    correlation_error_bars: dict[str, Floats]  # NaN where not converged.
     entropies: Floats  # In bits.
     spectra: dict[int, Floats]  # Schmidt values, not their squares.
     amplitudes: NDArray[np.complex128]  # In the order given. On a long chain they underflow to 0,
@@ -89,7 +100,11 @@ class Result:
         return cls(
             values=np.array([record.observables[key] for key in keys]),
             observables=record.observables,
+            errors=np.array([record.error_bars.get(key) for key in keys], float),
+            error_bars=record.error_bars,
+            not_converged_from=record.not_converged_from,
             correlations={key: np.array(table.values) for key, table in record.correlations.items()},
+            correlation_error_bars=_arrays(record.correlation_error_bars),
             entropies=np.array(record.entropies),
             spectra={bond: np.array(values) for bond, values in record.spectra.items()},
             amplitudes=_complex(amplitudes),
@@ -120,6 +135,11 @@ class Result:
 def _keys(result: plain.Result) -> list[str]:
     """In the order of the request, where one may have been given twice."""
     return list(map(observable_name, result.settings.request.observables)) or list(result.observables)
+
+
+def _arrays(lists: Mapping[str, Sequence[object]]) -> dict[str, Floats]:
+    """None becomes NaN."""
+    return {key: np.array(numbers, float) for key, numbers in lists.items()}
 
 
 def _complex(amplitudes: Iterable[Amplitude]) -> NDArray[np.complex128]:

@@ -225,7 +225,14 @@ class Execution:
             self._tuning,
             keep_state=bool(job.save_state),
         )
-        self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
+        try:
+            self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
+        except BadInput:
+            if at or not job.request.probes:
+                raise
+            # A folder's lone run may be the foot of a ladder now. It read no probes, but need not run again.
+            submission = replace(submission, request=replace(job.request, probes=False))
+            self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
         return self._run_ids[at]
 
     def _follow(self, at: int, client: Client, status: Status) -> None:

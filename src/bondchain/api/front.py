@@ -34,6 +34,7 @@ def run(
     observables: Any = None,
     *,
     cutoff: float = 1e-14,
+    error_bars: bool = False,
     correlations: str | Iterable[str] = (),
     entropies: bool = False,
     spectra: int | Iterable[int] = (),
@@ -61,10 +62,11 @@ def run(
 
     Args:
         circuit: A Qiskit circuit, or the path of an OpenQASM 2, OpenQASM 3 or QPY file.
-        max_bond: The bond cap. Several make a ladder: see `Result.ladder` and `Result.drift`.
+        max_bond: The bond cap. Several make a ladder, which gives error bars: see `Result.ladder`.
         observables: A string such as "X10 Y11" or "0.5 Z0 Z1 - X3", a `Pauli` or a `SparsePauliOp`; a list
             of them; or a dictionary that names them. By default, Z on every qubit.
         cutoff: The share of the squared weight that each gate may discard.
+        error_bars: Also run half the cap, for `Result.error_bars`. See docs/accuracy.md.
         correlations: Two-point tables: "ZZ" for all qubits, or "XY 0-9 20 30" for some.
         entropies: Read the entanglement entropy of every bond.
         spectra: Bonds whose Schmidt values are wanted.
@@ -109,13 +111,13 @@ def run(
     )
     if on_series and not request.wants_series:
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
-    caps = [whole_number("the bond cap", cap) for cap in _several(max_bond)]
+    caps = bond_caps(max_bond)
     truncation = Truncation(max(caps, default=0), float(cutoff))
-    job = Job(source, truncation, request, _path(start_state), _path(save_state))
+    jobs = rungs(Job(source, truncation, request, _path(start_state), _path(save_state)), caps, error_bars)
     place = Place.choose(Host(nodes, threads, folder=_path(dir)), server, token)
 
     with Display(quiet=not progress) as display:
-        execution = Execution(rungs(job, caps), display, on_points=on_series and _forward(on_series, caps))
+        execution = Execution(jobs, display, on_points=on_series and _forward(on_series, caps))
         record = Record.of_rungs(place.run(execution))
     for warning in record.warnings:
         warnings.warn(warning, stacklevel=2)
@@ -144,6 +146,10 @@ class Place:
 
     def run(self, execution: Execution, keep: bool = True) -> list[Record]:
         return execution.on_server(self.client, keep) if self.client else execution.on_this_host(self.host)
+
+
+def bond_caps(max_bond: int | Iterable[int]) -> list[int]:
+    return [whole_number("the bond cap", cap) for cap in _several(max_bond)]
 
 
 def whole_number(what: str, value: Any) -> int:

@@ -6,9 +6,12 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
+from msgspec import structs
+
 from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
 from bondchain.errors import BadInput
+from bondchain.mps.error_bars import FAR_ENOUGH
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.mps.readout import Reader
@@ -52,8 +55,17 @@ class Job:
         return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
 
-def rungs(job: Job, caps: Sequence[int]) -> list[Job]:
-    """The job at each bond cap, smallest first. Only the largest saves its state."""
+def rungs(job: Job, caps: Sequence[int], error_bars: bool = False) -> list[Job]:
+    """The job at each bond cap, smallest first. Only the largest saves its state.
+
+    Every ladder reads probes, and so gives error bars. `error_bars` adds half the cap, where that is needed.
+    """
+    if error_bars and min(caps) > FAR_ENOUGH * max(caps):
+        if max(caps) == 1:
+            raise BadInput("error bars need a second run at half the bond cap.", "give a cap of 2 or more.")
+        caps = [max(caps) // 2, *caps]
+    if len(set(caps)) > 1:
+        job = replace(job, request=structs.replace(job.request, probes=True))
     return [
         replace(
             job,

@@ -12,6 +12,7 @@ from msgspec.structs import asdict, replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.mps.error_bars import ladder_with_error_bars
 from bondchain.mps.result import Result
 from bondchain.protocol.timeline import Frame
 
@@ -44,16 +45,17 @@ class Record(Result, frozen=True, kw_only=True):
 
     @classmethod
     def of_rungs(cls, rungs: Sequence["Record"]) -> "Record":
+        """The largest cap's record, with its error bars, and all the caps in its ladder."""
         if len(rungs) == 1:
-            return rungs[0]
-        if len({(rung.program_digest, rung.settings.request) for rung in rungs}) > 1:
+            return replace(rungs[0], probes=[])
+        if len({(rung.program_digest, replace(rung.settings.request, probes=False)) for rung in rungs}) > 1:
             raise BadInput(
                 "these runs are not the rungs of one ladder: their circuits or observables differ.",
                 "name one run at a time.",
             )
         if not all(rung.observables for rung in rungs):
             raise BadInput("a rung of this ladder has read nothing yet.", "wait, or name one run at a time.")
-        rungs = sorted(rungs, key=lambda rung: rung.settings.max_bond)
+        rungs = ladder_with_error_bars(rungs)
         return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
 
     @classmethod

@@ -6,10 +6,11 @@ from textwrap import shorten
 
 from bondchain.api.record import Record
 from bondchain.mps.fidelity import format_fidelity
-from bondchain.mps.result import Result, Series
+from bondchain.mps.result import Bar, Result, Series
 
 NAME_WIDTH = 24
 SERIES_COLUMNS = 5
+SERIES_COLUMNS_WITH_BARS = 3
 
 
 def describe(result: Result, most_rows: int | None = None) -> str:
@@ -19,22 +20,44 @@ def describe(result: Result, most_rows: int | None = None) -> str:
         head, rows, foot = _ladder(result)
     else:
         head, foot = [], _totals(result)
-        rows = [f"{name:<{NAME_WIDTH}} {value: z.12f}" for name, value in result.observables.items()]
+        rows = [
+            f"{name:<{NAME_WIDTH}} {value: z.12f}  {bar_text(result, name)}".rstrip()
+            for name, value in result.observables.items()
+        ]
     sections += _extras(result)
     blocks = [_cut(lines, most_rows) for lines in sections] + [head + _cut(rows, most_rows) + foot]
     return "\n\n".join("\n".join(lines) for lines in blocks)
 
 
+def bar_text(result: Result, name: str) -> str:
+    """What to put after an observable's value. Nothing, if the result has no error bars."""
+    if name not in result.error_bars:
+        return ""
+    if (bar := result.error_bars[name]) is None:
+        return f"not converged from layer {result.not_converged_from[name]:,}"
+    return f"± {bar:.1e}"
+
+
 def series_table(series: Series) -> list[str]:
     """A heading, then a line for each point. Only the first few observables fit."""
-    shown = list(series.observables)[:SERIES_COLUMNS]
-    names = "".join(f" {shorten(name, 15, placeholder='…'):>15}" for name in shown)
+    shown = list(series.observables)[: SERIES_COLUMNS_WITH_BARS if series.error_bars else SERIES_COLUMNS]
+    bar_heading = f" {'error bar':>13}" * bool(series.error_bars)
+    names = "".join(f" {shorten(name, 15, placeholder='…'):>15}{bar_heading}" for name in shown)
+
+    def cell(name: str, at: int) -> str:
+        bar = f" {_short_bar(series.error_bars[name][at]):>13}" if series.error_bars else ""
+        return f" {series.observables[name][at]:>15.10f}{bar}"
+
     return [f"{'layer':>7}{names} {'largest bond':>13} {'truncation':>11}"] + [
         f"{layer:>7}"
-        + "".join(f" {series.observables[name][at]:>15.10f}" for name in shown)
+        + "".join(cell(name, at) for name in shown)
         + f" {max(series.bond_dimensions[at], default=1):>13} {series.truncation_error[at]:>11.2e}"
         for at, layer in enumerate(series.layers)
     ]
+
+
+def _short_bar(bar: Bar, withheld: str = "not converged") -> str:
+    return withheld if bar is None else f"{bar:.1e}"
 
 
 def _totals(result: Result) -> list[str]:
@@ -50,16 +73,16 @@ def _totals(result: Result) -> list[str]:
 
 
 def _ladder(record: Record) -> tuple[list[str], list[str], list[str]]:
-    rungs, drift = record.ladder, record.drift()
+    rungs = record.ladder
 
     def row(name: str, cells: Sequence[object], style: str, last: str = "") -> str:
         return (f"{name:<{NAME_WIDTH}}" + "".join(f" {cell:>15{style}}" for cell in cells) + last).rstrip()
 
     head = row(
-        "bond cap", [rung.settings.max_bond for rung in rungs], "", f" {'last step':>10}" * bool(drift)
+        "bond cap", [rung.settings.max_bond for rung in rungs], "", "  error bar" * bool(record.error_bars)
     )
     rows = [
-        row(key, [rung.observables[key] for rung in rungs], ".10f", f" {drift[key]:>10.1e}" if drift else "")
+        row(key, [rung.observables[key] for rung in rungs], ".10f", f"  {bar_text(record, key)}")
         for key in record.observables
     ]
     foot = [
@@ -69,14 +92,18 @@ def _ladder(record: Record) -> tuple[list[str], list[str], list[str]]:
         row("largest bond", [max(rung.bond_dimensions, default=1) for rung in rungs], ""),
         row("gates applied", [rung.gate_index for rung in rungs], ","),
     ]
-    if drift:
-        worst = max(drift, key=drift.__getitem__)
-        foot.append(
-            f"{shorten(worst, 60, placeholder='…')} moved most in the last step, by {drift[worst]:.1e}."
-        )
-    else:
-        foot.append("The two largest caps stopped at different gates, so their last values do not compare.")
-    return [head], rows, foot
+    return [head], rows, [*foot, ladder_note(record)]
+
+
+def ladder_note(record: Record) -> str:
+    """What a ladder's error bars mean, or why it has none."""
+    if not record.drift():
+        return "The two largest caps stopped at different gates, so their last values do not compare."
+    if not record.error_bars:
+        return "There are no error bars: they need two caps that were both started as rungs of a ladder."
+    return (
+        "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
+    )
 
 
 def _extras(result: Result) -> list[list[str]]:
@@ -86,6 +113,10 @@ def _extras(result: Result) -> list[list[str]]:
     sections = [
         [f"correlations {key}", *(numbers(row, " .6f") for row in table.values)]
         for key, table in result.correlations.items()
+    ]
+    sections += [
+        [f"error bars of {key}", *(" ".join(f"{_short_bar(bar, 'none'):>9}" for bar in row) for row in bars)]
+        for key, bars in result.correlation_error_bars.items()
     ]
     listed = {
         "entropy of each bond, in bits": [f"{at} {bits:.10f}" for at, bits in enumerate(result.entropies)],

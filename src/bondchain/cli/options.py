@@ -36,11 +36,14 @@ def make_jobs(
         str,
         Option(
             metavar="N[,N...]",
-            help="Keep at most so many Schmidt values on each bond. Several caps are run side by side.",
+            help="Keep at most so many Schmidt values on each bond. Several caps also give error bars.",
             show_default=False,
         ),
     ],
     cutoff: Annotated[float, Option(help="The share of the squared weight that a gate may discard.")] = 1e-14,
+    error_bars: Annotated[
+        bool, Option("--error-bars", help="Also run half the cap, for an error bar on each observable.")
+    ] = False,
     observe: Annotated[
         list[str] | None,
         _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
@@ -87,7 +90,7 @@ def make_jobs(
         stop_below_fidelity=stop_below_fidelity,
         start_bits=start_bits,
     )
-    return rungs(Job(circuit, Truncation(max(caps), cutoff), request, start_state), caps)
+    return rungs(Job(circuit, Truncation(max(caps), cutoff), request, start_state), caps, error_bars)
 
 
 def make_tuning(

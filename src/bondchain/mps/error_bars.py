@@ -5,14 +5,15 @@ error. The larger cap's error is a fraction of that, which follows from how much
 nearby. One step can be small by accident, so the steps of all two-qubit Paulis around it (probes.py) back it
 up. Two errors that the runs share are added, and where too much was discarded no bar is given at all.
 
-A bar is an estimate and not a bound. Its constants were fitted to circuits with exact answers, and then scored
-on others: see docs/accuracy.md. Whoever changes one must do that again, with benchmarks/calibration.
+A bar is an estimate and not a bound. Its constants were fitted to circuits with exact answers, and then
+scored on others (docs/accuracy.md). Whoever changes one must do that again, with benchmarks/calibration.
 """
 
 import math
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -29,6 +30,8 @@ WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wi
 MOST_FRACTION = 0.9  # Of the smaller cap's error that the larger is taken to have. It keeps bars finite.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 FAR_ENOUGH = 0.75  # A cap that is closer to the larger one than this share of it says little about its error.
+
+AnyResult = TypeVar("AnyResult", bound=Result)
 
 
 @dataclass(frozen=True)
@@ -87,7 +90,17 @@ def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
     return max((each for each in below if each <= FAR_ENOUGH * cap), default=min(below, default=None))
 
 
-def with_error_bars(smaller: Result, larger: Result) -> Result:
+def ladder_with_error_bars(rungs: Sequence[AnyResult]) -> list[AnyResult]:
+    """The results of one circuit at several caps, smallest first, with bars in place of their probes."""
+    probed = {rung.settings.max_bond: rung for rung in rungs if rung.probes}
+    ladder = []
+    for rung in sorted(rungs, key=lambda rung: rung.settings.max_bond):
+        cap = smaller_cap(probed, rung.settings.max_bond) if rung.probes else None
+        ladder.append(replace(with_error_bars(probed[cap], rung) if cap else rung, probes=[]))
+    return ladder
+
+
+def with_error_bars(smaller: Result, larger: AnyResult) -> AnyResult:
     """The larger cap's result, with a bar for each of its values. Both runs must have read probes.
 
     Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
@@ -113,8 +126,8 @@ def _warnings(withheld_from: dict[str, int], count: int) -> list[str]:
     if not withheld_from:
         return []
     return [
-        f"Not converged: {len(withheld_from):,} of {count:,} observables have no error bar, the first of them "
-        f"from about layer {min(withheld_from.values()):,} on. Raise the bond cap, or read earlier."
+        f"Not converged: {len(withheld_from):,} of {count:,} observables have no error bar, the first "
+        f"of them from about layer {min(withheld_from.values()):,} on. Raise the bond cap, or read earlier."
     ]
 
 
@@ -142,7 +155,7 @@ def _readings(result: Result) -> list[_Reading]:
 
 
 class Comparison:
-    """Two runs side by side. Points are numbered as in the larger cap's series; with no series there is one."""
+    """Two runs side by side. Points are numbered as in the larger cap's series. With none there is one."""
 
     def __init__(self, smaller: Result, larger: Result) -> None:
         request, qubit_count = larger.settings.request, larger.qubit_count
@@ -206,7 +219,7 @@ def _listed(bars: Array) -> list[Bar]:
 
 
 class _Nearby:
-    """Sums a number over the bonds near a string: those inside it in full, and others less the further away."""
+    """Sums a number over the bonds near a string: those inside it in full, and others less if far away."""
 
     def __init__(self, by_bond: Array) -> None:
         qubits = np.arange(len(by_bond) + 1)
@@ -243,7 +256,9 @@ class _Chain:
 
         def around(by_bond: Array) -> Array:
             padded = np.pad(by_bond, ((PROBE_REACH + 1, PROBE_REACH), (0, 0)))
-            return np.sum([padded[at : at + len(by_bond)] for at in range(2 * PROBE_REACH + 2)], axis=0)
+            return np.asarray(
+                np.sum([padded[at : at + len(by_bond)] for at in range(2 * PROBE_REACH + 2)], axis=0)
+            )
 
         is_bond = np.arange(len(pair_steps))[:, None] < len(pair_steps) - 1
         return np.asarray(np.sqrt(around(pair_steps**2) / np.maximum(around(is_bond), 1)).max(axis=1))
@@ -304,11 +319,12 @@ class _Terms:
                 probe = np.maximum(
                     probe, np.abs(self._total(self._in_a_sum * self._coefficients * steps[self._first]))
                 )
-        return probe
+        return np.asarray(probe)
 
     def _total(self, by_term: Array) -> Array:
         return np.bincount(self._owners, by_term, len(self._constants)).astype(float)
 
     def _mean(self, by_term: Array) -> Array:
         """Terms count by the size of their coefficients."""
-        return self._total(np.abs(self._coefficients) * by_term) / np.where(self.scale > 0, self.scale, 1)
+        total = self._total(np.abs(self._coefficients) * by_term)
+        return np.asarray(total / np.where(self.scale > 0, self.scale, 1))

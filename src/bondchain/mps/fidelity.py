@@ -42,7 +42,7 @@ def fidelity_warning(log_estimate: float, log_pessimistic: float) -> str | None:
     return (
         f"The pessimistic fidelity is {format_fidelity(log_pessimistic, 2)} and the fidelity estimate is "
         f"{format_fidelity(log_estimate, 2)}: the state {verdict} the circuit as a whole. Local observables "
-        "may still be close; trust only those that stay put when the bond cap is doubled."
+        "may still be close; error bars say how close."
     )
 
 

@@ -29,6 +29,7 @@ BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c",
 WIDTH = 9.0  # Inches.
 FAMILY_SIZE = 4  # So many observables of one shape are drawn along the chain, rather than one by one.
 MOST_PANELS = 4
+BANDS_CAPTION = " Bands are the error bars. A cross marks a value that has not converged, and so has none."
 STYLE: Any = {
     "font.size": 9.5,
     "text.color": INK,
@@ -93,13 +94,17 @@ def _observables(record: Record) -> Iterator[Plate]:
                 axes.plot(*_mean_curve(rung, keys), color=colour, alpha=0.45, linewidth=1, linestyle="--")
             layers, values = _mean_curve(record, keys)
             axes.plot(layers, values, color=colour, label=name, marker="o" if len(layers) <= 40 else "")
+            if bars := record.series.error_bars:
+                _band(axes, layers, values, np.array([bars[key] for key in keys], float).mean(axis=0), colour)
         _label(axes, "layer", "expectation value")
         figure.legend(loc="outside upper left", ncols=4)
         caption = "Read from snapshots while the run went on."
         caption += " Dashed lines are the smaller bond caps." * bool(record.ladder)
+        caption += BANDS_CAPTION * bool(record.series.error_bars)
         yield Plate("series", "Observables in time", caption, figure)
 
     if shapes:
+        caption = ""
         figure, panels = _panels(len(shapes), 2.8 if record.series else 2.3)
         for axes, (shape, members) in zip(panels, shapes.items(), strict=True):
             axes.set_title(f"⟨{_short(shape)}⟩")
@@ -110,8 +115,19 @@ def _observables(record: Record) -> Iterator[Plate]:
             else:
                 values = np.array([record.observables[key] for key in members.values()])
                 axes.plot(list(members), values, marker="o" if len(values) <= 80 else "", linewidth=1)
+                if record.error_bars:
+                    widths = np.array([record.error_bars[key] for key in members.values()], float)
+                    _band(axes, list(members), values, widths, COLOURS[0])
+                    caption = BANDS_CAPTION
                 _label(axes, "qubit i", "")
-        yield Plate("observables", "Observables along the chain", "", figure)
+        yield Plate("observables", "Observables along the chain", caption.strip(), figure)
+
+
+def _band(axes: Axes, across: Sequence[int], values: Array, bars: Array, colour: str) -> None:
+    """A bar is NaN where its value has not converged."""
+    axes.fill_between(across, values - bars, values + bars, color=colour, alpha=0.2, linewidth=0)
+    withheld = np.isnan(bars)
+    axes.plot(np.array(across)[withheld], values[withheld], "x", color=colour, markersize=7)
 
 
 def _curves(shapes: dict[str, dict[int, str]], others: list[str]) -> dict[str, list[str]]:
@@ -134,13 +150,16 @@ def _convergence(record: Record) -> Iterator[Plate]:
         lower, upper = (np.array(list(each.observables.values())) for each in (below.series, above.series))
         moved = abs(lower[:, columns[0]] - upper[:, columns[1]]).max(axis=0)
         axes.plot(layers, moved, label=f"{below.settings.max_bond} → {above.settings.max_bond}")
+    caption = "The most that any observable moves when the bond cap is raised."
+    if bars := record.series.error_bars:
+        widest = np.array(list(bars.values()), float).max(axis=0)
+        axes.plot(record.series.layers, widest, color=INK, linestyle=":", label="widest error bar")
+        caption += (
+            " Trust the curves above for as long as the dotted line stays below the accuracy that you need."
+        )
     _label(axes, "layer", "largest change")
     _logarithmic(axes)
     axes.legend(title="bond cap")
-    caption = (
-        "The most that any observable moves when the bond cap is raised. Trust the curves above for as long "
-        "as the last of these lines stays below the accuracy that you need."
-    )
     yield Plate("convergence", "Convergence", caption, figure)
 
 
@@ -278,7 +297,7 @@ def _label(axes: Axes, across: str, up: str) -> None:
 
 
 def _logarithmic(axes: Axes) -> None:
-    if any(np.max(line.get_ydata(), initial=0) > 0 for line in axes.lines):
+    if any(np.any(np.greater(line.get_ydata(), 0)) for line in axes.lines):
         axes.set_yscale("log", nonpositive="mask")
         axes.yaxis.set_major_formatter("{x:.0e}")
         axes.yaxis.set_minor_formatter("")

@@ -2,6 +2,7 @@
 
 import base64
 import io
+import math
 import shlex
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -10,7 +11,9 @@ from html import escape
 from importlib.resources import files
 
 from bondchain.api.record import Record
+from bondchain.api.tables import bar_text, ladder_note
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.mps.result import Bar
 from bondchain.report.figures import Plate, families
 
 OPEN_ROWS = 16  # A longer table is folded away.
@@ -89,10 +92,15 @@ def _headline(record: Record) -> str:
         "pessimistic fidelity": format_fidelity(record.log_fidelity_pessimistic),
         "wall time": _duration(record.timing.wall_s),
     }
-    if drift := record.drift():
-        facts["last step of the ladder"] = f"{max(drift.values()):.1e}"
+    if record.error_bars:
+        widest = max(record.error_bars, key=lambda name: _width(record.error_bars[name]))
+        facts["widest error bar"] = bar_text(record, widest)
     cards = "".join(f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
     return f'<dl class="headline">{cards}</dl>'
+
+
+def _width(bar: Bar) -> float:
+    return math.inf if bar is None else bar
 
 
 def _figure(plate: Plate) -> str:
@@ -102,15 +110,15 @@ def _figure(plate: Plate) -> str:
 
 
 def _values(record: Record) -> str:
-    rungs, drift = record.ladder or [record], record.drift()
-    head = ["observable", *(f"cap {rung.settings.max_bond}" for rung in rungs), *["last step"] * bool(drift)]
+    rungs, has_bars = record.ladder or [record], bool(record.error_bars)
+    head = ["observable", *(f"cap {rung.settings.max_bond}" for rung in rungs), *["error bar"] * has_bars]
 
     def table(keys: list[str]) -> str:
         rows = [
             [
                 key,
                 *(f"{rung.observables[key]:.10f}" for rung in rungs),
-                *([f"{drift[key]:.1e}"] if drift else []),
+                *[bar_text(record, key)] * has_bars,
             ]
             for key in keys
         ]
@@ -123,8 +131,7 @@ def _values(record: Record) -> str:
         for bits, value in record.amplitudes.items()
     ]
     body += _table(["bit string, qubit 0 first", "amplitude", "ln |amplitude|"], amplitudes, "amplitudes")
-    caption = "The caps stopped at different gates, so their values do not compare."
-    return _section("Final values", caption if record.ladder and not drift else "", body)
+    return _section("Final values", ladder_note(record) if record.ladder else "", body)
 
 
 def _samples(record: Record) -> str:
