@@ -7,6 +7,7 @@
 #define GROUP 2                /* Registers that are searched together, to hide each other's latency. */
 #define RESIDUAL_LIMIT 0x1p-49 /* For each entry. It doubles with every round. */
 #define ROUNDS 7
+#define NOISE 0x1p-50 /* Rounding seldom takes an eigenvalue further below zero. */
 
 INLINE Vec choose(Bits mask, Vec yes, Vec no) { return (Vec)((mask & (Bits)yes) | (~mask & (Bits)no)); }
 INLINE Vec magnitude(Vec x) { return (Vec)((Bits)x << 1 >> 1); }
@@ -49,6 +50,13 @@ typedef struct {
     Sample last;
 } Search;
 
+/* Weights span many decades, so halve the range of exponents. With no floor yet, square the ceiling. */
+INLINE Vec between(Vec low, Vec high) {
+    Vec geometric = (Vec)(((Bits)(low + NOISE) + (Bits)(high + NOISE)) >> 1) - NOISE;
+    Vec with_no_floor = choose((Bits)(high > 0), high * high - NOISE / 2, (low + high) / 2);
+    return choose((Bits)(low > -NOISE), geometric, with_no_floor);
+}
+
 /* Take in a sample and choose the next: along the secant once the eigenvalue is alone between the bounds, and
  * else in the middle. A lane that has finished stays as it is, whatever the others still need. */
 INLINE Bits narrow(Search *s, Sample *sample) {
@@ -61,7 +69,7 @@ INLINE Bits narrow(Search *s, Sample *sample) {
     /* A step below the tolerance goes just past the root, to close the bounds from its other side. */
     Vec earlier = s->last.value * (Vec)((s->last.exponent - sample->exponent + 1023) << 52);
     Vec step = (x - s->last.x) * sample->value / (earlier - sample->value);
-    Vec stride = magnitude(step), middle = (s->low + s->high) / 2;
+    Vec stride = magnitude(step), middle = between(s->low, s->high);
     Vec guess = x + choose((Bits)(stride < tolerance), choose(is_above, -tolerance, tolerance), step);
     Bits is_trusted = (Bits)(s->high_count - s->low_count == 1) & (Bits)(guess > s->low) &
                       (Bits)(guess < s->high) & (Bits)(stride < s->stride);
@@ -172,8 +180,8 @@ static void turn(double *to, Size to_down, const double *source, Size down, Size
         }
 }
 
-static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *noise, Matrix rows,
-                       Size start, Size stop) {
+static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *noise,
+                       Matrix rows, Size start, Size stop) {
     Filter filter = make_filter(&work, t, values + start, stop - start);
     Matrix x = filter.solution;
     for (Size i = 0; i < t->n; i++)
@@ -192,7 +200,8 @@ static bool find_batch(Work work, const Tridiagonal *t, const double *values, co
 }
 
 /* A vector is treated as a complex row, whose real part is its first half and whose imaginary part is the
- * rest. So the routines for complex rows serve: the overlap of two vectors is the real part of their rows'. */
+ * rest. So the routines for complex rows serve: the overlap of two vectors is the real part of their rows'.
+ */
 bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, double *rows,
                        Size down) {
     Size half = DIVIDE_UP(t->n, 2), batch = t->n < 512 ? 16 : 32;

@@ -213,7 +213,7 @@ static double log_of_rest(double share) {
     double halvings = 0, series = 0;
     for (; share > 0.5 && share < 1; halvings++) share = 2 * share - 1;
     double x = share / (2 - share);
-    for (int k = 35; k > 0; k -= 2) series = series * x * x + 1.0 / k;
+    for (int k = x < 1e-3 ? 5 : 35; k > 0; k -= 2) series = series * (x * x) + 1.0 / k;
     return -2 * x * series - halvings * M_LN2;
 }
 
@@ -272,6 +272,7 @@ static Route run_route(Gate *g, Route route) {
 
 Outcome apply_gate(Tensor left, Tensor right, const Complex *matrix, Settings settings) {
     Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
+    for (int i = 0; i < 16; i += 4) __builtin_prefetch(matrix + i);
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     const Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);

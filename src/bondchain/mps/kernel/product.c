@@ -10,6 +10,7 @@
 #define TILE_COLUMNS (2 * WIDTH)
 #define TASK_ROWS 384
 #define TASK_COLUMNS 128 /* DEPTH rows of these, packed, stay in the second-level cache. */
+#define DIRECT_UNTIL 48
 
 typedef struct {
     Matrix c, a, b;
@@ -151,18 +152,42 @@ static void product_task(Work work, void *job, Size index) {
     }
 }
 
-static void run(Work work, Product p) {
-    p.task_rows = work.team ? TASK_ROWS : p.c.rows;
+#define KEEP(i, j, z)                                                                                        \
+    strip[i] = (Pack) { (z).re, (z).im *(m.sign * a.sign) }
+
+/* For small matrices, packing and half-empty tiles cost more than the fourth real product does. */
+INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const double *weights) {
+    Pack strip[DIRECT_UNTIL];
+    for (Size left = 0; left < c.columns; left += WIDTH) {
+        Matrix m = block(b, 0, left, a.columns, MIN(WIDTH, c.columns - left));
+        FOR_EACH_PACK(m, KEEP);
+        for (Size k = 0; weights && k < m.rows; k++)
+            strip[k] = (Pack){strip[k].re * splat(weights[k]), strip[k].im * splat(weights[k])};
+        Size rows = how & UPPER ? MIN(c.rows, left + WIDTH) : c.rows;
+        for (Size top = 0; top < rows; top += 4) {
+            Pack sums[4] = {0};
+            for (Size k = 0; k < m.rows; k++)
+                unrolled (int i = 0; i < 4; i++)
+                    sums[i] = plus(sums[i], spread(get(at(a, MIN(top + i, rows - 1), k), 0)), strip[k]);
+            unrolled (int i = 0; i < 4; i++)
+                if (top + i < rows)
+                    store_until(at(c, top + i, 0), left, c.columns, (Pack){sums[i].re, sums[i].im * a.sign});
+        }
+    }
+}
+
+INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights) {
+    bool is_small = MAX(MAX(c.rows, c.columns), a.columns) <= DIRECT_UNTIL;
+    if (is_small && !(how & (ADD | SUBTRACT))) return multiply_directly(c, how, a, b, weights);
+    Product p = {c, a, b, how, weights, work.team ? TASK_ROWS : c.rows};
     Size count = DIVIDE_UP(p.c.rows, p.task_rows) * (DIVIDE_UP(p.c.columns, TASK_COLUMNS));
     share(work, count, product_task, &p);
 }
 
-void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) {
-    run(work, (Product){.c = c, .a = a, .b = b, .how = how});
-}
+void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
 
 void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights) {
-    run(work, (Product){.c = c, .a = adjoint(a), .b = a, .how = UPPER, .weights = row_weights});
+    run(work, c, UPPER, adjoint(a), a, row_weights);
 }
 
 #define COPY_ROWS 32

@@ -3,7 +3,7 @@
 #include "kernel.h"
 
 #define PROBE_TOLERANCE 1e-11
-#define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
+#define ROTATIONS_UNTIL 6 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 30
 
 Gesdd *zgesdd;
@@ -117,37 +117,36 @@ static bool weights_of_smaller_side(Work *work, Split *s, double cutoff) {
 }
 
 /* Turn two rows until they are orthogonal, with the heavier one first. Returns whether they were already. */
-static bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weight, double negligible) {
+INLINE bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weight, double negligible) {
     Complex overlap = dot(n, x, y);
-    double square = overlap.re * overlap.re + overlap.im * overlap.im, gap = (*x_weight - *y_weight) / 2;
-    if (gap >= 0 && (square <= 0x1p-102 * *x_weight * *y_weight || *y_weight <= negligible)) return true;
-    double lever = fabs(gap) + sqrt(gap * gap + square), norm = 1 / sqrt(lever * lever + square);
-    Pack major = spread((Complex){lever * norm, 0}), minor = spread(scaled(overlap, norm));
+    double heavy = MAX(*x_weight, *y_weight), light = MIN(*x_weight, *y_weight), gap = (heavy - light) / 2;
+    double square = overlap.re * overlap.re + overlap.im * overlap.im;
+    bool is_in_order = *x_weight >= *y_weight;
+    if (is_in_order && (square <= 0x1p-102 * heavy * light || light <= negligible)) return true;
+    double lever = gap + sqrt(gap * gap + square), norm = 1 / sqrt(lever * lever + square);
+    Pack cosine = spread((Complex){lever * norm, 0}),
+         sine = spread(scaled(is_in_order ? overlap : bar(overlap), norm));
     for (Size j = 0; j < n; j += WIDTH) {
-        Pack u = load_until(x, j, n), v = load_until(y, j, n);
-        Pack new_u = plus_bar(plus((Pack){0}, major, u), minor, v),
-             new_v = minus(plus((Pack){0}, major, v), minor, u);
-        if (gap < 0)
-            new_u = plus(plus((Pack){0}, major, v), minor, u),
-            new_v = minus_bar(plus((Pack){0}, major, u), minor, v);
-        store(x, j, new_u), store(y, j, new_v);
+        Pack u = load(is_in_order ? x : y, j), v = load(is_in_order ? y : x, j);
+        store(x, j, plus_bar(plus((Pack){0}, cosine, u), sine, v));
+        store(y, j, minus(plus((Pack){0}, cosine, v), sine, u));
     }
-    *x_weight = squared_norm(n, x), *y_weight = squared_norm(n, y);
+    *x_weight = heavy + square / lever, *y_weight = light - square / lever;
     return false;
 }
 
-/* Jacobi's one-sided method, a true SVD: once all rows are orthogonal, they are Σ V†. That is its check too.
- */
+/* Jacobi's one-sided method, a true SVD: once all rows are orthogonal, they are Σ V†. That checks it too. */
 static bool split_by_rotations(Work *work, Split *s) {
     Matrix rows = weighted_copy(work, s);
     Size m = rows.rows, n = rows.columns;
     double *weights = s->weights, negligible = 1e-34 * s->weight; /* Such a row is only rounding. */
-    for (Size i = 0; i < m; i++) weights[i] = squared_norm(n, at(rows, i, 0));
     for (int sweep = 0, is_done = false; !is_done; sweep++) {
         if (sweep == MAX_SWEEPS) return false;
+        for (Size i = 0; i < m; i++) weights[i] = squared_norm(n, at(rows, i, 0));
         is_done = true;
-        for (Size i = 0; i < m; i++)
-            for (Size j = i + 1; j < m; j++)
+        for (Size sum = 1; sum < 2 * m - 2;
+             sum++) /* Pairs with one sum share no row, so they overlap in time. */
+            for (Size j = MIN(sum, m - 1), i = sum - j; i < j; i++, j--)
                 is_done &=
                     rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, negligible);
     }
