@@ -152,6 +152,23 @@ class Faults:
         for machine in rack:
             self._cluster.power_on(machine)
 
+    def holders_stay_away(self):
+        """Both holders of a shard of a newest checkpoint are off for longer than it is waited for."""
+        cluster = self._cluster
+        needed = {cluster.machine_of[name].name for name in cluster.coordinator_names[::2]}  # For a quorum.
+        pairs = [
+            saved.copies[shard.file]
+            for saved in cluster.observer.ledger.saved.values()
+            for shard in (saved.manifests[0].shards if saved.manifests else ())
+            if needed.isdisjoint(saved.copies[shard.file])
+        ]
+        machines = [cluster.machines[name] for name in self._world.pick(*pairs)] if pairs else []
+        for machine in machines:
+            cluster.power_off(machine)
+        yield self._world.between(3, 8) * cluster.shape.grace_s if machines else 0.0
+        for machine in machines:
+            cluster.power_on(machine)
+
     def empty_disk(self):
         return self._outage(self._machine(), image={})
 

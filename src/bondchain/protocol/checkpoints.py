@@ -1,7 +1,7 @@
 """The leader's side of saving: naming a checkpoint, and committing it or a point once it is safe."""
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from statistics import median
 
 from bondchain.mps.program import Program
@@ -19,6 +19,7 @@ INTERVAL_PER_WRITE_S = 3 / 0.03
 WRITE_SAMPLES = 3  # The interval follows the median of so many, so that one slow fsync changes nothing.
 # Of the bound on unsaved work. The rest is for the slowest site to reach the layer, and for saving it.
 LONGEST_INTERVAL_SHARE = 1 / 3
+COPY_PER_WRITE = 3  # A copy is given this many times what a write was seen to take, on top of the usual.
 LEAD_S = 0.3  # A mark is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 
@@ -37,6 +38,7 @@ class Checkpoints:
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
         self._has_lacked_values = False  # Retained values were missing, so the next must do without.
         self._problem = ""  # Why the last checkpoint failed, if it did.
+        self._step_count, self._last_step_s = 0, 0.0  # Shards written and copies made, for the pending one.
         self._misses = 0
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
 
@@ -79,6 +81,7 @@ class Checkpoints:
 
     def _propose(self, draft: Draft, layer: int, from_retained: bool) -> None:
         self._named_s, self._passed_s, self._passed_computed_s = self._roster.clock.now_s, None, None
+        self._step_count = 0
         draft.update(mark=draft.run.mark + 1)
         self._proposed = Mark(draft.run.mark, layer, from_retained)
         draft.replan(mark=self._proposed)
@@ -99,13 +102,18 @@ class Checkpoints:
 
         shards = [(name, shard) for name, report in reports.items() for shard in report.shards]
         made_at = {shard.file: (roster.nodes[name].identity.machine, shard.file) for name, shard in shards}
+        if writes_s := [report.write_s for report in reports.values() if report.shards]:
+            self._errands.disk_slack_s = COPY_PER_WRITE * max(writes_s)
         copies = self._errands.secure_all(made_at, draft.run.checkpoint_count)
         whole = sum(len(shard.sites) for _, shard in shards) >= self._program.site_count
         if not (whole and copies):
             if self._passed_s is None and progress.slowest >= mark.layer:
                 self._passed_s = now_s
+            self._note_steps(made_at.keys())
             limit_s = 3 * roster.grace_s + progress.state_bytes / len(plan.members) / SLOWEST_COPY_BYTES_PER_S
-            if self._passed_s is not None and now_s - self._passed_s > limit_s * 2**self._timeouts:
+            limit_s += self._errands.disk_slack_s
+            idle_s = 0.0 if self._passed_s is None else now_s - max(self._passed_s, self._last_step_s)
+            if idle_s > limit_s * 2**self._timeouts:
                 self._timeouts = min(self._timeouts + 1, 8)
                 self._has_lacked_values = mark.from_retained and not whole
                 return self._drop(draft, f"its shards did not reach {roster.copy_count} machines in time")
@@ -155,10 +163,7 @@ class Checkpoints:
         if self._problem:
             return f"the last checkpoint failed: {self._problem}"
         if mark and progress.slowest < mark.layer:
-            return (
-                f"the next checkpoint is at layer {mark.layer}, and site {int(progress.layers.argmin())} "
-                f"has only reached layer {progress.slowest}"
-            )
+            return f"the next checkpoint is at layer {mark.layer}, which the slowest sites have not reached"
         if mark and any(saved.read_through < layer < mark.layer for layer in self._readings):
             return "the next checkpoint waits for an earlier reading to be saved"
         if mark:
@@ -168,6 +173,14 @@ class Checkpoints:
         if every_s is not None and every_s > run.spec.tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE:
             return f"the run asks for a checkpoint only every {every_s:g} s"
         return "no site has got beyond the last checkpoint"
+
+    def _note_steps(self, written: Collection[str]) -> None:
+        """A checkpoint that is getting on is never dropped, as the next would be no quicker."""
+        roster = self._roster
+        lacking = sum(name in written for _, name in self._errands.wants)
+        count = len(written) * (1 + roster.copy_count) - lacking
+        if count > self._step_count:
+            self._step_count, self._last_step_s = count, roster.clock.now_s
 
     def _interval_s(self, tuning: Tuning) -> float:
         if tuning.checkpoint_every_s is not None:

@@ -22,6 +22,7 @@ class Errands:
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
+        self.disk_slack_s = 0.0  # How much longer than usual a copy may take, because writes are slow now.
         self.wants: dict[tuple[str, str], Want] = {}
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}
@@ -62,7 +63,7 @@ class Errands:
             chosen += [made_at[0]] if _stays(roster, made_at[0]) else []
 
         # A cut between racks must not keep a file from being saved. `spread` goes on trying afterwards.
-        prefers_other_rack = self._age_s(ANYWHERE, name) <= 2 * _late_s(roster, name)
+        prefers_other_rack = self._age_s(ANYWHERE, name) <= 2 * (_late_s(roster, name) + self.disk_slack_s)
 
         def drawbacks(machine: str) -> tuple[bool, ...]:
             lacks_it = machine not in holders
@@ -104,7 +105,8 @@ class Errands:
         """A machine is given time for the copy, and for all those that may have been ahead of it."""
         roster, key = self._roster, (machine, name)
         self._backlog_s[key] = max(self._backlog_s.get(key, 0.0), roster.machines[machine].backlog_s)
-        return self._age_s(machine, name) > max(_late_s(roster, name), roster.grace_s + self._backlog_s[key])
+        usual_s = max(_late_s(roster, name), roster.grace_s + self._backlog_s[key])
+        return self._age_s(machine, name) > usual_s + self.disk_slack_s
 
     def _age_s(self, machine: str, name: str) -> float:
         now_s = self._roster.clock.now_s

@@ -21,6 +21,7 @@ PARALLEL_CHORES = 4
 RETRY_S = 0.5
 SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
 HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but not for this long.
+SLOW_SCAN_FACTOR = 4  # While the disk finishes other jobs it is only slow, and a scan gets this much longer.
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
@@ -43,7 +44,7 @@ class Keeper:
         self._runs_to_list: list[str] = []  # The newest is last, and is listed first.
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began under this appointment, so it saw all that other keepers did.
-        self._scan_overdue_s = 0.0
+        self._scan_began_s = self._scan_overdue_s = 0.0
         self._under_way: set[str] = set()
         self._not_before_s: dict[str, float] = {}
         self._changed: set[str] = set()  # Since the scan under way began, so it may be wrong about them.
@@ -114,6 +115,8 @@ class Keeper:
             self.work()
 
         def done(result: object) -> None:
+            latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
+            self._scan_overdue_s = min(self._clock.now_s + HUNG_AFTER_S, latest_s)
             job.done(result)
             finish(rest_s)
 
@@ -157,7 +160,7 @@ class Keeper:
 
     def _scan(self) -> None:
         known, appointment, self._changed = frozenset(self._checked_s), self.chores.appointment, set()
-        self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S
+        self._scan_began_s, self._scan_overdue_s = self._clock.now_s, self._clock.now_s + HUNG_AFTER_S
 
         def scan(files: Files) -> tuple[list[str], list[str]]:
             """Each keeper shuffles new files, or frequent restarts would leave the last ones unscrubbed."""

@@ -8,7 +8,7 @@ A machine that names no rack counts as a rack of its own. Machines with neighbou
 neighbours in the room too, so the second copy also goes far from the first in the order of names.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 from zlib import crc32
 
 from bondchain.protocol.ledger import Saved
@@ -58,18 +58,17 @@ def rack_warnings(saved: Saved, roster: Roster) -> list[str]:
     racks = {machine.rack for machine in roster.machines.values() if not machine.guest}
     if len(racks) == 1 and racks != {""} and roster.copy_count > 1:
         return [f"every machine is in rack {racks.pop()}, so both copies of all that is saved are there"]
-    exposed = [machines[0] for machines in saved.copies.values() if share_a_rack(roster, machines)]
-    return [_exposure(roster, rack, exposed) for rack in sorted(set(map(roster.rack, exposed)))]
+    exposed = {roster.rack(pair[0]): pair[0] for pair in saved.copies.values() if share_a_rack(roster, pair)}
+    return [
+        f"both copies of some of the run's files are in rack {rack}; {_outlook(roster, holder)}"
+        for rack, holder in sorted(exposed.items())
+    ]
 
 
-def _exposure(roster: Roster, rack: str, exposed: Iterable[str]) -> str:
-    holders = [machine for machine in exposed if roster.rack(machine) == rack]
-    outlook = (
-        "a copy is being made in another rack"
-        if able_outside(roster, holders[0])
-        else "no machine of another rack can take a copy now"
-    )
-    return f"both copies of {len(holders)} of the run's files are in rack {rack}; {outlook}"
+def _outlook(roster: Roster, holder: str) -> str:
+    if able_outside(roster, holder):
+        return "a copy is being made in another rack"
+    return "no machine of another rack can take a copy now"
 
 
 def _rotated(names: list[str], turn: int) -> list[str]:
