@@ -18,6 +18,7 @@ from tests.service.clusters import BELL, bell, one_host, submission
 
 OF_A_RUN = [
     *[("GET", path) for path in ("", "/history", "/timeline", "/events", "/result", "/state", "/state/0")],
+    ("GET", "/observables"),
     *[("GET", "?stale=true"), ("POST", "/cancel"), ("PATCH", ""), ("DELETE", "")],
 ]
 

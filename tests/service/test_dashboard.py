@@ -159,3 +159,13 @@ def test_a_banner_tells_of_a_follower_of_no_leader_and_of_silence(browser, tmp_p
         browser.sign_in(urls[cluster.leader()], user.token)
         browser.sees("#pulse", "Live")
         assert browser.each("#banner") == [""]
+
+
+def test_a_finished_run_shows_its_observables(cluster, browser, tmp_path):
+    user = cluster.user()
+    run = user.client.submit(workload("ising", tmp_path, 12, 6), submission(16))
+    values = user.client.wait(run).observables
+    browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
+    browser.sees(".card .heading", "8 of 12 observables, at one bond cap")
+    browser.one("[data-more=observables]").click()
+    browser.sees("[aria-label=Observables] tr", f"Z11{values['Z11']:.10f}")

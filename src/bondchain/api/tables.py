@@ -101,9 +101,10 @@ def ladder_note(record: Record) -> str:
         return "The two largest caps stopped at different gates, so their last values do not compare."
     if not record.error_bars:
         return "There are no error bars: they need two caps that were both started as rungs of a ladder."
-    return (
+    note = (
         "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
     )
+    return note + " They leave out the error that the start state had." * bool(record.origin.start_state)
 
 
 def _extras(result: Result) -> list[list[str]]:

@@ -136,6 +136,11 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         """With `partial`, the time series so far of a run that is not done."""
         return desk.result(caller, run, partial)
 
+    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, large=True)
+    def observables(caller: Caller, run: RunId, limit: Count = 1000) -> schemas.Values:
+        """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
+        return schemas.Values.of(desk.result(caller, run), limit)
+
     @api.endpoint("GET", "/runs/{run}/state", *OWNED, Refused)
     def state(caller: Caller, run: RunId) -> list[Shard]:
         """The shards of the final state of a run that was submitted with `keep_state`."""

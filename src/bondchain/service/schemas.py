@@ -1,13 +1,16 @@
 """What else crosses the API, besides submissions, statuses and results."""
 
+from itertools import islice
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from bondchain.mps.result import Result
 from bondchain.protocol.ledger import MachineState, Priority
 from bondchain.protocol.status import Process, State
 
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
+LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 
 RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(?!\n)$", examples=["r1"])]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,127}(?!\n)$")]
@@ -78,6 +81,29 @@ class Event(Struct, frozen=True):
 class Events(Struct, frozen=True):
     events: list[Event]
     more: bool
+
+
+class Value(Struct, frozen=True):
+    """An observable at the end of a run. If the run has no error bars, the last two are both null."""
+
+    name: str
+    value: float
+    error_bar: float | None
+    not_converged_from: int | None  # A layer.
+
+
+class Values(Struct, frozen=True):
+    values: list[Value]
+    count: int  # How many the run has in all.
+
+    @classmethod
+    def of(cls, result: Result, limit: int) -> "Values":
+        bars, layers = result.error_bars, result.not_converged_from
+        values = [
+            Value(name[:LONGEST_NAME], value, bars.get(name), layers.get(name))
+            for name, value in islice(result.observables.items(), limit)
+        ]
+        return cls(values, len(result.observables))
 
 
 class Change(Struct, frozen=True, forbid_unknown_fields=True):

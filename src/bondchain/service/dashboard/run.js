@@ -3,6 +3,7 @@
 import { get, now } from "./api.js";
 import { Charts } from "./charts.js";
 import { h } from "./dom.js";
+import { Observables } from "./observables.js";
 import {
   badge,
   card,
@@ -43,6 +44,7 @@ export class RunPage {
   #rows = ROWS;
   #isCaughtUp = false;
   #charts = new Charts();
+  #observables = new Observables();
 
   constructor(id, redraw) {
     this.#path = `/runs/${id}`;
@@ -77,10 +79,12 @@ export class RunPage {
     }
     this.#status = status;
     this.#charts.show(status, this.#frames, this.#events, status.ended_at ?? now());
+    if (status.state === "done" && !status.stale) await this.#observables.load(this.#path);
   }
 
   click({ dataset: { more, toggle } }) {
-    if (more) this.#rows *= 4;
+    if (more === "observables") this.#observables.showMore();
+    else if (more) this.#rows *= 4;
     if (toggle) this.#charts.showsCuts = !this.#charts.showsCuts;
     if (more || toggle) this.#redraw();
   }
@@ -134,6 +138,7 @@ export class RunPage {
         ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
         ["Checkpoints", number(run.checkpoint_count), saved(run)],
       ),
+      this.#observables.draw(),
       this.#frames.length
         ? this.#charts.draw()
         : card(
