@@ -24,6 +24,7 @@ from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.gate import Truncation, apply_gate, single_threaded
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.update import update
 
 # Qubits and layers for each cap, so that most of the time goes to gates at the cap.
 SIZES = {
@@ -35,6 +36,7 @@ SIZES = {
     128: (30, 26),
     256: (26, 20),
 }
+LARGE_SIZES = {512: (26, 20), 1024: (26, 20)}  # Only if asked for.
 FIDELITY_CASES = [  # Flat, decaying and degenerate spectra, at the cap and below it.
     ("lab", 12, 32, 1e-14),
     ("lab", 16, 128, 1e-14),
@@ -44,6 +46,8 @@ FIDELITY_CASES = [  # Flat, decaying and degenerate spectra, at the cap and belo
     ("heisenberg", 60, 32, 1e-14),
     ("heisenberg", 30, 256, 1e-10),
     ("heisenberg", 30, 256, 0.0),
+    ("fsim", 14, 64, 1e-14),
+    ("fsim", 14, 256, 1e-14),
     ("hotspot", 60, 256, 1e-10),
 ]
 
@@ -91,18 +95,21 @@ def gates(options):
 def compare_with_peers(options):
     def seconds(peer, circuit, bond):
         command = [sys.executable, peers.__file__, peer, str(circuit), str(bond)]
+        command += ["--cutoff", options.cutoff] if options.cutoff else []
         done = subprocess.run(command, capture_output=True)
         return json.loads(done.stdout)["seconds"] if done.returncode == 0 else math.nan
 
     def measure(bond):
+        qubits, layers = (SIZES | LARGE_SIZES)[bond]
+        layers = options.layers or layers
         times_s = {peer: [] for peer in ["bondchain", *options.peers]}
         for seed in np.random.default_rng().integers(2**31, size=options.repeats).tolist():
-            circuit = workloads.write(options.folder / f"{bond}.qasm", options.workload, *SIZES[bond], seed)
+            circuit = workloads.write(options.folder / f"{bond}.qasm", options.workload, qubits, layers, seed)
             for peer, times in times_s.items():
                 times.append(seconds(peer, circuit, bond))
         ours, *theirs = times_s.values()
         gains = np.fmin.reduce(theirs) / ours  # Against the fastest on each circuit.
-        return bond, "{} × {}".format(*SIZES[bond]), *map(spread, times_s.values()), spread(gains)
+        return bond, f"{qubits} × {layers}", *map(spread, times_s.values()), spread(gains)
 
     heading("bond", "qubits × layers", "bondchain, s", *options.peers, "fastest peer / bondchain")
     with ThreadPoolExecutor(options.jobs) as pool:
@@ -111,22 +118,16 @@ def compare_with_peers(options):
 
 
 def apply_by_svd(left, right, matrix, layer, truncation):
-    """The same update with NumPy's SVD, as the textbook has it."""
-    a, b = len(left.schmidt), right.tensor.shape[2]
-    pair = (matrix @ np.tensordot(left.tensor, right.tensor, 1).reshape(a, 4, b)).reshape(2 * a, 2 * b)
-    _, values, rows = np.linalg.svd(pair * np.repeat(left.schmidt, 2)[:, None], full_matrices=False)
-    tails = np.cumsum(values[::-1] ** 2)[::-1]
-    kept = min(truncation.max_bond, np.sum(tails > truncation.cutoff * tails[0]))
-    norm, rows = np.linalg.norm(values[:kept]), rows[:kept]
-    new_left = Site(
-        left.index, BlockTensor.from_dense((pair @ rows.conj().T / norm).reshape(a, 2, kept)), left.schmidt
-    )
-    return new_left, Site(right.index, BlockTensor.from_dense(rows.reshape(kept, 2, b)), values[:kept] / norm)
+    """The same update in plain NumPy."""
+    tensors = left.tensor.dense(), right.tensor.dense()
+    new = update(left.schmidt, *tensors, matrix, truncation.max_bond, truncation.cutoff)
+    new_left = Site(left.index, BlockTensor.from_dense(new.left), left.schmidt)
+    return new_left, Site(right.index, BlockTensor.from_dense(new.right), new.schmidt)
 
 
 def fidelity(options):
     def outcome(apply):
-        sites, state = list(map(zero_site, range(n))), np.ones(1)
+        sites, state = [zero_site(site, bits) for site in range(n)], np.ones(1)
         for bond, matrix in blocks:
             sites[bond : bond + 2] = apply(*sites[bond : bond + 2], matrix, 0, Truncation(cap, cutoff))
         for site in sites:
@@ -138,7 +139,9 @@ def fidelity(options):
     heading("18 qubits", "layers", "cap", "cutoff", "1 - fidelity", "sum of bonds", "by SVD", "sum of bonds")
     for name, layers, cap, cutoff in FIDELITY_CASES:
         n, blocks = peers.load_blocks(workloads.write(options.folder / "circuit.qasm", name, 18, layers))
-        exact = np.eye(1, 2**n, dtype=complex)
+        _, bits, blocks = peers.conserved_charge(n, blocks)
+        bits = "".join(map(str, bits))
+        exact = np.eye(1, 2**n, int(bits, 2), dtype=complex)
         for bond, matrix in blocks:
             exact = matrix @ exact.reshape(2**bond, 4, -1)
         exact /= np.linalg.norm(exact)
@@ -149,10 +152,14 @@ def main():
     commands = {"gates": gates, "peers": compare_with_peers, "fidelity": fidelity}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("command", choices=commands)
-    parser.add_argument("--bonds", type=int, nargs="+", help=f"for `peers`, any of {list(SIZES)}")
+    parser.add_argument("--bonds", type=int, nargs="+", help=f"for `peers`, any of {[*SIZES, *LARGE_SIZES]}")
     parser.add_argument("--threads", type=int, nargs="+", default=[1])
     parser.add_argument("--workload", choices=workloads.NAMES, default="lab")
     parser.add_argument("--peers", choices=peers.PEERS, nargs="+", default=list(peers.PEERS)[1:])
+    parser.add_argument(
+        "--layers", type=int, help="for `peers`: small Trotter steps need more to fill a bond"
+    )
+    parser.add_argument("--cutoff", help="for `peers`, of bondchain and TeNPy; by default 1e-28")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=1, help="how many bonds `peers` measures side by side")
     with tempfile.TemporaryDirectory() as folder, single_threaded():

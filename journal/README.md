@@ -10,6 +10,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [kernel.md](kernel.md) | A native kernel for the gate |
+| [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
 | [compiling.md](compiling.md) | Compile shapes, not statements |
 | [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |

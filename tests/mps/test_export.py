@@ -10,16 +10,18 @@ from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.state import save_state
 from tests.mps.oracles import PAULIS, brickwork, program_of
+from tests.mps.symmetries import symmetric_brickwork
 
 STRINGS = ("Z0", "Y7", "X10 Y11", "Z29", "X3 Z5 Y6")
 BITS = "011" * 10
 
 
-@pytest.fixture(scope="module")
-def saved(tmp_path_factory):
+@pytest.fixture(scope="module", params=["dense", "in blocks"])
+def saved(request, tmp_path_factory):
     """Truncated hard, so that neither the norm nor the stored Schmidt values can be trusted."""
-    request = Request(STRINGS, entropies=True, amplitudes=(BITS,))
-    result, sites = run_reference(program_of(30, brickwork(30, 12)), Truncation(6), request)
+    gates = brickwork(30, 12) if request.param == "dense" else symmetric_brickwork("U(1)", 30, 12)
+    wanted = Request(STRINGS, entropies=True, amplitudes=(BITS,), start_bits=BITS)
+    result, sites = run_reference(program_of(30, gates), Truncation(6), wanted)
     save_state(folder := tmp_path_factory.mktemp("export") / "state", sites)
     return folder, result
 

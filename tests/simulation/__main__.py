@@ -1,6 +1,7 @@
 """Run a range of seeds on several cores, or replay one and tell its story.
 
 python -m tests.simulation 0 100000 --cores 32
+python -m tests.simulation 1000000 20000        circuits with a symmetry
 python -m tests.simulation 4711
 """
 

@@ -16,7 +16,7 @@ from tests.simulation.cluster import Cluster, Shape
 from tests.simulation.faults import GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
 from tests.simulation.people import Researcher
-from tests.simulation.workloads import draw_workload
+from tests.simulation.workloads import draw_symmetric_workload, draw_workload
 from tests.simulation.world import Breach, World, require
 
 KEPT_RUNS_EVERY = 20  # One gentle seed in so many has thousands of files, which takes some seconds.
@@ -38,6 +38,9 @@ KNOBS = {
 }
 
 
+SYMMETRIC_FROM = 10**6  # Seeds from here on run circuits whose sites are in blocks.
+
+
 def node_count_of(seed):
     """Most seeds draw a small cluster. These have a large one."""
     return 1000 if seed % 25_000 == 1000 else 96 if seed % 500 == 96 else None
@@ -46,6 +49,7 @@ def node_count_of(seed):
 def simulate(seed, trace=None):
     """Raises Breach, or whatever the code under test raises. Returns a tally of what happened."""
     world, node_count = World(seed, trace), node_count_of(seed)
+    draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
     shape.rack_count = (0, 0, 1, 2, 2, 3, 4)[seed % 7]
@@ -57,7 +61,7 @@ def simulate(seed, trace=None):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         faults, trouble_s = Faults(cluster), world.between(8, 30)
-        researchers = _draw_researchers(cluster, node_count, trouble_s)
+        researchers = _draw_researchers(cluster, node_count, trouble_s, draw)
         _let_loose(cluster, faults, trouble_s, is_gentle)
         if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
             world.spawn(impose_handicap(cluster, world.between(0.3, trouble_s), trouble_s))
@@ -161,13 +165,13 @@ def _draw_shape(world, node_count, is_gentle):
     )
 
 
-def _draw_researchers(cluster, node_count, trouble_s):
+def _draw_researchers(cluster, node_count, trouble_s, draw):
     world, researchers = cluster.world, []
     for number in range(world.pick(1, 1, 1, 1, 2, 2, 3, 5)):
         if node_count and not number:
             workload = draw_workload(world.random.randrange(2), 2 * node_count)
         else:
-            workload = draw_workload(world.random.randrange(WORKLOAD_COUNT))
+            workload = draw(world.random.randrange(WORKLOAD_COUNT))
         tuning = Tuning(
             priority=world.pick(0, 0, 1),
             checkpoint_every_s=world.pick(None, 0.1, 0.5, 1.0, 2.0),

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.simulation import simulate
+from tests.simulation.simulation import SYMMETRIC_FROM, simulate
 
 # journal/bugs-found.md says what they found. A seed tells another story once the code has changed, so each
 # bug also has a scripted test.
@@ -24,6 +24,11 @@ ONCE_FAILED = [
 
 @pytest.mark.parametrize("seed", [*range(300), *ONCE_FAILED])
 def test_faults_change_only_the_speed(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", range(SYMMETRIC_FROM, SYMMETRIC_FROM + 60))
+def test_faults_change_only_the_speed_of_gates_by_blocks(seed):
     simulate(seed)
 
 

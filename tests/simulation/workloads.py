@@ -15,6 +15,7 @@ from bondchain.mps.program import Program, write_program
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import Site, write_sites, zero_site
+from tests.mps.symmetries import KINDS, symmetric_matrix
 
 
 def brickwork(qubit_count, depth, _=None):
@@ -40,10 +41,12 @@ SHAPES = [brickwork] * 7 + [_staircase] * 4 + [_idle_stretches] * 4 + [_empty]
 
 
 class Workload:
-    def __init__(self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=()):
+    def __init__(
+        self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=(), symmetry=None
+    ):
         """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards."""
         self.request, self.truncation = request, Truncation(max_bond)
-        self.program_bytes = _program(qubit_count, places, seed)
+        self.program_bytes = _program(qubit_count, places, seed, symmetry)
         self.request_bytes = msgspec.msgpack.encode(request)
         program = Program(io.BytesIO(self.program_bytes))
         self.site_count, self.gate_count = program.site_count, len(places)
@@ -55,7 +58,8 @@ class Workload:
             self.start_shards.append((tuple(range(first, stop)), file.getvalue()))
 
         # For each site: its digest at each clock, and the gate index of each of its gates.
-        self.digests = [[site_digest(site)] for site in start or map(zero_site, range(self.site_count))]
+        first_sites = start or [zero_site(index, request.start_bits) for index in range(self.site_count)]
+        self.digests = [[site_digest(site)] for site in first_sites]
         self._gate_indices = [[] for _ in range(self.site_count)]
         self.points, bonds = [], [bond for _, bond in sorted(places)]
 
@@ -68,7 +72,16 @@ class Workload:
             program, self.truncation, request, start=start, on_gate=on_gate, on_point=self.points.append
         )
         if self.points[-1].gate_index < self.gate_count:  # It stopped early, but nodes may run ahead of that.
-            whole = Workload(qubit_count, places, Request(), max_bond, seed, start)
+            whole = Workload(
+                qubit_count,
+                places,
+                Request(start_bits=request.start_bits),
+                max_bond,
+                seed,
+                start,
+                (),
+                symmetry,
+            )
             self.digests, self._gate_indices = whole.digests, whole._gate_indices
         self.points = [untimed(point) for point in self.points]
 
@@ -106,9 +119,34 @@ def draw_workload(number, qubit_count=None):
     return Workload(qubit_count, places, request, random.choice([2, 2, 3, 4]), number, start, cuts)
 
 
-def _program(qubit_count, places, seed):
-    noise = np.random.default_rng(seed).normal(size=(7, 4, 4, 2)) @ [1, 1j]
+@cache
+def draw_symmetric_workload(number):
+    """Its sites are in blocks, until a gate breaks the symmetry, if one does."""
+    random = Random(f"symmetric {number}")
+    qubit_count, symmetry = random.randint(4, 12), random.choice(list(KINDS))
+    places = random.choice(SHAPES[:-1])(qubit_count, random.randint(8, 36), random)
+    request = Request(
+        shots=random.choice([0, 0, 3]),
+        entropies=random.random() < 0.2,
+        every_layers=random.choice([None, 5, 13]),
+        start_bits="".join(random.choices("01", k=qubit_count)),
+    )
+    start, cuts = None, ()
+    if random.random() < 0.3:
+        before = Workload(qubit_count, brickwork(qubit_count, 4), request, 8, symmetry=symmetry)
+        start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
+        request, cuts = replace(request, start_bits=""), [random.randrange(1, qubit_count)]
+    return Workload(qubit_count, places, request, random.choice([2, 4, 8, 16]), number, start, cuts, symmetry)
+
+
+def _program(qubit_count, places, seed, symmetry):
+    rng, numbers = np.random.default_rng(seed), np.arange(len(places)) % 7
+    matrices = np.linalg.qr(rng.normal(size=(7, 4, 4, 2)) @ [1, 1j]).Q
+    if symmetry:
+        matrices = np.array([*(symmetric_matrix(symmetry, rng) for _ in range(7)), matrices[0]])
+        if places and seed % 3 == 0:
+            numbers[len(places) // 2] = 7  # This one breaks it.
     layers, bonds = np.array(places, int).reshape(-1, 2).T
     file = io.BytesIO()
-    write_program(file, qubit_count, layers, bonds, np.arange(len(places)) % 7, np.linalg.qr(noise).Q)
+    write_program(file, qubit_count, layers, bonds, numbers, matrices)
     return file.getvalue()

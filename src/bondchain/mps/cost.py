@@ -28,15 +28,13 @@ def pair_cost_s(left: BlockTensor, right: BlockTensor) -> float:
     return gate_cost_s(left.shape[0], right.shape[2], (left.fill + right.fill) / 2)
 
 
-def workspace_bytes(
-    left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLUTION, fill: float = 1.0
-) -> int:
+def workspace_bytes(left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLUTION) -> int:
     """The most memory that one gate needs beyond its two sites: scratch, and the two new sites.
 
-    A gate that breaks the symmetry needs as much as if there were none, whatever the fill of its sites.
+    Blocks need far less, but the next gate may be one that breaks the symmetry.
     """
     side = 2 * max(left_bond, right_bond)
-    return int(16 * side * (side * fill * (6 if cutoff >= GRAM_RESOLUTION else 11) + 1024))
+    return 16 * side * (side * (6 if cutoff >= GRAM_RESOLUTION else 11) + 1024)
 
 
 def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:

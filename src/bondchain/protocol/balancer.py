@@ -12,7 +12,7 @@ from itertools import accumulate
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.cost import gate_cost_s, site_bytes, workspace_bytes
+from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
@@ -129,12 +129,12 @@ class Balancer:
     def _rebalance(
         self, chain: Chain, workers: list[Worker], current: Layout | None, elapsed_s: float, forced: str
     ) -> Move | None:
-        gate_s = float(gate_cost_s(chain.bonds[:-2], chain.bonds[2:]).max())
+        gate_s = float(chain.gate_costs_s(chain.bonds).max())
         speeds = self._speeds.update(workers, elapsed_s, gate_s)
         typical = float(np.median(speeds))
         cores = speeds / typical * [worker.threads for worker in workers]
         forecast = self._forecaster.forecast(chain, float(cores.sum()))
-        sizes = site_bytes(chain.bonds[:-1], chain.bonds[1:])
+        sizes = chain.sizes_bytes
         cut_costs_s = 2 * forecast.gates * transfer_cpu_s(sizes[1:])
         enough_s = SPARSEST * forecast.span_s
         work_s = np.append(forecast.work_s, 0)

@@ -30,6 +30,19 @@ class Chain(Struct, frozen=True):
     layers: Array  # Of each site's next gate; the depth if it has none.
     bonds: Array  # site_count + 1 dimensions: site i has bonds[i] on its left.
     horizon: int  # No gate runs at or above this layer for now.
+    fills: Array | float = 1.0  # Of each site: see mps/cost.py.
+
+    @property
+    def sizes_bytes(self) -> Array:
+        return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills)
+
+    def gate_costs_s(self, bonds: Array) -> Array:
+        """If the chain had these bonds. A site that has yet to grow will be as full as the largest."""
+        fills = np.broadcast_to(self.fills, len(self.layers))
+        largest = int(np.argmax(self.bonds[:-1] * self.bonds[1:]))
+        typical = fills[largest] if self.bonds.max() > 2 else 1.0
+        fills = np.where(bonds[:-1] * bonds[1:] > self.bonds[:-1] * self.bonds[1:], typical, fills)
+        return gate_cost_s(bonds[:-2], bonds[2:], (fills[:-1] + fills[1:]) / 2)
 
 
 class Forecast(Struct, frozen=True):
@@ -101,9 +114,9 @@ class Forecaster:
         elif started.any():  # Bonds that a front has yet to reach will be like those behind it.
             typical = np.minimum(bonds[started].mean(), self._largest_bonds)
             bonds = np.where(started, bonds, np.maximum(bonds, typical))
-        cost_s = gate_cost_s(bonds[:-2], bonds[2:])
+        cost_s = chain.gate_costs_s(bonds)
         beside_s = np.pad(cost_s, 1)
-        trip_s = round_trip_s(site_bytes(bonds[1:-1], bonds[2:]))
+        trip_s = round_trip_s(site_bytes(bonds[:-1], bonds[1:], chain.fills)[1:])
         return cost_s, cost_s + np.maximum(beside_s[:-2], beside_s[2:]) + trip_s
 
     def _gates_below(self, layers: Array) -> Array:

@@ -100,6 +100,7 @@ class RunReport(Struct, frozen=True, eq=False):
     sites: Array  # A row for each site here: index, clock, layer reached, layer of next gate, left bond.
     discarded: Array  # For the same sites.
     pessimistic_logs: Array  # Their terms in the logarithm of the pessimistic fidelity.
+    fills: Array  # The share of each one's entries that its blocks hold: see mps/cost.py.
     finished_tasks: int
     busy: bool
     empty: bool  # Nothing of the run is here that is not also safe elsewhere.

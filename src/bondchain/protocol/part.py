@@ -132,6 +132,7 @@ class Part:
             sites=np.array(rows, np.int64).reshape(-1, 5),
             discarded=np.array([traveller.site.discarded for traveller in travellers]),
             pessimistic_logs=np.array([pessimistic_log_of(traveller.site) for traveller in travellers]),
+            fills=np.array([traveller.site.tensor.fill for traveller in travellers]),
             finished_tasks=segment.finished_tasks if segment else 0,
             busy=segment is not None and segment.running_tasks + segment.ready_count > 0,
             empty=segment is not None and segment.empty and all(link.settled for link in links.values()),

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 
 import numpy as np
 
+from bondchain.mps.cost import site_bytes
 from bondchain.protocol.balancer import Chain
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Shard
@@ -31,6 +32,7 @@ class Progress:
         self.reached = np.full(site_count, start_layer)
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.bonds = np.ones(site_count + 1, np.int64)
+        self.fills = np.ones(site_count)
         self.discarded = np.zeros(site_count)
         self._pessimistic_logs = np.zeros(site_count)
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
@@ -58,10 +60,10 @@ class Progress:
 
     @property
     def state_bytes(self) -> int:
-        return 32 * int(self.bonds[:-1] @ self.bonds[1:])
+        return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills).sum())
 
     def chain(self) -> Chain:
-        return Chain(self.layers, self.bonds, self.horizon)
+        return Chain(self.layers, self.bonds, self.horizon, self.fills)
 
     def absorb(self, reports: dict[str, RunReport], now_s: float) -> None:
         """A site is in two reports if it moved between them; the higher clock is the later one."""
@@ -73,6 +75,7 @@ class Progress:
             order = order[rows[order, 1] >= self.clocks[rows[order, 0]]]
             sites, *columns = rows[order].T
             self.clocks[sites], self.reached[sites], self.layers[sites], self.bonds[sites] = columns
+            self.fills[sites] = np.concatenate([report.fills for report in fresh])[order]
             self.discarded[sites] = np.concatenate([report.discarded for report in fresh])[order]
             self._pessimistic_logs[sites] = np.concatenate([each.pessimistic_logs for each in fresh])[order]
             self.horizon = max(self.horizon, *(report.horizon for report in fresh))

@@ -1,0 +1,1 @@
+# Gates by blocks, with no charge ever named
