@@ -38,6 +38,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [handing-over.md](handing-over.md) | The coordinator that reaches the most nodes leads |
 | [kept-runs.md](kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |
+| [blame.md](blame.md) | A run is isolated on suspicion, and failed only on evidence; one memory budget |
 | [simulator.md](simulator.md) | The seeded simulator |
 | [fault-campaign.md](fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](fault-test-changes.md) | Every change to a fault test since release 0.1 |

@@ -118,6 +118,7 @@ def test_a_node_that_is_short_of_memory_costs_only_time(tmp_path: Path) -> None:
         s.save_at(20)
         leave_room(s.cluster.processes("m1")[0], 100 * MIB)
         s.traps.remove("hold")
+        s.wait_for_status("a second attempt", lambda status: status["attempt"] >= 2)
         assert "m1-0: out of memory" in s.wait_for_event("restart")["reason"]
 
 

@@ -16,6 +16,7 @@ import psutil
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.isolated import CIRCUIT, CheckState, Compile, Reply, Request
 from bondchain.errors import BadInput
+from bondchain.mps.memory import total_bytes
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader
 from bondchain.mps.state import rewrite_shards
@@ -89,7 +90,7 @@ def _die_when_closed(caller: socket.socket) -> None:
 
 
 def _limit_memory(extra_bytes: int) -> None:
-    wanted = psutil.Process().memory_info().vms + min(extra_bytes, psutil.virtual_memory().total * 3 // 4)
+    wanted = psutil.Process().memory_info().vms + min(extra_bytes, total_bytes() * 3 // 4)
     _lower_limit(resource.RLIMIT_AS, wanted)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 
