@@ -4,7 +4,11 @@
     job.py lab --cores 96 --cluster -- --max-bond 128                          on $BONDCHAIN_SERVER
 
 What follows `--` goes to `bondchain run` or `bondchain submit`. With --check, the answer is compared with
-that of a single node, which is not timed.
+that of a single node, which is not timed. This host gets a node for each core, unless the settings name
+--nodes or --threads, or --default-shape leaves the choice to bondchain.
+
+    busy       = kernel_cpu_s / cores / gates_s, which counts no spinning or waiting
+    efficiency = the larger of busy and critical_path_s / gates_s
 """
 
 import argparse
@@ -33,12 +37,13 @@ def timed_job(circuit: Path, settings: list[str], cores: int, on_cluster: bool) 
         run = bondchain("submit", circuit, *settings).split()[-1]
         bondchain("result", run, "--wait", "--out", out)
     else:
-        bondchain("run", circuit, "--nodes", cores, *settings, "--out", out)
+        bondchain("run", circuit, *settings, "--out", out)
     wall_s, result = time.monotonic() - began_s, json.loads(out.read_text())
     timing = result["timing"] | {"wall_s": wall_s}
     limit_s = max(timing["kernel_cpu_s"] / cores, timing["critical_path_s"])
     figures = timing | {
         "efficiency": limit_s / timing["gates_s"],
+        "busy": timing["kernel_cpu_s"] / cores / timing["gates_s"],
         "outside_gates": 1 - timing["gates_s"] / wall_s,
     }
     rounded = {name: round(value, 3) for name, value in figures.items()}
@@ -54,6 +59,7 @@ def main() -> None:
     parser.add_argument("--cores", type=int, required=True)
     parser.add_argument("--cluster", action="store_true")
     parser.add_argument("--check", action="store_true")
+    parser.add_argument("--default-shape", action="store_true")
     split = sys.argv.index("--") if "--" in sys.argv else len(sys.argv)
     args, settings = parser.parse_args(sys.argv[1:split]), sys.argv[split + 1 :]
     with tempfile.TemporaryDirectory() as scratch:
@@ -62,7 +68,9 @@ def main() -> None:
             f"--{name}={value}" for name in ("qubits", "layers", "seed") if (value := getattr(args, name))
         ]
         subprocess.run([sys.executable, WORKLOADS, args.workload, circuit, *sizes], check=True)
-        row = timed_job(circuit, settings, args.cores, args.cluster)
+        has_shape = args.cluster or args.default_shape or {"--nodes", "--threads"} & set(settings)
+        shape = [] if has_shape else ["--nodes", str(args.cores)]
+        row = timed_job(circuit, [*shape, *settings], args.cores, args.cluster)
         if args.check:
             alone = timed_job(circuit, [*settings, "--nodes", "1", "--threads", str(args.cores)], 1, False)
             assert alone["digest"] == row["digest"], "one node gives another answer"

@@ -56,7 +56,7 @@ def _options(
 command: Callable[..., None]
 for command in (run.run, run.reference):
     app.command(rich_help_panel="On this host")(command)
-for command in (inspect.status, inspect.history, inspect.verify, report.report):
+for command in (inspect.status, inspect.history, inspect.verify, inspect.trace, report.report):
     app.command(rich_help_panel="Looking at a run")(command)
 for command in (
     *(queue.submit, queue.watch, queue.result, queue.runs, queue.queue),

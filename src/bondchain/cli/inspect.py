@@ -1,4 +1,4 @@
-"""`status`, `history` and `verify`. Given a folder, they work whether or not its cluster is alive."""
+"""Looking at a run: `status`, `history`, `verify` and `trace`. Given a folder, none needs a live cluster."""
 
 import sys
 import time
@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 from msgspec.structs import replace
 from typer import Argument, Exit, Option
 
@@ -74,6 +75,29 @@ def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or 
         print("note: all of this cluster's machines save to one shared file system", file=sys.stderr)
     if any(verdict.breaches for verdict in verdicts):
         raise Exit(1)
+
+
+def trace(
+    folder: Annotated[Path, Argument(help="Where nodes started with BONDCHAIN_TRACE=FOLDER have written.")],
+    out: Annotated[Path | None, Option(help="Also write a timeline, for ui.perfetto.dev.")] = None,
+) -> None:
+    """Show where the time of every core went during a run, and what crossed each link."""
+    from bondchain.report import trace as traces
+
+    nodes = traces.load(folder)
+    for phase, (start_s, stop_s) in traces.phases(nodes).items():
+        if stop_s > start_s:
+            print(f"{phase}: {stop_s - start_s:.3f} s. Per cent of the cores' time:")
+            heading, *rows = traces.core_table(nodes, start_s, stop_s)
+            print_table(heading, rows)
+            print()
+    heading, *rows = traces.link_table(nodes)
+    print_table(heading, rows)
+    if out:
+        try:
+            out.write_bytes(msgspec.json.encode(traces.timeline(nodes)))
+        except OSError as error:
+            raise BadInput(f"cannot write {out}: {error.strerror}.") from None
 
 
 def _named(run: str | None) -> str:

@@ -70,7 +70,7 @@ class Link:
         """For how long the peer has acknowledged nothing, beyond the time that the bytes may need."""
         if self.settled or now_s - self._answered_s < ASK_AFTER_S:
             return 0.0
-        size = sum(_size_bytes(waiting.parcel) for waiting in self._unacknowledged.values())
+        size = sum(size_bytes(waiting.parcel) for waiting in self._unacknowledged.values())
         return max(0.0, now_s - self._answered_s - size / SLOWEST_BYTES_PER_S)
 
     def _transmit(self, number: int) -> Packet:
@@ -86,7 +86,7 @@ class Link:
         return Packet(self._stamp, number, parcel, wants_reply, self.received, also, self._echo)
 
 
-def _size_bytes(parcel: Parcel) -> int:
+def size_bytes(parcel: Parcel) -> int:
     if isinstance(parcel, OldValues):
         return sum(site.tensor.nbytes for site in parcel.sites)
     arrays = parcel.piece.arrays if isinstance(parcel, Carried) else (parcel.site.tensor.data,)

@@ -77,6 +77,14 @@ class Node:
             self._leaving_since_s, self._has_news = self._clock.now_s, True
         return not self.parts and self._clock.now_s - self._leaving_since_s >= LINGER_S
 
+    def waiting(self) -> tuple[int, str]:
+        """How many threads have no task, and what they wait for. Only traces ask."""
+        free = self.identity.threads - len(self._running)
+        if self._running:
+            return free, "own tasks"
+        reasons = [part.segment.waiting_for if part.segment else "loading" for part in self.parts.values()]
+        return free, min(reasons, default="no run")
+
     def handle(self, event: Message | Done | Tick) -> list[Effect]:
         match event:
             case Done():

@@ -73,6 +73,13 @@ class Segment:
     def ready_count(self) -> int:
         return len(self._ready) + len(self._ready_steps)
 
+    @property
+    def waiting_for(self) -> str:
+        """Why no task is ready, when none is under way."""
+        if self._parked and self.horizon < self._program.depth:
+            return "horizon"
+        return "neighbour" if len(self._parked) < len(self._resting) or self._gathering else "no work"
+
     def held_bytes(self) -> int:
         """The sites, their retained values and the pieces of readings that are here."""
         steps = [*self._gathering.values(), *self._ready_steps]

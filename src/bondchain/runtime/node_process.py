@@ -30,6 +30,7 @@ from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_curve
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.supervisor import Notice, crash_on_error, inheritance
+from bondchain.runtime.trace import tracer_if_wanted
 from bondchain.runtime.transfer import fetch_file, serve_files
 from bondchain.runtime.wire import Inbox, Network, Outbox
 
@@ -78,10 +79,11 @@ class NodeProcess:
         self._recorder = Recorder(inheritance(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
+        self._tracer = tracer_if_wanted(identity)
         self._lock = threading.Lock()
         self._tasks: SimpleQueue[Task] = SimpleQueue()
         self._workers = [
-            threading.Thread(target=self._work, name="worker", daemon=True) for _ in range(threads)
+            threading.Thread(target=self._work, name=f"worker {k}", daemon=True) for k in range(threads)
         ]
         self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
 
@@ -96,6 +98,8 @@ class NodeProcess:
                 if wait_s < 0.001:
                     ticked_s = time.monotonic()
                     self._feed(self._tick(ticked_s))
+                    if self._tracer:
+                        self._tracer.flush()
                     if notice and notice.is_given:
                         with self._lock:
                             notice.answer(self._node.identity.name, self._node.leave())
@@ -111,10 +115,15 @@ class NodeProcess:
 
     def _feed(self, event: Message | Done | Tick, as_worker: bool = False) -> Task | None:
         """Hand over an event and carry out its effects. A worker keeps one new task for itself."""
-        own = None
+        own, tracer = None, self._tracer
+        if tracer:
+            tracer.passed(event)
+            since = tracer.now()
         with self._lock:
             for effect in self._node.handle(event):
                 if isinstance(effect, Send):
+                    if tracer:
+                        tracer.passed(effect.message)
                     self._outbox.send(effect.address, effect.message)
                 elif isinstance(effect, Task):
                     if as_worker and own is None:
@@ -129,6 +138,9 @@ class NodeProcess:
                     log.error("a task hangs; leaving, to be started afresh")
                     self._recorder.erase()  # This is no crash, and the task may only be slow.
                     os._exit(1)
+            if tracer:
+                tracer.waiting(*self._node.waiting())
+                tracer.worked(since)
         return own
 
     def _work(self) -> None:
@@ -140,7 +152,7 @@ class NodeProcess:
         self._feed(self._perform(job))
 
     def _perform(self, job: Job) -> Done:
-        began_s = time.perf_counter()
+        began_s, since = time.perf_counter(), self._tracer and self._tracer.now()
         try:
             result = self._within_budget(job, job.spot) if job.spot else job.work(self._disk)
         except Exception as error:
@@ -150,6 +162,8 @@ class NodeProcess:
             result = error
             if isinstance(error, OutOfMemory):
                 self._measured_s = 0.0  # The leader should soon hear if this node is crowded.
+        if self._tracer and since:
+            self._tracer.worked(since, job)
         return Done(job, result, time.perf_counter() - began_s - job.wait_s)
 
     def _within_budget(self, job: Job, spot: Spot) -> object:

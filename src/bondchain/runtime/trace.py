@@ -1,0 +1,139 @@
+"""Recording what a node's cores and links do. `bondchain trace` reads the files (report/trace.py).
+
+A node records only if BONDCHAIN_TRACE names a folder. It writes one event to a line, as JSON. Times are
+dates, so that files from several machines line up as well as their clocks do.
+"""
+
+import os
+import threading
+import time
+from collections import defaultdict
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from bondchain.protocol.effects import Job
+from bondchain.protocol.failures import Spot
+from bondchain.protocol.link import size_bytes
+from bondchain.protocol.messages import Envelope, Identity, Traveller
+
+FOLDER_VARIABLE = "BONDCHAIN_TRACE"
+SUFFIX = ".trace"
+_KINDS_OF_THREAD = {"ZMQbg": "wire", "MainThread": "wire", "disk": "disk", "helper": "helping"}
+
+
+class _Event(Struct, array_like=True, tag=True):
+    at_s: float
+
+
+class Started(_Event):
+    node: str
+    cores: int
+
+
+class Worked(_Event):
+    """A thread did a job, or was "deciding": it handed an event to the node and sent what came of it."""
+
+    took_s: float
+    cpu_s: float
+    thread: str
+    label: str
+    spot: Spot | None
+
+
+class Waiting(_Event):
+    """From now on, so many cores have no task of their own."""
+
+    cores: int
+    reason: str
+
+
+class Used(_Event):
+    """The CPU time of the whole process so far, by the kind of thread."""
+
+    cpu_s: dict[str, float]
+
+
+class Passed(_Event):
+    """A parcel was handed to the wire, or has arrived. The first four fields tell which one."""
+
+    sender: str
+    receiver: str
+    attempt: str
+    stamp: int
+    size_bytes: int
+    content: str
+
+
+Event = Started | Worked | Waiting | Used | Passed
+
+
+class Tracer:
+    """Any thread may call it."""
+
+    def __init__(self, folder: Path, identity: Identity) -> None:
+        folder.mkdir(parents=True, exist_ok=True)
+        self._path = folder / f"{identity.name}-{os.getpid()}{SUFFIX}"
+        self._events: list[Event] = [Started(time.time(), identity.name, identity.threads)]
+        self._waiting = 0, ""
+
+    @staticmethod
+    def now() -> tuple[float, float]:
+        return time.time(), time.thread_time()
+
+    def worked(self, since: tuple[float, float], job: Job | None = None) -> None:
+        (began_s, cpu_before_s), (now_s, cpu_s) = since, self.now()
+        what = (job.label, job.spot) if job else ("deciding", None)
+        thread = threading.current_thread().name
+        self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, *what))
+
+    def waiting(self, cores: int, reason: str) -> None:
+        if (cores, reason) != self._waiting:
+            self._waiting = cores, reason
+            self._events.append(Waiting(time.time(), cores, reason))
+
+    def passed(self, message: object) -> None:
+        if isinstance(message, Envelope) and (parcel := message.packet.parcel):
+            content = type(parcel).__name__
+            if isinstance(parcel, Traveller):
+                content = f"site {parcel.site.index} after layer {parcel.site.layer - 1}"
+            which = message.sender, message.receiver, f"{message.run} {message.attempt}", message.packet.stamp
+            self._events.append(Passed(time.time(), *which, size_bytes(parcel), content))
+
+    def flush(self) -> None:
+        """Call it from one thread. A full disk costs the trace, and not the run."""
+        events = self._events[:]
+        del self._events[: len(events)]
+        events.append(Used(time.time(), _cpu_by_kind_of_thread()))
+        with suppress(OSError), self._path.open("ab") as file:
+            file.write(msgspec.json.Encoder().encode_lines(events))
+
+
+def tracer_if_wanted(identity: Identity) -> Tracer | None:
+    folder = os.environ.get(FOLDER_VARIABLE)
+    return Tracer(Path(folder), identity) if folder and identity.threads else None
+
+
+def read_events(path: Path) -> list[Event]:
+    """A node that was killed may have left half a line."""
+    whole_lines = path.read_bytes().rpartition(b"\n")[0]
+    events: list[Event] = msgspec.json.Decoder(Event).decode_lines(whole_lines)
+    return sorted(events, key=lambda event: event.at_s)
+
+
+def _cpu_by_kind_of_thread() -> dict[str, float]:
+    """Only Linux tells of threads that Python did not start, such as ZeroMQ's and the kernel's helpers."""
+    names = {str(thread.native_id): thread.name for thread in threading.enumerate()}
+    cpu_s: dict[str, float] = defaultdict(float)
+    with suppress(OSError):
+        for thread in Path("/proc/self/task").iterdir():
+            name = names.get(thread.name) or (thread / "comm").read_text()
+            clock = ~int(thread.name) << 3 | 6  # How Linux numbers the CPU clock of a thread.
+            cpu_s[kind_of_thread(name)] += time.clock_gettime(clock)
+    return dict(cpu_s)
+
+
+def kind_of_thread(name: str) -> str:
+    return next((kind for prefix, kind in _KINDS_OF_THREAD.items() if name.startswith(prefix)), "other")
