@@ -53,6 +53,7 @@ class _Primitive:
         max_bond: int | Iterable[int],
         *,
         cutoff: float = 1e-14,
+        precision: str = "auto",
         error_bars: bool = False,
         nodes: int | None = None,
         threads: int | None = None,
@@ -62,7 +63,7 @@ class _Primitive:
     ) -> None:
         """The arguments are those of `bondchain.run`."""
         self._caps, self._error_bars = bond_caps(max_bond), error_bars
-        self._truncation = Truncation(max(self._caps, default=0), float(cutoff))
+        self._truncation = Truncation(max(self._caps, default=0), float(cutoff), str(precision))
         check_truncation(self._truncation)
         self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress
 

@@ -27,7 +27,7 @@ ZGESDD, ZGESVD = (cython_lapack.__pyx_capi__[name] for name in ("zgesdd", "zgesv
 def outcomes(build, monkeypatch):
     monkeypatch.setattr(gate, "kernel", load(build))
     gates = [random_gate(*bonds, decay) for bonds in CASES for decay in (0, 30)]
-    return [apply_gate(*each, 0, Truncation(100)) for each in gates], fingerprint()
+    return [apply_gate(*each, 0, Truncation(100, precision="double")) for each in gates], fingerprint()
 
 
 @pytest.mark.skipif("avx512" not in kernel.builds(), reason="this processor cannot run both builds")

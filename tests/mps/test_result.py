@@ -17,7 +17,13 @@ def test_the_json_has_the_promised_names_and_reads_back():
     plain = msgspec.json.decode(text)
     assert plain.keys() >= {"observables", "truncation_error", "log_fidelity_estimate", "gate_count"}
     assert plain.keys() >= {"bond_dimensions", "state_digest", "arithmetic", "program_digest"}
-    assert plain["counts"] == {"checkpoints": 0, "restarts": 0, "layout_epochs": 1, "block_gates": 0}
+    assert plain["counts"] == {
+        "checkpoints": 0,
+        "restarts": 0,
+        "layout_epochs": 1,
+        "block_gates": 0,
+        "single_precision_gates": 0,
+    }
     timing = plain["timing"]
     assert timing.keys() == {"wall_s", "compile_s", "readout_s", "gates_s", "kernel_cpu_s", "critical_path_s"}
     assert 0 < timing["critical_path_s"] < timing["kernel_cpu_s"]

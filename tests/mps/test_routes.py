@@ -16,6 +16,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import xxhash
+from msgspec.structs import replace
 
 from bondchain.mps import gate
 from bondchain.mps.fingerprint import noise
@@ -28,15 +29,18 @@ PINS = Path(__file__).parent / "data/route_digests.json"
 FUSING_BUILDS = [build for build in kernel.builds() if build != "portable" or platform.machine() != "x86_64"]
 
 
-def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0):
+def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0, precision="double"):
     left = dense_site(0, noise(a, 2, m, seed=1) * scale, np.cumprod(np.full(a, decay)))
     right = dense_site(1, noise(m, 2, b, seed=2), np.ones(m))
     matrix = noise(4, 4) if matrix is None else matrix
-    return outcome((left, right, matrix), cap, cutoff)
+    return outcome((left, right, matrix), cap, cutoff, precision)
 
 
-def outcome(gate, cap, cutoff=1e-14):
-    left, right = apply_gate(*gate, 0, Truncation(cap, cutoff), threads=2)
+def outcome(gate, cap, cutoff=1e-14, precision="double"):
+    left, right, matrix = gate
+    right = replace(right, discarded=1.0) if precision == "auto" else right
+    left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, precision), threads=2)
+    assert right.single_precision_gates == (precision == "auto")
     errors = np.array([right.discarded, right.discarded_amplitude, right.log_fidelity])
     return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
 
@@ -63,6 +67,12 @@ ROUTES = {
     "blocks of U(1), as tasks": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300),
     "blocks of U(1), at the cutoff": lambda: outcome(charged_gate((4, 30, 41, 9), decay=0.3), cap=300),
     "blocks of Z2, of odd size": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357),
+    "single: at the cap": partial(one_gate, 40, 41, 43, cap=41, precision="auto"),
+    "single: wide": partial(one_gate, 40, 70, 90, cap=70, precision="auto"),
+    "single: blocks of reflectors": partial(one_gate, 256, 256, 256, cap=256, precision="auto"),
+    "single: two stages": partial(one_gate, 801, 370, 801, cap=100, precision="auto"),
+    "single: U(1)": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300, precision="auto"),
+    "single: Z2": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357, precision="auto"),
     "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
 }
 

@@ -26,7 +26,7 @@ SWAP = np.eye(4)[[0, 2, 1, 3]]
 def assert_follows_the_rule(left, right, matrix, truncation, threads=1):
     tensors = left.tensor.dense(), right.tensor.dense()
     expected = update(left.schmidt, *tensors, matrix, truncation.max_bond, truncation.cutoff)
-    new_left, new_right = apply_gate(left, right, matrix, 0, truncation, threads)
+    new_left, new_right = apply_gate(left, right, matrix, 0, replace(truncation, precision="double"), threads)
 
     def state(first, second):
         return np.tensordot(left.schmidt[:, None, None] * first, second, 1)
@@ -81,7 +81,7 @@ def test_any_pattern_of_blocks_and_of_zeros_in_the_gate(seed, cap, cutoff):
 )
 def test_large_blocks_on_any_threads_and_with_any_scratch_memory(sizes, modulus):
     gate, poison = charged_gate(sizes, modulus), np.full((700, 700), complex(np.nan, np.inf))
-    truncation, (_, *fallbacks) = Truncation(250), kernel.count_routes()
+    truncation, (_, *fallbacks) = Truncation(250, precision="double"), kernel.count_routes()
 
     def apply(threads):
         matmul(poison[:, :1], poison[:1])
@@ -96,7 +96,7 @@ def test_the_true_svd_goes_by_blocks_and_on_threads():
     gate, (_, svd_count, _) = charged_gate((5, 40, 90, 60, 8), decay=0.6), kernel.count_routes()
     left, right = assert_follows_the_rule(*gate, Truncation(400, 1e-22))
     assert kernel.count_routes()[1] == svd_count + 1 and left.tensor.fill < 0.4
-    assert bits(apply_gate(*gate, 0, Truncation(400, 1e-22), threads=4)) == bits([left, right])
+    assert bits(apply_gate(*gate, 0, Truncation(400, 1e-22, "double"), threads=4)) == bits([left, right])
 
 
 def test_of_equal_weights_the_earlier_component_keeps_its_own():

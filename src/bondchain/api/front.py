@@ -34,6 +34,7 @@ def run(
     observables: Any = None,
     *,
     cutoff: float = 1e-14,
+    precision: str = "auto",
     error_bars: bool = False,
     correlations: str | Iterable[str] = (),
     entropies: bool = False,
@@ -66,6 +67,8 @@ def run(
         observables: A string such as "X10 Y11" or "0.5 Z0 Z1 - X3", a `Pauli` or a `SparsePauliOp`; a list
             of them; or a dictionary that names them. By default, Z on every qubit.
         cutoff: The share of the squared weight that each gate may discard.
+        precision: With "auto", gates use single precision where the cap discards far more than that blurs.
+            With "double", none does.
         error_bars: Also run half the cap, for `Result.error_bars`. See docs/accuracy.md.
         correlations: Two-point tables: "ZZ" for all qubits, or "XY 0-9 20 30" for some.
         entropies: Read the entanglement entropy of every bond.
@@ -112,7 +115,7 @@ def run(
     if on_series and not request.wants_series:
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
     caps = bond_caps(max_bond)
-    truncation = Truncation(max(caps, default=0), float(cutoff))
+    truncation = Truncation(max(caps, default=0), float(cutoff), str(precision))
     jobs = rungs(Job(source, truncation, request, _path(start_state), _path(save_state)), caps, error_bars)
     place = Place.choose(Host(nodes, threads, folder=_path(dir)), server, token)
 

@@ -69,7 +69,7 @@ def rungs(job: Job, caps: Sequence[int], error_bars: bool = False) -> list[Job]:
     return [
         replace(
             job,
-            truncation=Truncation(cap, job.truncation.cutoff),
+            truncation=structs.replace(job.truncation, max_bond=cap),
             save_state=job.save_state if cap == max(caps) else None,
         )
         for cap in sorted(set(caps))

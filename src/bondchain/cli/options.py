@@ -41,6 +41,13 @@ def make_jobs(
         ),
     ],
     cutoff: Annotated[float, Option(help="The share of the squared weight that a gate may discard.")] = 1e-14,
+    precision: Annotated[
+        str,
+        Option(
+            metavar="auto|double",
+            help="auto: single precision in gates where the cap discards far more than that blurs.",
+        ),
+    ] = "auto",
     error_bars: Annotated[
         bool, Option("--error-bars", help="Also run half the cap, for an error bar on each observable.")
     ] = False,
@@ -90,7 +97,9 @@ def make_jobs(
         stop_below_fidelity=stop_below_fidelity,
         start_bits=start_bits,
     )
-    return rungs(Job(circuit, Truncation(max(caps), cutoff), request, start_state), caps, error_bars)
+    return rungs(
+        Job(circuit, Truncation(max(caps), cutoff, precision), request, start_state), caps, error_bars
+    )
 
 
 def make_tuning(

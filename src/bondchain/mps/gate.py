@@ -17,12 +17,16 @@ from bondchain.mps.site import Array, Site
 
 __all__ = ["Truncation", "advance", "apply_gate", "matmul", "single_threaded"]
 
+# With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
+PRECISIONS = ("auto", "double")
+
 
 class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     """Keep the fewest Schmidt values that discard at most `cutoff` of the weight, and at most `max_bond`."""
 
     max_bond: int
     cutoff: float = 1e-14
+    precision: str = "auto"  # One of PRECISIONS.
 
 
 def apply_gate(
@@ -60,7 +64,7 @@ def _run(
     budget_s: float,
     threads: int,
 ) -> list[Site]:
-    settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads
+    settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads, truncation.precision == "auto"
     with single_threaded():
         changes = kernel.advance(
             tuple(map(astuple, sites)),

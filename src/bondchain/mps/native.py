@@ -20,7 +20,7 @@ class Kernel(Protocol):
         sites: tuple[Fields, ...],
         pages: tuple[Fields, ...],
         until_layer: int,
-        cap_cutoff_threads: tuple[int, float, int],
+        cap_cutoff_threads_single: tuple[int, float, int, bool],
         budget_s: float,
         cost_terms_s: tuple[float, float, float],
         /,

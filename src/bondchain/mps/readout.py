@@ -343,6 +343,7 @@ class _Reading:
             discarded_weights=tallies["discarded"][inner_bonds],
             discarded_amplitudes=tallies["discarded_amplitude"][inner_bonds],
             block_gates=[int(count) for count in tallies["block_gates"][inner_bonds]],
+            single_precision_gates=int(total(tallies["single_precision_gates"])),
             last_block_layers=[int(layer) - 1 for layer in tallies["last_block_layer"][inner_bonds]],
             observables=observables,
             correlations=correlations,

@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation
+from bondchain.mps.gate import PRECISIONS, Truncation
 from bondchain.mps.program import Header
 
 MAX_POINTS = 4096
@@ -220,6 +220,11 @@ def check_truncation(truncation: Truncation) -> None:
         raise BadInput(
             f"the cutoff cannot be {truncation.cutoff}.",
             "it is the share of the weight that a gate may discard: at least 0 and below 1, such as 1e-14.",
+        )
+    if truncation.precision not in PRECISIONS:
+        raise BadInput(
+            f"the precision cannot be {_quote(truncation.precision)}.",
+            'choose "auto", which uses single precision only where that is harmless, or "double".',
         )
 
 

@@ -32,6 +32,7 @@ class Counts(Struct, frozen=True):
     restarts: int = 0
     layout_epochs: int = 1
     block_gates: int = 0  # Gates that a symmetry split into smaller problems.
+    single_precision_gates: int = 0
 
 
 class Settings(Struct, frozen=True):
@@ -40,6 +41,7 @@ class Settings(Struct, frozen=True):
     max_bond: int
     cutoff: float
     request: Request
+    precision: str = "double"  # Release 0.1 knew no other.
 
 
 class Series(Struct, frozen=True):
@@ -159,9 +161,13 @@ def assemble(
         state_digest=last.state_digest,
         arithmetic=arithmetic,
         program_digest=header.digest,
-        settings=Settings(truncation.max_bond, truncation.cutoff, request),
+        settings=Settings(truncation.max_bond, truncation.cutoff, request, truncation.precision),
         timing=replace(timing, kernel_cpu_s=last.kernel_cpu_s, critical_path_s=last.critical_path_s),
-        counts=replace(counts or Counts(), block_gates=sum(last.block_gates)),
+        counts=replace(
+            counts or Counts(),
+            block_gates=sum(last.block_gates),
+            single_precision_gates=last.single_precision_gates,
+        ),
     )
 
 

@@ -33,6 +33,8 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     wipeouts: float = 0.0  # How many gates found that truncation had left nothing of their pair.
     block_gates: float = 0.0  # How many gates did not need their pair as one whole matrix.
     last_block_layer: float = 0.0  # One more than the layer of the last of them.
+    single_precision_gates: float = 0.0
+    single_precision_misses: float = 0.0  # Vain tries. The kernel tries less often after them.
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:

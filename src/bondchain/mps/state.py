@@ -230,7 +230,7 @@ def _read_site(archive: zipfile.ZipFile, row: dict[str, Any]) -> Site:
         raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
     # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
     norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
-    if not np.allclose(norms, 1, rtol=0, atol=1e-6):
+    if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", CANONICAL_FIX)
     return Site(index, tensor, schmidt, **tallies)
 

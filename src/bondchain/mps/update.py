@@ -10,6 +10,9 @@ Nothing is divided by a Schmidt value (Hastings 2009), so tiny ones do no harm.
 
 With a symmetry, the pair falls apart into *components*: sets of rows and columns that only zeros join to the
 rest. Each has its own SVD, which keeps those zeros exact, and becomes a sector of the new bond (tensor.py).
+
+Where the cap discards far more than single precision blurs, the kernel computes in that, at twice the speed,
+and the two new sites hold no more. `may_suit_single` is its guess, and `stands_in_single` its check.
 """
 
 from typing import NamedTuple
@@ -18,7 +21,10 @@ import numpy as np
 from scipy.sparse import bmat, csr_array
 from scipy.sparse.csgraph import connected_components
 
+from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
+
+DISCARDED_FOR_SINGLE = 1e-6  # By all gates of the bond together.
 
 
 class Update(NamedTuple):
@@ -61,3 +67,26 @@ def components(pair: Array) -> list[tuple[Array, Array]]:
         (np.flatnonzero(of_rows == label), np.flatnonzero(of_columns == label)) for label in range(count)
     ]
     return [(rows, columns) for rows, columns in parts if len(rows) and len(columns)]
+
+
+def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, max_bond: int) -> bool:
+    """Whether a gate is tried in single precision. `right` is its right site, which knows the middle bond."""
+    weights = right.schmidt**2
+    can_overflow = 2 * min(outer_bonds) > max_bond
+    fills_registers = right.tensor.data.size >= 2 * 32 * len(weights)
+    has_failed_often = (right.single_precision_misses - 1) * 32 > right.clock
+    has_overflowed = np.sum(weights > 1e-10) >= max_bond and right.discarded >= DISCARDED_FOR_SINGLE
+
+    # A gate turns each Schmidt value into up to four, as far as it has operator-Schmidt values that matter.
+    strengths = np.linalg.svd(matrix.reshape(2, 2, 2, 2).swapaxes(1, 2).reshape(4, 4), compute_uv=False)
+    will_overflow = np.sum(weights > 2e-4 / max_bond) * 16 / np.sum(strengths**4) > 1.1 * max_bond
+    return bool(
+        can_overflow and fills_registers and not has_failed_often and (has_overflowed or will_overflow)
+    )
+
+
+def stands_in_single(found: Update, discarded_before: float, max_bond: int) -> bool:
+    """If not, or if the kernel's probe of its vectors fails, the gate is done again in double precision."""
+    is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-11
+    discards_enough = discarded_before + found.discarded >= DISCARDED_FOR_SINGLE
+    return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)

@@ -59,6 +59,7 @@ def command(record: Record) -> list[str]:
     options: dict[str, Iterable[object]] = {
         "max-bond": [caps],
         "cutoff": [record.settings.cutoff],
+        "precision": [record.settings.precision],
         **({"observables": [OBSERVABLES_FILE]} if _needs_file(record) else {"observe": request.observables}),
         "correlations": request.correlations,
         "spectrum": request.spectra,

@@ -85,7 +85,7 @@ static void number_components(Plan *plan) {
     }
 }
 
-bool make_plan(Plan *plan, const Table *left, const Table *right, const Complex *matrix) {
+bool make_plan(Plan *plan, const Table *left, const Table *right, const void *matrix) {
     Size rows = 2 * left->left_count, strip_count = rows + 2 * right->right_count;
     Size block_count = (Size)left->block_count + right->block_count;
     Strip *strips =

@@ -15,7 +15,7 @@
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
-#define LEAST_COMPONENT_WEIGHT 1e-100 /* Below this, squares of weights underflow. */
+#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-100) /* Squares of smaller weights underflow. */
 #define CLEAR_SHARE 1e-8              /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800           /* As in fidelity.py. */
 #define THREADS_FROM 192              /* Below this bond, waking a thread takes longer than its task. */
@@ -31,7 +31,7 @@ typedef struct {
 
 typedef struct Gate {
     Tensor left, right;
-    const Complex *matrix; /* NULL if the pair is wiped out. */
+    const void *matrix; /* NULL if the pair is wiped out. */
     Settings settings;
     Plan plan;
     Part *parts;
@@ -40,13 +40,14 @@ typedef struct Gate {
     Size tiles_down, tiles_across;
     double kept_weight;
     Outcome out;
+    const Real *left_reals, *right_reals, *matrix_reals; /* While they are merged. */
 } Gate;
 
 INLINE Split *split_of(const Gate *g, const Strip *strip) {
     return &g->parts[strip->component - g->plan.components].split;
 }
 
-INLINE Matrix view(const double *data, Size offset, Size rows, Size columns, Size down) {
+INLINE Matrix view(const Real *data, Size offset, Size rows, Size columns, Size down) {
     return block(interleaved(data + 2 * offset, rows, down), 0, 0, rows, columns);
 }
 
@@ -63,10 +64,10 @@ static void merge_task(Work work, void *job, Size index) {
             Work rest = work;
             Matrix product = take_matrix(&rest, rows, columns);
             multiply(rest, product, SET,
-                     view(g->left.data, x->offset + top * x->down, rows, y->rows, x->down),
-                     view(g->right.data, y->offset + left, y->rows, columns, y->down));
+                     view(g->left_reals, x->offset + top * x->down, rows, y->rows, x->down),
+                     view(g->right_reals, y->offset + left, y->rows, columns, y->down));
             for (int pq = 0; pq < 4; pq++) {
-                Complex factor = g->matrix[4 * pq + 2 * x->qubit + y->qubit];
+                Complex factor = ((Complex *)g->matrix_reals)[4 * pq + 2 * x->qubit + y->qubit];
                 if (is_zero(factor)) continue;
                 const Strip *row = plan->strips + row_strip(sector, pq / 2);
                 Size column = plan->strips[column_strip(plan, pq % 2, y->right)].start + left;
@@ -77,14 +78,21 @@ static void merge_task(Work work, void *job, Size index) {
         }
 }
 
+static void merge_blocks(Work work, Gate *g) {
+    g->left_reals = as_reals(&work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
+    g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
+    g->matrix_reals = as_reals(&work, g->matrix, false, 32);
+    share(work, g->plan.left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
+}
+
 /* Fill each component's matrix and the weights of its rows. Returns the weight of the whole pair. */
 static double merge(Work *work, Gate *g) {
     const Plan *plan = &g->plan;
-    g->parts = (Part *)take(work, plan->count * sizeof(Part) / sizeof(double));
+    g->parts = (Part *)take_doubles(work, plan->count * sizeof(Part) / sizeof(double));
     for (Size k = 0; k < plan->count; k++) {
         Component c = plan->components[k];
         Split *s = &g->parts[k].split;
-        *s = (Split){take_matrix(work, c.rows, c.columns), take(work, c.rows)};
+        *s = (Split){take_matrix(work, c.rows, c.columns), take_doubles(work, c.rows)};
         s->likely_rank = g->left.right * c.columns / (2 * g->right.right);
         clear(c.rows * s->matrix.down, s->matrix.first);
     }
@@ -100,7 +108,7 @@ static double merge(Work *work, Gate *g) {
     }
     g->tiles_down = DIVIDE_UP(tallest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(widest, MERGE_COLUMNS);
     if (g->matrix)
-        share(*work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
+        merge_blocks(*work, g);
     else
         *g->parts->split.matrix.first.re = 1;
 
@@ -151,19 +159,14 @@ static bool choose_kept(Gate *g) {
     }
     g->out.discarded = MAX(tail, 0) / total;
 
+    if (IS_SINGLE)
+        return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
+               g->out.discarded >= g->settings.least_discarded;
+
     /* A cutoff within the blur needs a true SVD, unless the cap cuts far above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
     bool may_keep_too_many = kept > 1 && tail + last - lacking <= (cutoff - GRAM_RESOLUTION / 10) * total;
     return last > 0 && !may_keep_too_many && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
-}
-
-static void weigh_columns(double *weights, Matrix m, const double *row_weights) {
-    memset(weights, 0, m.columns * sizeof(double));
-    for (Size i = m.rows - 1; i >= 0; i--) {
-        Row x = at(m, i, 0);
-        for (Size j = 0; j < m.columns; j++)
-            weights[j] += row_weights[i] * (x.re[j] * x.re[j] + x.im[j] * x.im[j]);
-    }
 }
 
 /* Find a component's kept vectors, and write its blocks of both new sites. */
@@ -180,8 +183,10 @@ static bool write_component(Work *room, Gate *g, Size k) {
         if (strip->component == c)
             copy(work, view(g->out.left.data, strip->offset, strip->size, c->kept, strip->down),
                  1 / sqrt(g->kept_weight), block(left, strip->start, 0, strip->size, c->kept));
-    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1,
-         transposed(s->vectors));
+    Matrix right = s->origins ? take_matrix(&work, c->columns, c->kept) : s->vectors;
+    for (Size j = 0; s->origins && j < c->columns; j++)
+        scale_into(c->kept, at(right, s->origins[j], 0), 1, at(s->vectors, j, 0));
+    copy(work, view(g->out.right.data, c->offset, c->kept, c->columns, c->columns), 1, transposed(right));
     return true;
 }
 
@@ -231,11 +236,12 @@ static Route try_route(Work work, Gate *g) {
     if (!isfinite(weight) || (out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
     for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
         Component c = g->plan.components[k];
-        g->parts[k].room.next = take(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
+        g->parts[k].room.next = take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
         g->parts[k].room.end = work.next;
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
     if (!lay_out_sites(&g->plan, &out->left, &out->right, sizeof(Complex))) return OUT_OF_MEMORY;
+    out->left.is_single = out->right.is_single = IS_SINGLE;
     g->kept_weight = sum_kept(g);
     if (!for_each_component(&work, g, write_component))
         return free(out->left.data), free(out->right.data), free(out->right.schmidt), NO_ROUTE_PASSED;
@@ -243,7 +249,7 @@ static Route try_route(Work work, Gate *g) {
     double total = sum_kept(g); /* It differs only where weights were lacking. */
     if (total != g->kept_weight) {
         double factor = sqrt(g->kept_weight / total);
-        for (Size i = 0; i < 2 * out->left.entry_count; i++) out->left.data[i] *= factor;
+        for (Size i = 0; i < 2 * out->left.entry_count; i++) ((Real *)out->left.data)[i] *= factor;
         out->discarded = MAX(0, weight - total) / weight;
     }
     for (Size k = 0; k < g->plan.count; k++)
@@ -262,6 +268,8 @@ static Route run_route(Gate *g, Route route) {
         side = MAX(side, MAX(c->rows, c->columns) + 2 * LANES);
         doubles += doubles_for(*c, route, g->is_shared) + (g->is_shared ? 64 * side + 1024 : 0);
     }
+    if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE)
+        doubles += 2 * (g->left.entry_count + g->right.entry_count);
     Work work;
     Size task_doubles = MAX(64 * side + 32768, 2 * MERGE_ROWS * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads)) return OUT_OF_MEMORY;
@@ -270,17 +278,17 @@ static Route run_route(Gate *g, Route route) {
     return route;
 }
 
-Outcome apply_gate(Tensor left, Tensor right, const Complex *matrix, Settings settings) {
+Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings) {
     Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
     for (int i = 0; i < 16; i += 4) __builtin_prefetch(matrix + i);
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     const Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
-    Route found = NO_ROUTE_PASSED;
-    for (Route route = BY_GRAM; route <= BY_GESVD && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE ? BY_GRAM : BY_GESVD;
+    for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);
     free(g.plan.strips);
-    if (!g.out.is_wiped_out) return g.out.route = found, g.out;
+    if (!g.out.is_wiped_out || IS_SINGLE) return g.out.route = found, g.out;
 
     /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
     Outcome out = apply_gate(left, right, NULL, settings);

@@ -34,6 +34,13 @@ INLINE double *take_doubles(Work *work, Size count) {
     return start;
 }
 INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, DIVIDE_UP(count, LANES) * 8); }
+/* Numbers of either precision as reals: the same memory if they are that already, and else a copy. */
+INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Size count) {
+    if (are_single == IS_SINGLE) return numbers;
+    Real *reals = take(work, count);
+    for (Size i = 0; i < count; i++) reals[i] = IS_SINGLE ? ((double *)numbers)[i] : ((float *)numbers)[i];
+    return reals;
+}
 INLINE Row take_row(Work *work, Size count) {
     Real *re = take(work, count);
     return (Row){re, take(work, count)};
@@ -120,6 +127,7 @@ typedef struct {
     Matrix matrix;
     double *row_weights, weight;
     Size likely_rank; /* Only a hint. */
+    Size *origins;    /* If the columns have been sorted, where each of them was. */
 
     double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
     Size count;
@@ -132,8 +140,9 @@ typedef struct {
     Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
 } Split;
 
-bool find_weights(Work *work, Split *split, Route route, Size cap, double cutoff);
-bool find_vectors(Work *work, Split *split, Route route, Size kept); /* False if they fail their check. */
+TWIN bool find_weights(Work *work, Split *split, Route route, Size cap, double cutoff);
+TWIN bool find_vectors(Work *work, Split *split, Route route, Size kept); /* False if they fail a check. */
+TWIN void weigh_columns(double *weights, Matrix m, const double *row_weights);
 
 /* From SciPy's LAPACK. */
 typedef void Gesdd(const char *, int *, int *, double *, int *, double *, double *, int *, double *, int *,
@@ -155,8 +164,10 @@ typedef struct {
 } Table;
 typedef struct {
     Table *table;
-    double *data, *schmidt;
+    void *data;
+    double *schmidt;
     Size left, right, entry_count;
+    bool is_single; /* The precision of the data. */
 } Tensor;
 
 /* Offsets count entries of a tensor's data, and so does `down`, from one row to the next. */
@@ -194,7 +205,7 @@ bool measure_tensor(Tensor *tensor, Size table_bytes); /* Fills in its sizes, if
 bool share_a_bond(const Table *left, const Table *right);
 
 /* These two return false if memory ran out. With no matrix, the plan has only the pair's first corner. */
-bool make_plan(Plan *plan, const Table *left, const Table *right, const Complex *matrix);
+bool make_plan(Plan *plan, const Table *left, const Table *right, const void *matrix);
 bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right, Size entry_bytes); /* Once `kept` is known. */
 
 /* ---- gate.c ---- */
@@ -203,6 +214,7 @@ typedef struct {
     Size max_bond;
     double cutoff;
     int threads;
+    double least_discarded; /* A gate in single precision stands only if it discards this much. */
 } Settings;
 
 typedef struct {
@@ -213,4 +225,13 @@ typedef struct {
     bool is_by_blocks; /* The pair was not one whole matrix. */
 } Outcome;
 
-Outcome apply_gate(Tensor left, Tensor right, const Complex *matrix, Settings settings);
+/* The matrix is 16 complex doubles. The second is the first as single.c compiles it, and may well fail. */
+Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings);
+Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings settings);
+
+/* ---- single.c: when single precision is harmless ---- */
+
+#define DISCARDED_FOR_SINGLE 1e-6 /* By all gates of the bond, this one included. */
+#define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
+
+bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size cap, double discarded);

@@ -7,6 +7,7 @@
 
 #include "kernel.h"
 
+#define CLOCKS_PER_MISS 32 /* A vain try in single precision costs about a third of a gate. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 enum { TENSOR, SCHMIDT, LAYERS, BONDS, SLOTS, MATRICES, ARRAY_COUNT };
@@ -22,6 +23,8 @@ enum {
     WIPEOUTS,
     BLOCK_GATES,
     LAST_BLOCK_LAYER,
+    SINGLE_GATES,
+    SINGLE_MISSES,
     TALLY_COUNT
 };
 
@@ -40,6 +43,7 @@ typedef struct {
 typedef struct {
     Size until_layer;
     Settings settings;
+    int allows_single;
     double budget_s, cost_s[3];
 } Order;
 
@@ -76,8 +80,7 @@ static PyObject *site_fields(const Slot *s) {
 
 /* Read a site and a page, each given as the tuple of its fields. */
 static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
-    static const int types[] = {NPY_COMPLEX128, NPY_FLOAT64, NPY_UINT32,
-                                NPY_UINT32,     NPY_UINT32,  NPY_COMPLEX128};
+    int types[] = {NPY_COMPLEX128, NPY_FLOAT64, NPY_UINT32, NPY_UINT32, NPY_UINT32, NPY_COMPLEX128};
     static const int ranks[] = {1, 1, 1, 1, 1, 3};
     PyObject *given[ARRAY_COUNT], *unused;
     Size first_clock;
@@ -85,6 +88,8 @@ static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
                                                    given + BONDS, given + SLOTS, given + MATRICES))
         return false;
     given[TENSOR] = s->data;
+    s->now.is_single = PyArray_Check(s->data) && PyArray_TYPE((PyArrayObject *)s->data) == NPY_COMPLEX64;
+    if (s->now.is_single) types[TENSOR] = NPY_COMPLEX64;
     for (int i = 0; i < ARRAY_COUNT; i++)
         if (!(s->arrays[i] = (PyArrayObject *)PyArray_FROMANY(given[i], types[i], ranks[i], ranks[i],
                                                               NPY_ARRAY_IN_ARRAY)))
@@ -103,20 +108,21 @@ static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
 static void free_capsule(PyObject *capsule) { free(PyCapsule_GetPointer(capsule, NULL)); }
 
 /* Let an array take over memory from malloc, in place of the borrowed one. */
-static bool adopt(PyArrayObject **array, double *data, bool *is_owned, npy_intp length) {
+static bool adopt(PyArrayObject **array, void *data, bool *is_owned, npy_intp length, int type) {
     if (!*is_owned) return true;
     PyObject *owner = PyCapsule_New(data, NULL, free_capsule);
     if (!owner) return false;
     *is_owned = false;
-    Py_SETREF(*array, (PyArrayObject *)PyArray_SimpleNewFromData(1, &length, PyArray_TYPE(*array), data));
+    Py_SETREF(*array, (PyArrayObject *)PyArray_SimpleNewFromData(1, &length, type, data));
     if (!*array) return Py_DECREF(owner), false;
     return PyArray_SetBaseObject(*array, owner) == 0;
 }
 
 static PyObject *write_slot(Slot *s) {
     if (!s->owns_tensor) Py_RETURN_NONE;
-    if (!adopt(s->arrays + TENSOR, s->now.data, &s->owns_tensor, s->now.entry_count) ||
-        !adopt(s->arrays + SCHMIDT, s->now.schmidt, &s->owns_schmidt, s->now.left))
+    int type = s->now.is_single ? NPY_COMPLEX64 : NPY_COMPLEX128;
+    if (!adopt(s->arrays + TENSOR, s->now.data, &s->owns_tensor, s->now.entry_count, type) ||
+        !adopt(s->arrays + SCHMIDT, s->now.schmidt, &s->owns_schmidt, s->now.left, NPY_FLOAT64))
         return NULL;
     return site_fields(s);
 }
@@ -141,8 +147,23 @@ static void tally_gate(double *left, double *right, Outcome out, Size layer, dou
     right[LOG_FIDELITY] += out.log_fidelity;
     right[WIPEOUTS] += out.is_wiped_out;
     if (out.is_by_blocks) right[BLOCK_GATES]++, right[LAST_BLOCK_LAYER] = layer + 1;
+    right[SINGLE_GATES] += out.right.is_single;
     right[CPU_S] += took_s + out.helper_cpu_s;
     left[PATH_S] = right[PATH_S] = MAX(left[PATH_S], right[PATH_S]) + took_s;
+}
+
+/* Try single precision where it may do, unless that has too often been in vain on this bond. */
+static Outcome apply_next_gate(Slot *left, Slot *right, Order order) {
+    const void *matrix = PyArray_GETPTR1(left->arrays[MATRICES], step_field(left, SLOTS));
+    double discarded = right->tallies[DISCARDED], *misses = right->tallies + SINGLE_MISSES;
+    if (order.allows_single && (*misses - 1) * CLOCKS_PER_MISS <= right->clock &&
+        may_suit_single(left->now, right->now, matrix, order.settings.max_bond, discarded)) {
+        order.settings.least_discarded = DISCARDED_FOR_SINGLE - discarded;
+        Outcome out = apply_gate_in_single(left->now, right->now, matrix, order.settings);
+        if (out.route != NO_ROUTE_PASSED) return out;
+        ++*misses;
+    }
+    return apply_gate(left->now, right->now, matrix, order.settings);
 }
 
 /* Sweep over the row until no gate is ready or the budget is spent. Returns the left site of a gate that
@@ -158,9 +179,7 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
                 continue;
             if (!share_a_bond(s->now.table, right->now.table) || step_field(s, SLOTS) >= DIM(MATRICES, 0))
                 return s;
-            Outcome out =
-                apply_gate(s->now, right->now, PyArray_GETPTR1(s->arrays[MATRICES], step_field(s, SLOTS)),
-                           order.settings);
+            Outcome out = apply_next_gate(s, right, order);
             routes[out.route]++;
             if (out.route >= NO_ROUTE_PASSED) return s;
 
@@ -184,10 +203,10 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
 
 static PyObject *advance(PyObject *module, PyObject *arguments) {
     PyObject *sites, *pages, *result = NULL;
-    Order o;
-    if (!PyArg_ParseTuple(arguments, "O!O!n(ndi)d(ddd)", &PyTuple_Type, &sites, &PyTuple_Type, &pages,
+    Order o = {0};
+    if (!PyArg_ParseTuple(arguments, "O!O!n(ndip)d(ddd)", &PyTuple_Type, &sites, &PyTuple_Type, &pages,
                           &o.until_layer, &o.settings.max_bond, &o.settings.cutoff, &o.settings.threads,
-                          &o.budget_s, o.cost_s, o.cost_s + 1, o.cost_s + 2))
+                          &o.allows_single, &o.budget_s, o.cost_s, o.cost_s + 1, o.cost_s + 2))
         return NULL;
     Size count = PyTuple_GET_SIZE(sites), read = 0, routes[OUT_OF_MEMORY + 1] = {0};
     if (count != PyTuple_GET_SIZE(pages) || o.settings.max_bond < 1 || !zgesvd)

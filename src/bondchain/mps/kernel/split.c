@@ -2,18 +2,58 @@
  * only a few rows, or by LAPACK's SVD. */
 #include "kernel.h"
 
-#define PROBE_TOLERANCE 1e-11
+#define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 6 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 30
 
-Gesdd *zgesdd;
-Gesvd *zgesvd;
+void weigh_columns(double *weights, Matrix m, const double *row_weights) {
+    memset(weights, 0, m.columns * sizeof(double));
+    for (Size i = m.rows - 1; i >= 0; i--) {
+        Row x = at(m, i, 0);
+        for (Size j = 0; j < m.columns; j++)
+            weights[j] += row_weights[i] * (x.re[j] * x.re[j] + x.im[j] * x.im[j]);
+    }
+}
+
+typedef struct {
+    double weight;
+    Size index;
+} Ranked;
+
+static int compare_ranked(const void *first, const void *second) {
+    const Ranked *x = first, *y = second;
+    return x->weight > y->weight ? -1 : x->weight < y->weight ? 1 : x->index - y->index;
+}
+
+/* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
+ * only by rounding at about its own scale. Single precision needs that, or it would lose all below 1e-7. */
+static Size *heaviest_first(Work *work, const double *weights, Size n) {
+    Size *order = (Size *)take_doubles(work, n);
+    Ranked *ranked = (Ranked *)take_doubles(work, 2 * n);
+    for (Size i = 0; i < n; i++) ranked[i] = (Ranked){weights[i], i};
+    qsort(ranked, n, sizeof(Ranked), compare_ranked);
+    for (Size i = 0; i < n; i++) order[i] = ranked[i].index;
+    return order;
+}
+
+static void sort_columns(Work *work, Split *s) {
+    Size n = s->matrix.columns;
+    double *weights = take_doubles(work, n);
+    weigh_columns(weights, s->matrix, s->row_weights);
+    s->origins = heaviest_first(work, weights, n);
+    Row before = take_row(work, n);
+    for (Size i = 0; i < s->matrix.rows; i++) {
+        Row row = at(s->matrix, i, 0);
+        scale_into(n, before, 1, row);
+        for (Size j = 0; j < n; j++) set(row, j, get(before, s->origins[j]));
+    }
+}
 
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
 static bool weights_by_gram(Work *work, Split *s, Matrix gram) {
     Size n = gram.rows, known = n <= 16 ? n : MIN(n, s->count);
     Tridiagonal t = (s->reduction = tridiagonalise(work, gram)).t;
-    double bound = 0, total = 0, *values = s->eigenvalues = take(work, n);
+    double bound = 0, total = 0, *values = s->eigenvalues = take_doubles(work, n);
     for (Size i = 0; i < n; i++)
         bound = MAX(bound, t.diagonal[i] + t.off_diagonal[i] + t.off_diagonal[i + 1]);
     if (!(bound > 0)) return false;
@@ -42,7 +82,8 @@ static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
     Size n = vectors.rows, kept = vectors.columns, down = ROUND_UP(n, LANES) | LANES;
     double *rows = take_doubles(&work, kept * down);
     if (!find_eigenvectors(work, &s->reduction.t, s->eigenvalues, kept, rows, down)) return false;
-    transform_back(work, &s->reduction, rows, down, vectors);
+    const Real *reals = as_reals(&work, rows, false, kept * down);
+    transform_back(work, &s->reduction, reals, down, vectors);
     return true;
 }
 
@@ -65,7 +106,7 @@ static bool vectors_of_wide(Work work, const Split *s) {
  */
 static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *slack) {
     Size n = gram.rows;
-    double *lacking = take(&work, n);
+    double *lacking = take_doubles(&work, n);
     for (Size j = 0; j < n; j++) lacking[j] = *at(gram, j, j).re;
     for (Size rank = 0; rank < factor.rows; rank++) {
         Row row = at(factor, rank, 0);
@@ -88,8 +129,11 @@ static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *sl
 
 static Matrix weighted_copy(Work *work, const Split *s) {
     Matrix weighted = take_matrix(work, s->matrix.rows, s->matrix.columns);
-    for (Size i = 0; i < weighted.rows; i++)
-        scale_into(weighted.columns, at(weighted, i, 0), sqrt(s->row_weights[i]), at(s->matrix, i, 0));
+    const Size *order = IS_SINGLE ? heaviest_first(work, s->row_weights, weighted.rows) : NULL;
+    for (Size to = 0; to < weighted.rows; to++) {
+        Size i = order ? order[to] : to;
+        scale_into(weighted.columns, at(weighted, to, 0), sqrt(s->row_weights[i]), at(s->matrix, i, 0));
+    }
     return weighted;
 }
 
@@ -107,9 +151,10 @@ static bool weights_of_smaller_side(Work *work, Split *s, double cutoff) {
     if (4 * s->matrix.rows <= 3 * s->matrix.columns)
         s->wide = weighted_copy(work, s);
     else {
+        if (IS_SINGLE) sort_columns(work, s);
         Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
         gram_matrix(*work, gram, s->matrix, s->row_weights);
-        if (!find_short_factor(work, s, gram, cutoff)) return weights_by_gram(work, s, gram);
+        if (IS_SINGLE || !find_short_factor(work, s, gram, cutoff)) return weights_by_gram(work, s, gram);
     }
     Matrix gram = take_matrix(work, s->wide.rows, s->wide.rows);
     gram_matrix(*work, gram, adjoint(s->wide), NULL);
@@ -157,6 +202,12 @@ static bool split_by_rotations(Work *work, Split *s) {
     return true;
 }
 
+#if IS_SINGLE
+#define split_by_svd(...) false /* What it falls back on is double precision. */
+#else
+Gesdd *zgesdd;
+Gesvd *zgesvd;
+
 /* LAPACK sees the transpose, so the vectors that we want are its left ones. */
 static bool split_by_svd(Work work, Split *s, Route route) {
     Size m = s->matrix.rows, n = s->matrix.columns, least = MIN(m, n);
@@ -185,6 +236,7 @@ static bool split_by_svd(Work work, Split *s, Route route) {
     copy(work, s->vectors, 1, transposed(interleaved(vectors, s->count, n)));
     return true;
 }
+#endif
 
 /* Are the vectors orthonormal eigenvectors of the Gram matrix, as far as one fixed mixture of them can tell?
  * And do the weights that are kept and discarded add up? */
@@ -216,12 +268,12 @@ static bool passes_probe(Work work, const Split *s) {
 }
 
 INLINE bool is_for_rotations(const Split *s, Route route) {
-    return route == BY_GRAM && s->matrix.rows <= ROTATIONS_UNTIL;
+    return !IS_SINGLE && route == BY_GRAM && s->matrix.rows <= ROTATIONS_UNTIL;
 }
 
 bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
     s->count = MIN(MIN(s->matrix.rows, s->matrix.columns), cap);
-    s->weights = take(work, s->matrix.rows);
+    s->weights = take_doubles(work, s->matrix.rows);
     if (is_for_rotations(s, route)) return split_by_rotations(work, s);
     if (route == BY_GRAM) return weights_of_smaller_side(work, s, cutoff);
     s->vectors = take_matrix(work, s->matrix.columns, s->count);
