@@ -4,6 +4,7 @@ import pytest
 
 from bondchain.mps.request import Request
 from bondchain.protocol.commands import Retune
+from bondchain.protocol.succession import Standing
 from tests.simulation.kept_runs import fail_over_with_kept_runs
 from tests.simulation.people import Researcher, insist
 from tests.simulation.scripted import scene
@@ -74,6 +75,30 @@ def test_a_leader_stays_when_no_other_would_do_better(fault):
         assert cluster.store.term == term
         assert status.state == "paused" and set(status.unreachable) == {"n0", "n1", "n2"}
         assert "the network cuts them off" in status.reason
+
+
+def test_a_claim_that_is_not_renewed_deposes_nobody():
+    with scene(coordinator_count=3, grace_s=3.0) as cluster:
+        cluster.world.run_for(5)
+        term = cluster.store.term
+        for serial in (1, 2):
+            cluster.store.exchange("a coordinator that then died", Standing(serial, node_count=99))
+            cluster.world.run_for(1)
+        cluster.world.run_for(10)
+        assert cluster.store.term == term
+
+
+def test_the_files_of_a_machine_that_is_slow_to_list_them_are_not_copied_elsewhere():
+    with scene(machine_count=4) as cluster:
+        cluster.submit(depth=10)
+        cluster.finish()
+        number = max(name for pair in cluster.saved.copies.values() for name in pair)[1:]
+        cluster.machines[f"m{number}"].volume.lasting = "hung"
+        cluster.crash(cluster.processes[f"n{number}"])
+        cluster.world.run_for(12)
+        cluster.machines[f"m{number}"].volume.lasting = None
+        cluster.finish()
+        assert not cluster.world.tally["history: repaired"]
 
 
 def test_a_failover_with_thousands_of_kept_files_copies_none_and_brings_no_resignation():

@@ -311,8 +311,6 @@ class Coordinator:
 
     def _decide(self, term: Term) -> Changes:
         """Draft what should change in each run, until the commit is full."""
-        if self.succession.better_rival:
-            return {}  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         ledger, declared = term.ledger, self.roster.declared
         if back := [m for m, state in declared.items() if state == "gone" and self.roster.is_listed(m)]:
             return ledger.cluster_with(machines={m: state for m, state in declared.items() if m not in back})
@@ -336,6 +334,8 @@ class Coordinator:
 
     def _decide_about(self, term: Term, name: str, workers: list[Worker]) -> Changes:
         draft = Draft(term.ledger.runs[name], term.ledger.saved[name], self.clock.wall_s)
+        if draft.run.phase != "staging" and self.succession.better_rival:
+            return {}  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         if draft.run.phase != "staging":
             self._review(term, draft)
         elif not self._stage(term, draft):

@@ -70,7 +70,7 @@ class Errands:
             is_beside = share_a_rack(roster, [*chosen, machine])
             is_declared = machine in roster.declared
             is_in_wrong_rack = is_beside if prefers_other_rack else not is_beside
-            return lacks_it and roster.spared(machine), is_declared, is_in_wrong_rack, lacks_it
+            return lacks_it and roster.is_passed_over(machine), is_declared, is_in_wrong_rack, lacks_it
 
         candidates = partners(roster, made_at[0] if made_at else next(iter(holders), ""), turn)
         while len(chosen) < roster.copy_count and (free := [m for m in candidates if m not in chosen]):
@@ -79,7 +79,7 @@ class Errands:
         arrived = [self.bring(name, machine, made_at) for machine in chosen]
         for machine in chosen:
             if (machine, name) in self.wants and self._is_late(machine, name):
-                roster.machines[machine].spared_until_s = roster.clock.now_s + roster.grace_s
+                self._pass_over(machine, is_own_file=self.wants[machine, name].address is None)
         return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
 
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
@@ -100,6 +100,13 @@ class Errands:
         copies = {name: self.secure(name, turn, place) for name, place in made_at.items()}
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
+
+    def _pass_over(self, machine: str, is_own_file: bool) -> None:
+        """Send copies elsewhere for a while. Its work moves only if it cannot save what it wrote itself."""
+        known, until_s = self._roster.machines[machine], self._roster.clock.now_s + self._roster.grace_s
+        known.late_until_s = until_s
+        if is_own_file:
+            known.spared_until_s = max(known.spared_until_s, until_s)
 
     def _is_late(self, machine: str, name: str) -> bool:
         """A machine is given time for the copy, and for all those that may have been ahead of it."""
@@ -164,7 +171,9 @@ def _stays(roster: Roster, machine: str) -> bool:
 
 def _keeps(roster: Roster, machine: str, name: str) -> bool:
     has = roster.has(machine, name)
-    return _stays(roster, machine) and (roster.unlisted_s(machine) < roster.grace_s if has is None else has)
+    if has is None:  # A keeper that has just started may need minutes to go through its disk.
+        has = roster.is_listing(machine) or roster.unlisted_s(machine) < roster.grace_s
+    return has and _stays(roster, machine)
 
 
 def _give_up(draft: Draft, lost: set[str]) -> None:

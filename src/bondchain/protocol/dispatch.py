@@ -19,6 +19,7 @@ HEARTBEAT_S = 0.4
 SHORTEST_REPORT_S = 0.08
 REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
 WANTS_PER_ORDER = 64
+SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
 
 
 class Dispatcher:
@@ -49,7 +50,8 @@ class Dispatcher:
             if machine.keeper and machine.keeper.name == name:
                 wanted = tuple(wants.get(identity.machine, ())[:WANTS_PER_ORDER])
                 dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), WANTS_PER_ORDER))
-                chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead)
+                scan_s = ledger.copy_counts[identity.machine] // SLOWEST_SCAN_FILES_PER_S
+                chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead, scan_s)
             own = tuple(assignments.get(name, ()))
             sent_s, sent = self._sent.get(name, (0.0, None))
             if (content := (identity.incarnation, own, chores)) != sent or now_s - sent_s >= HEARTBEAT_S:

@@ -106,7 +106,8 @@ class Keeper:
         return key not in self._under_way and key not in self._not_before_s
 
     def _has_room_for(self, key: str) -> bool:
-        return self._may(key) and len(self._under_way) < PARALLEL_CHORES
+        """The scan and the scrub take no room, or on a slow disk they would hold up half of the copies."""
+        return self._may(key) and len(self._under_way - {"scan", "scrub"}) < PARALLEL_CHORES
 
     def _do(self, key: str, job: Job, rest_s: float) -> None:
         def finish(pause_s: float) -> None:
@@ -160,7 +161,8 @@ class Keeper:
 
     def _scan(self) -> None:
         known, appointment, self._changed = frozenset(self._checked_s), self.chores.appointment, set()
-        self._scan_began_s, self._scan_overdue_s = self._clock.now_s, self._clock.now_s + HUNG_AFTER_S
+        self._scan_began_s = self._clock.now_s
+        self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self.chores.scan_allowance_s
 
         def scan(files: Files) -> tuple[list[str], list[str]]:
             """Each keeper shuffles new files, or frequent restarts would leave the last ones unscrubbed."""

@@ -44,6 +44,7 @@ class Chores(Struct, frozen=True):
     inventory_seen: int
     wants: tuple[Want, ...] = ()
     dead_folders: tuple[str, ...] = ()
+    scan_allowance_s: int = 0  # For the files that the ledger expects there: a first scan cannot know.
 
 
 class Orders(Struct, frozen=True, tag=True):

@@ -51,6 +51,7 @@ class Machine:
     unswept_runs: dict[str, None] = field(default_factory=dict)  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = field(default_factory=dict)  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
+    late_until_s: float = 0.0
     disk_failed_until_s: float = 0.0  # By its own word. A machine is also spared for merely being late.
     spared_until_s: float = 0.0
     disk_error: str = ""
@@ -180,6 +181,10 @@ class Roster:
     def is_listed(self, machine: str) -> bool:
         """Are the machine's files known right now?"""
         return machine in self.machines and self.machines[machine].is_listed
+
+    def is_passed_over(self, machine: str) -> bool:
+        """Should copies go to another machine, if there is one?"""
+        return self.spared(machine) or self.machines[machine].late_until_s > self.clock.now_s
 
     def is_guest(self, machine: str) -> bool:
         return machine in self.machines and self.machines[machine].guest

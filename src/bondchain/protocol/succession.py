@@ -12,6 +12,7 @@ When the nodes are really down, all count the same and nothing changes.
 """
 
 import math
+from collections import Counter
 from dataclasses import dataclass
 
 from msgspec import Struct
@@ -26,7 +27,12 @@ POST_EVERY_S = 0.4
 # the time that a leader misses a node that has died, the others no longer claim it.
 CLAIM_WITHIN_S = 1.5
 STALE_AFTER_S = 3.0  # A standing that has not been renewed for so long is of a coordinator that is gone.
-OUTMATCHED_FOR_S = 1.5
+OUTMATCHED_FOR_S = (
+    1.5  # If the rival reaches twice as many. Otherwise half the grace period, if that is more.
+)
+# One post may be old, if the store is slow or its author has died. The third was surely made after the first
+# was read.
+POSTS_TO_CONVINCE = 3
 UNFIT_FOR_S = 300.0  # One whose disk made it step aside challenges nobody for so long.
 
 
@@ -50,11 +56,9 @@ class Succession:
         self._post_serial = self._probe_serial = 0
         self._probed_s = self._unfit_s = -math.inf
         self._disk_worked_s = self._held_own_s = 0.0
+        self._better_posts: Counter[str] = Counter()  # By rival, since we last held our own.
+        self.is_outmatched = False
         self.better_rival = ""  # Who reaches more nodes than we do at this moment, and how many.
-
-    @property
-    def is_outmatched(self) -> bool:
-        return self._clock.now_s - self._held_own_s > OUTMATCHED_FOR_S
 
     @property
     def is_unfit(self) -> bool:
@@ -74,6 +78,7 @@ class Succession:
                 self._rivals[name] = standing, -math.inf  # It may have been there for days.
             elif standing != self._rivals[name][0]:
                 self._rivals[name] = standing, self._clock.now_s
+                self._better_posts[name] += standing.node_count > self._count_nodes(SILENT_AFTER_S)
 
     def hear(self, report: Report) -> None:
         name, echo = report.identity.name, report.probes.get(self._address)
@@ -87,22 +92,25 @@ class Succession:
             self._disk_worked_s = now_s
         elif self.is_unfit:
             self._unfit_s = now_s
-        self.better_rival = self._find_better_rival()
-        if not self.better_rival:
-            self._held_own_s = now_s
+        self._compare_reach()
         return self._probe() if self._rivals and not roster.term else []
 
-    def _find_better_rival(self) -> str:
+    def _compare_reach(self) -> None:
         now_s = self._clock.now_s
         fresh = [
             (standing.node_count, name)
             for name, (standing, renewed_s) in self._rivals.items()
             if now_s - renewed_s < STALE_AFTER_S
         ]
-        most, name = max(fresh, default=(0, ""))
-        if most and most > (own := self._count_nodes(SILENT_AFTER_S)):
-            return f"{name} reaches {most} nodes, and this coordinator {own}"
-        return ""
+        (most, name), own = max(fresh, default=(0, "")), self._count_nodes(SILENT_AFTER_S)
+        if most <= own:
+            self.better_rival, self.is_outmatched, self._held_own_s = "", False, now_s
+            self._better_posts.clear()
+            return
+        self.better_rival = f"{name} reaches {most} nodes, and this coordinator {own}"
+        patience_s = OUTMATCHED_FOR_S if most >= 2 * own else max(OUTMATCHED_FOR_S, self._roster.grace_s / 2)
+        is_convinced = max(self._better_posts.values(), default=0) >= POSTS_TO_CONVINCE
+        self.is_outmatched = is_convinced and now_s - self._held_own_s > patience_s
 
     def _count_nodes(self, within_s: float) -> int:
         """Those that have shown that they hear us, as well as we hear them: by its orders, for a leader."""

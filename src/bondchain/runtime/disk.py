@@ -77,13 +77,16 @@ class FileSystem:
                 raise
 
     def walk(self) -> Iterator[str]:
-        def on_error(error: OSError) -> None:
-            if not isinstance(error, FileNotFoundError):
-                raise error  # A folder that cannot be read must not pass for an empty one.
-
-        skip = len(str(self.root)) + 1
-        for folder, _, files in os.walk(self.root, onerror=on_error):
-            yield from (f"{folder[skip:]}/{file}" for file in files)
+        """Any error but a missing folder is raised: one that cannot be read must not pass for empty."""
+        folders = [""]
+        while folders:
+            folder = folders.pop()
+            with suppress(FileNotFoundError), os.scandir(f"{self.root}/{folder}") as entries:
+                for entry in entries:
+                    if entry.is_dir(follow_symlinks=False):
+                        folders.append(f"{folder}{entry.name}/")
+                    else:
+                        yield folder + entry.name
 
 
 def content_name(file: IO[bytes], suffix: str) -> str:
