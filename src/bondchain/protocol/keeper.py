@@ -117,7 +117,8 @@ class Keeper:
 
         def done(result: object) -> None:
             latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
-            self._scan_overdue_s = min(self._clock.now_s + HUNG_AFTER_S, latest_s)
+            extended_s = min(self._clock.now_s + HUNG_AFTER_S, latest_s)
+            self._scan_overdue_s = max(self._scan_overdue_s, extended_s)
             job.done(result)
             finish(rest_s)
 
