@@ -107,7 +107,7 @@ def compare_with_peers(options):
             circuit = workloads.write(options.folder / f"{bond}.qasm", options.workload, qubits, layers, seed)
             for peer, times in times_s.items():
                 times.append(seconds(peer, circuit, bond))
-        ours, *theirs = times_s.values()
+        ours, theirs = times_s["bondchain"], [times_s[peer] for peer in times_s if "bondchain" not in peer]
         gains = np.fmin.reduce(theirs) / ours  # Against the fastest on each circuit.
         return bond, f"{qubits} × {layers}", *map(spread, times_s.values()), spread(gains)
 
@@ -155,7 +155,7 @@ def main():
     parser.add_argument("--bonds", type=int, nargs="+", help=f"for `peers`, any of {[*SIZES, *LARGE_SIZES]}")
     parser.add_argument("--threads", type=int, nargs="+", default=[1])
     parser.add_argument("--workload", choices=workloads.NAMES, default="lab")
-    parser.add_argument("--peers", choices=peers.PEERS, nargs="+", default=list(peers.PEERS)[1:])
+    parser.add_argument("--peers", choices=peers.PEERS, nargs="+", default=list(peers.PEERS)[2:])
     parser.add_argument(
         "--layers", type=int, help="for `peers`: small Trotter steps need more to fill a bond"
     )

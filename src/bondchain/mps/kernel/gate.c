@@ -16,11 +16,11 @@
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-100) /* Squares of smaller weights underflow. */
-#define CLEAR_SHARE 1e-8              /* A share of the weight that is far from GRAM_RESOLUTION. */
-#define LOG_OF_NOTHING -800           /* As in fidelity.py. */
-#define THREADS_FROM 192              /* Below this bond, waking a thread takes longer than its task. */
-#define MOST_SHARED 64                /* More components than this are too small to be tasks. */
-#define MERGE_ROWS 384
+#define CLEAR_SHARE 1e-8    /* A share of the weight that is far from GRAM_RESOLUTION. */
+#define LOG_OF_NOTHING -800 /* As in fidelity.py. */
+#define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
+#define MOST_SHARED 64      /* More components than this are too small to be tasks. */
+#define MERGE_ROWS 256
 #define MERGE_COLUMNS 128
 
 typedef struct {
@@ -51,34 +51,52 @@ INLINE Matrix view(const Real *data, Size offset, Size rows, Size columns, Size 
     return block(interleaved(data + 2 * offset, rows, down), 0, 0, rows, columns);
 }
 
-/* Multiply one tile of each two blocks that meet, and add it to the pair wherever the gate sends it. */
+/* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
+INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector, Size top, Size left) {
+    const Plan *plan = &g->plan;
+    Size height = MIN(MERGE_ROWS, plan->strips[row_strip(sector, 0)].size - top);
+    Size width = MIN(MERGE_COLUMNS, plan->strips[column_strip(plan, 0, right_sector)].size - left);
+    if (height <= 0 || width <= 0) return;
+    Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
+    bool is_there[4] = {false};
+    for (Block *x = plan->left_blocks[sector]; g->matrix && x < plan->left_blocks[sector + 1]; x++)
+        for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
+            if (y->right != right_sector) continue;
+            int st = 2 * x->qubit + y->qubit;
+            multiply(work, block(before, st * height, 0, height, width), is_there[st] ? ADD : SET,
+                     view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down),
+                     view(g->right_reals, y->offset + left, y->rows, width, y->down));
+            is_there[st] = true;
+        }
+    for (int pq = 0; pq < 4; pq++) {
+        const Strip *row = plan->strips + row_strip(sector, pq / 2);
+        const Strip *column = plan->strips + column_strip(plan, pq % 2, right_sector);
+        if (!row->component || row->component != column->component) continue;
+        Matrix after = block(split_of(g, row)->matrix, row->start + top, column->start + left, height, width);
+        Pack factors[4];
+        unrolled (int st = 0; st < 4; st++)
+            factors[st] = is_there[st] ? spread(((Complex *)g->matrix_reals)[4 * pq + st]) : (Pack){0};
+        for (Size a = 0; a < height; a++)
+            for (Size j = 0; j < width; j += WIDTH) {
+                Pack sum = {0};
+                unrolled (int st = 0; st < 4; st++)
+                    if (is_there[st]) sum = plus(sum, factors[st], load(at(before, st * height + a, 0), j));
+                store_until(at(after, a, 0), j, width, sum);
+            }
+    }
+}
+
 static void merge_task(Work work, void *job, Size index) {
     const Gate *g = job;
-    const Plan *plan = &g->plan;
     Size tile = index % (g->tiles_down * g->tiles_across), sector = index / (g->tiles_down * g->tiles_across);
     Size top = tile / g->tiles_across * MERGE_ROWS, left = tile % g->tiles_across * MERGE_COLUMNS;
-    for (Block *x = plan->left_blocks[sector]; x < plan->left_blocks[sector + 1] && top < x->rows; x++)
-        for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
-            Size rows = MIN(MERGE_ROWS, x->rows - top), columns = MIN(MERGE_COLUMNS, y->columns - left);
-            if (columns <= 0) continue;
-            Work rest = work;
-            Matrix product = take_matrix(&rest, rows, columns);
-            multiply(rest, product, SET,
-                     view(g->left_reals, x->offset + top * x->down, rows, y->rows, x->down),
-                     view(g->right_reals, y->offset + left, y->rows, columns, y->down));
-            for (int pq = 0; pq < 4; pq++) {
-                Complex factor = ((Complex *)g->matrix_reals)[4 * pq + 2 * x->qubit + y->qubit];
-                if (is_zero(factor)) continue;
-                const Strip *row = plan->strips + row_strip(sector, pq / 2);
-                Size column = plan->strips[column_strip(plan, pq % 2, y->right)].start + left;
-                Matrix pair = split_of(g, row)->matrix;
-                for (Size i = 0; i < rows; i++)
-                    add_to(columns, at(pair, row->start + top + i, column), factor, at(product, i, 0));
-            }
-        }
+    for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
 }
 
 static void merge_blocks(Work work, Gate *g) {
+    Size largest = 1;
+    for (Size i = 0; i < g->plan.strip_count; i++) largest = MAX(largest, g->plan.strips[i].size);
+    g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
     g->left_reals = as_reals(&work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     g->matrix_reals = as_reals(&work, g->matrix, false, 32);
@@ -94,23 +112,14 @@ static double merge(Work *work, Gate *g) {
         Split *s = &g->parts[k].split;
         *s = (Split){take_matrix(work, c.rows, c.columns), take_doubles(work, c.rows)};
         s->likely_rank = g->left.right * c.columns / (2 * g->right.right);
-        clear(c.rows * s->matrix.down, s->matrix.first);
     }
-    Size tallest = 1, widest = 1;
-    for (Size i = plan->row_strip_count; i < plan->strip_count; i++)
-        widest = MAX(widest, plan->strips[i].size);
     const double *schmidt = g->left.schmidt;
-    for (Size i = 0; i < plan->row_strip_count; schmidt += i % 2 * plan->strips[i].size, i++) {
-        const Strip *strip = plan->strips + i;
-        tallest = MAX(tallest, strip->size);
-        for (Size a = 0; strip->component && a < strip->size; a++)
-            split_of(g, strip)->row_weights[strip->start + a] = g->matrix ? schmidt[a] * schmidt[a] : 1;
-    }
-    g->tiles_down = DIVIDE_UP(tallest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(widest, MERGE_COLUMNS);
-    if (g->matrix)
-        merge_blocks(*work, g);
-    else
-        *g->parts->split.matrix.first.re = 1;
+    for (Size i = 0; i < plan->row_strip_count; schmidt += i % 2 * plan->strips[i].size, i++)
+        for (Size a = 0; plan->strips[i].component && a < plan->strips[i].size; a++)
+            split_of(g, plan->strips + i)->row_weights[plan->strips[i].start + a] =
+                g->matrix ? schmidt[a] * schmidt[a] : 1;
+    merge_blocks(*work, g);
+    if (!g->matrix) *g->parts->split.matrix.first.re = 1;
 
     double weight = 0;
     for (Size k = 0; k < plan->count; k++) {
@@ -236,7 +245,8 @@ static Route try_route(Work work, Gate *g) {
     if (!isfinite(weight) || (out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
     for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
         Component c = g->plan.components[k];
-        g->parts[k].room.next = take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
+        g->parts[k].room.next =
+            take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
         g->parts[k].room.end = work.next;
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
@@ -271,7 +281,7 @@ static Route run_route(Gate *g, Route route) {
     if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE)
         doubles += 2 * (g->left.entry_count + g->right.entry_count);
     Work work;
-    Size task_doubles = MAX(64 * side + 32768, 2 * MERGE_ROWS * (MERGE_COLUMNS + LANES));
+    Size task_doubles = MAX(64 * side + 32768, 8 * MIN(side, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads)) return OUT_OF_MEMORY;
     g->out.route = route, route = try_route(work, g);
     g->out.helper_cpu_s += end_work(work);
@@ -280,7 +290,6 @@ static Route run_route(Gate *g, Route route) {
 
 Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings) {
     Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
-    for (int i = 0; i < 16; i += 4) __builtin_prefetch(matrix + i);
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     const Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);

@@ -7,7 +7,7 @@
 
 #include "kernel.h"
 
-#define CLOCKS_PER_MISS 32 /* A vain try in single precision costs about a third of a gate. */
+#define CLOCKS_PER_MISS 32                 /* A vain try in single precision costs about a third of a gate. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 enum { TENSOR, SCHMIDT, LAYERS, BONDS, SLOTS, MATRICES, ARRAY_COUNT };
@@ -179,6 +179,9 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
                 continue;
             if (!share_a_bond(s->now.table, right->now.table) || step_field(s, SLOTS) >= DIM(MATRICES, 0))
                 return s;
+            Slot *next = MIN(right + 1, row + count - 1); /* Fetching a matrix would show in a tiny gate. */
+            for (int i = 0; i < 4; i++)
+                __builtin_prefetch(PyArray_GETPTR2(next->arrays[MATRICES], step_field(next, SLOTS), i));
             Outcome out = apply_next_gate(s, right, order);
             routes[out.route]++;
             if (out.route >= NO_ROUTE_PASSED) return s;
