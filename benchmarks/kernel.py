@@ -93,23 +93,29 @@ def gates(options):
 
 
 def compare_with_peers(options):
-    def seconds(peer, circuit, bond):
+    def outcome(peer, circuit, bond):
         command = [sys.executable, peers.__file__, peer, str(circuit), str(bond)]
         command += ["--cutoff", options.cutoff] if options.cutoff else []
         done = subprocess.run(command, capture_output=True)
-        return json.loads(done.stdout)["seconds"] if done.returncode == 0 else math.nan
+        return json.loads(done.stdout) if done.returncode == 0 else {"seconds": math.nan, "z": math.nan}
 
     def measure(bond):
         qubits, layers = (SIZES | LARGE_SIZES)[bond]
         layers = options.layers or layers
         times_s = {peer: [] for peer in ["bondchain", *options.peers]}
+        gaps = dict.fromkeys(times_s, 0.0)  # The most that a peer's <Z> differs from ours.
         for seed in np.random.default_rng().integers(2**31, size=options.repeats).tolist():
             circuit = workloads.write(options.folder / f"{bond}.qasm", options.workload, qubits, layers, seed)
-            for peer, times in times_s.items():
-                times.append(seconds(peer, circuit, bond))
+            outcomes = {peer: outcome(peer, circuit, bond) for peer in times_s}
+            for peer, found in outcomes.items():
+                times_s[peer].append(found["seconds"])
+                gaps[peer] = np.fmax(
+                    gaps[peer], abs(np.subtract(found["z"], outcomes["bondchain"]["z"])).max()
+                )
         ours, theirs = times_s["bondchain"], [times_s[peer] for peer in times_s if "bondchain" not in peer]
         gains = np.fmin.reduce(theirs) / ours  # Against the fastest on each circuit.
-        return bond, f"{qubits} × {layers}", *map(spread, times_s.values()), spread(gains)
+        cells = [spread(times_s[peer]) + (f", Z ± {gap:.0e}" if gap else "") for peer, gap in gaps.items()]
+        return bond, f"{qubits} × {layers}", *cells, spread(gains)
 
     heading("bond", "qubits × layers", "bondchain, s", *options.peers, "fastest peer / bondchain")
     with ThreadPoolExecutor(options.jobs) as pool:
