@@ -17,7 +17,7 @@ from bondchain.mps.request import Request
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.update import may_suit_single, stands_in_single, update
 from tests.mps.oracles import brickwork, program_of
-from tests.mps.pairs import bits, random_gate, sites_of, with_spectrum
+from tests.mps.pairs import bits, noise, random_gate, sites_of, with_spectrum
 from tests.mps.symmetries import charged_gate, start_bits, symmetric_brickwork
 from tests.mps.test_gate import SPECTRA
 
@@ -166,3 +166,13 @@ def test_a_converged_run_keeps_its_bits():
 def test_an_unknown_precision_is_refused():
     with pytest.raises(BadInput, match="precision cannot be"):
         run(4, "half")
+
+
+@pytest.mark.parametrize("shape", [(1, 1, 1), (7, 33, 18), (401, 300, 290)])
+def test_a_product_is_single_only_if_both_factors_are(shape):
+    rng = np.random.default_rng(0)
+    a, b = noise(rng, *shape[:2]).astype(np.complex64), noise(rng, *shape[1:]).astype(np.complex64)
+    exact, found = matmul(a, b.astype(complex)), matmul(a, b)
+    assert (exact.dtype, found.dtype) == (np.complex128, np.complex64)
+    assert np.allclose(found, exact, rtol=0, atol=1e-6 * shape[1])
+    assert np.array_equal(matmul(np.asfortranarray(a), np.asfortranarray(b), threads=3), found)

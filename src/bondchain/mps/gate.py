@@ -78,5 +78,8 @@ def _run(
 
 
 def matmul(a: Array, b: Array, threads: int = 1) -> Array:
-    """The product of two complex matrices. Its bits depend neither on `threads` nor on their strides."""
+    """The product of two complex matrices. Its bits depend neither on `threads` nor on their strides.
+
+    It is computed and returned in single precision if both are complex64, and else in double.
+    """
     return kernel.matmul(a, b, threads)

@@ -77,6 +77,15 @@ TWIN void multiply(Work work, Matrix c, int how, Matrix a, Matrix b); /* `c` mus
 TWIN void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights); /* The upper half of a†Wa. */
 TWIN void copy(Work work, Matrix to, Real factor, Matrix source);
 
+typedef struct {
+    void *data;
+    Size rows, columns, down_bytes, across_bytes;
+} Strided; /* A complex NumPy array. */
+
+/* c = a b. They return false if memory ran out. The second is the first as single.c compiles it. */
+bool matmul(Strided c, Strided a, Strided b, int threads);
+bool matmul_in_single(Strided c, Strided a, Strided b, int threads);
+
 /* ---- orthogonal.c ---- */
 
 /* Make rows start..stop orthonormal, and orthogonal to those before. With `values`, they are real

@@ -50,6 +50,8 @@ typedef struct {
 static Size route_counts[OUT_OF_MEMORY + 1];
 static PyObject *table_name, *data_name;
 
+INLINE bool is_single(PyObject *x) { return PyArray_Check(x) && PyArray_TYPE((void *)x) == NPY_COMPLEX64; }
+
 static bool read_site(Slot *s, PyObject *site, PyObject **arrays) {
     if (!PyTuple_Check(site) || PyTuple_GET_SIZE(site) != FIRST_TALLY + TALLY_COUNT)
         return PyErr_Format(PyExc_TypeError, "the kernel was built for other sites: run `make setup`");
@@ -88,8 +90,7 @@ static bool read_slot(Slot *s, PyObject *site, PyObject *page) {
                                                    given + BONDS, given + SLOTS, given + MATRICES))
         return false;
     given[TENSOR] = s->data;
-    s->now.is_single = PyArray_Check(s->data) && PyArray_TYPE((PyArrayObject *)s->data) == NPY_COMPLEX64;
-    if (s->now.is_single) types[TENSOR] = NPY_COMPLEX64;
+    if ((s->now.is_single = is_single(s->data))) types[TENSOR] = NPY_COMPLEX64;
     for (int i = 0; i < ARRAY_COUNT; i++)
         if (!(s->arrays[i] = (PyArrayObject *)PyArray_FROMANY(given[i], types[i], ranks[i], ranks[i],
                                                               NPY_ARRAY_IN_ARRAY)))
@@ -251,39 +252,32 @@ static PyObject *advance(PyObject *module, PyObject *arguments) {
     return result;
 }
 
-static Matrix view(PyArrayObject *array) {
-    Matrix m = interleaved(PyArray_DATA(array), PyArray_DIM(array, 0), PyArray_DIM(array, 1));
-    m.down = PyArray_STRIDE(array, 0) / (Size)sizeof(double),
-    m.across = PyArray_STRIDE(array, 1) / (Size)sizeof(double);
-    return m;
+static Strided strided(PyObject *object) {
+    PyArrayObject *x = (PyArrayObject *)object;
+    return (Strided){PyArray_DATA(x), PyArray_DIM(x, 0), PyArray_DIM(x, 1), PyArray_STRIDE(x, 0),
+                     PyArray_STRIDE(x, 1)};
 }
 
-static PyObject *product(Matrix a, Matrix b, int threads) {
+static PyObject *product(Strided a, Strided b, int type, int threads) {
     if (a.columns != b.rows)
         return PyErr_Format(PyExc_ValueError, "cannot multiply %zd columns by %zd rows", a.columns, b.rows);
-    PyObject *result = PyArray_ZEROS(2, ((npy_intp[]){a.rows, b.columns}), NPY_COMPLEX128, 0);
+    PyObject *result = PyArray_ZEROS(2, ((npy_intp[]){a.rows, b.columns}), type, 0);
     if (!result || !a.rows || !b.rows || !b.columns) return result;
-    Work work;
     bool has_room;
     Py_BEGIN_ALLOW_THREADS
-    threads = MIN(threads, 1 + a.rows * b.rows * b.columns / (1 << 22));
-    if ((has_room = begin_work(&work, 2 * a.rows * (b.columns + 2 * LANES), 0, threads))) {
-        Matrix c = take_matrix(&work, a.rows, b.columns);
-        multiply(work, c, SET, a, b);
-        copy(work, view((PyArrayObject *)result), 1, c);
-        end_work(work);
-    }
+    has_room = (type == NPY_COMPLEX64 ? matmul_in_single : matmul)(strided(result), a, b, threads);
     Py_END_ALLOW_THREADS
     return has_room ? result : (Py_DECREF(result), PyErr_NoMemory());
 }
 
-static PyObject *matmul(PyObject *module, PyObject *arguments) {
+static PyObject *multiply_arrays(PyObject *module, PyObject *arguments) {
     PyObject *a, *b, *result = NULL;
     int threads;
     if (!PyArg_ParseTuple(arguments, "OOi", &a, &b, &threads)) return NULL;
-    a = PyArray_FROMANY(a, NPY_COMPLEX128, 2, 2, NPY_ARRAY_ALIGNED);
-    b = a ? PyArray_FROMANY(b, NPY_COMPLEX128, 2, 2, NPY_ARRAY_ALIGNED) : NULL;
-    if (b) result = product(view((PyArrayObject *)a), view((PyArrayObject *)b), threads);
+    int type = is_single(a) && is_single(b) ? NPY_COMPLEX64 : NPY_COMPLEX128;
+    a = PyArray_FROMANY(a, type, 2, 2, NPY_ARRAY_ALIGNED);
+    b = a ? PyArray_FROMANY(b, type, 2, 2, NPY_ARRAY_ALIGNED) : NULL;
+    if (b) result = product(strided(a), strided(b), type, threads);
     Py_XDECREF(a);
     Py_XDECREF(b);
     return result;
@@ -316,7 +310,7 @@ static PyObject *source_digest(PyObject *module, PyObject *unused) {
 
 static PyMethodDef methods[] = {
     {"advance", advance, METH_VARARGS},
-    {"matmul", matmul, METH_VARARGS},
+    {"matmul", multiply_arrays, METH_VARARGS},
     {"use_lapack", use_lapack, METH_VARARGS},
     {"count_routes", count_routes, METH_NOARGS},
     {"builds", builds, METH_NOARGS},

@@ -6,6 +6,7 @@
  */
 #define IS_SINGLE 1
 #define apply_gate apply_gate_in_single
+#define matmul matmul_in_single
 
 #include "band.c"
 #include "gate.c"
