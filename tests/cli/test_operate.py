@@ -42,7 +42,8 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         assert "already done" in say("cancel", run, code=2)
 
         say("machine", "drain", "m1", "--dir", folder)
-        assert "draining" in say("machine", "list")
+        states = dict(row.split()[:2] for row in say("machine", "list").splitlines())
+        assert states["m1"] in ("draining", "drained")  # Its few small files may have been moved already.
         assert "not gone" in say("machine", "gone", "m1", "--dir", folder, code=2)
         assert "no machine m9" in say("machine", "drain", "m9", "--dir", folder, code=2)
         say("machine", "serve", "m1", "--dir", folder)
