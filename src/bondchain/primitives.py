@@ -15,6 +15,7 @@ from itertools import islice
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from qiskit.primitives import (
     BaseEstimatorV2,
     BasePrimitiveJob,
@@ -55,6 +56,7 @@ class _Primitive:
         cutoff: float = 1e-14,
         precision: str = "auto",
         error_bars: bool = False,
+        exact_readout: bool = False,
         nodes: int | None = None,
         threads: int | None = None,
         server: str | None = None,
@@ -65,9 +67,11 @@ class _Primitive:
         self._caps, self._error_bars = bond_caps(max_bond), error_bars
         self._truncation = Truncation(max(self._caps, default=0), float(cutoff), str(precision))
         check_truncation(self._truncation)
+        self._exact_readout = bool(exact_readout)
         self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress
 
     def _job(self, circuit: Any, request: Request) -> Job:
+        request = replace(request, exact_readout=self._exact_readout)
         return Job(circuit, self._truncation, request, warn_of_layout=False)
 
     def _start(self, tasks: Sequence[Task]) -> "PrimitiveJob":

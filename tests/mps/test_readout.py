@@ -14,9 +14,10 @@ from bondchain.errors import BadInput
 from bondchain.mps import readout
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import string_strands
-from bondchain.mps.readout import Point, Reader, Request, read
+from bondchain.mps.readout import Piece, Point, Reader, Request, read
 from bondchain.mps.reference import run_reference
 from bondchain.mps.site import zero_site
+from bondchain.mps.steps import Kind
 from bondchain.mps.tensor import BlockTensor
 from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values
 from tests.mps.pairs import dense_site
@@ -166,6 +167,13 @@ def moved(array, rng):
     return np.frombuffer(bytes(offset) + array.tobytes(), array.dtype, offset=offset).reshape(array.shape)
 
 
+def sent(piece, rng):
+    """The piece as it arrives over a link."""
+    arrays = []
+    encoded = msgspec.msgpack.encode(piece, enc_hook=lambda array: arrays.append(array) or len(arrays) - 1)
+    return msgspec.msgpack.decode(encoded, type=Piece, dec_hook=lambda _, at: moved(arrays[at], rng))
+
+
 def read_in_any_order(reader, layer, sites, seed, watch=lambda pieces: None):
     rng, waiting = random.Random(seed), defaultdict(list)
     arriving = [piece for site in sites for piece in reader.begin(layer, site)]
@@ -173,7 +181,7 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda pieces: None):
         piece = arriving.pop(rng.randrange(len(arriving)))
         key = piece.layer, piece.site, piece.step
         assert piece.layer == layer and 0 <= piece.site < len(sites)
-        waiting[key].append(replace(piece, arrays=tuple(moved(array, rng) for array in piece.arrays)))
+        waiting[key].append(sent(piece, rng))
         if len(waiting[key]) == reader.input_count(*key):
             watch(waiting[key])
             assert reader.cost_s(waiting[key]) > 0
@@ -226,7 +234,9 @@ def test_long_lanes_take_turns_when_memory_is_short(monkeypatch):
     def watch(pieces):
         nonlocal most
         index, step = pieces[0].site, pieces[0].step
-        if "lane" in step and index < 60:  # Lanes that begin here are long, and all end at the last site.
+        if (
+            step.kind == Kind.LANE and index < 60
+        ):  # Lanes that begin here are long, and all end at the last site.
             under_way.add(step)
         elif index == 99:
             under_way.discard(step)

@@ -151,3 +151,16 @@ def test_any_chain_gets_a_layout_on_any_crew(balance: bool, site_count: int, dep
             driver.run(chain(site_count, 4, layer, horizon=horizon), for_s=0.5)
             assert len(driver.reasons) == 1
             assert driver.balancer.useful_threads(chain(site_count, 4, layer)) >= 1
+
+
+@pytest.mark.parametrize("layers_left", [0, 1])
+def test_the_last_reading_is_neither_gathered_nor_moved(layers_left: int) -> None:
+    driver = Driver(brickwork(376, 400), crew(8))
+    sizes, ending = driver.run(chain(376, 256)), chain(376, 256, layer=400)
+    ending.layers[100:102] -= layers_left
+    assert driver.run(ending, for_s=20) == sizes and len(driver.reasons) == 1
+    assert driver.balancer.useful_threads(ending) >= 8
+
+    del driver.workers[3]
+    sizes = driver.run(ending, for_s=20)
+    assert len(sizes) == 7 and max(sizes.values()) < 60 and len(driver.reasons) == 2

@@ -187,3 +187,15 @@ def test_a_run_that_needs_the_memory_of_every_node_gets_a_turn_with_all() -> Non
     lab.submit("large", "bob", isolation=Isolation(least_threads=4))
     assert lab.tick() == {"large": {"n0", "n1", "n2", "n3"}}
     assert "usual" in lab.tick(TURN_S + 1)
+
+
+def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
+    lab, rng = Lab(8, threads=2), np.random.default_rng(1)
+    lab.submit("large", "bob", 16)
+    nodes = lab.tick()["large"]
+    lab.claims["large"] = replace(lab.claims["large"], useful_threads=1, is_reading=True)
+    for tick in range(100):
+        lab.submit(f"small {tick}", f"owner {tick % 5}", int(rng.choice([1, 2, 4, 6])))
+        lab.claims.pop(f"small {tick - 3}", None)
+        grants = lab.tick()
+        assert grants["large"] == nodes and grants[f"small {tick}"]

@@ -8,6 +8,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from bondchain.mps.gate import advance, single_threaded
+from bondchain.mps.steps import Purpose
 from bondchain.protocol.balancer import Balancer, Move
 from bondchain.protocol.files import folder_of
 from bondchain.protocol.layout import Layout, Range
@@ -16,7 +17,7 @@ from tests.simulation.cluster import Cluster, Shape
 from tests.simulation.faults import GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
 from tests.simulation.people import Researcher
-from tests.simulation.workloads import draw_symmetric_workload, draw_workload
+from tests.simulation.workloads import draw_symmetric_workload, draw_workload, draw_workload_for_stretches
 from tests.simulation.world import Breach, World, require
 
 KEPT_RUNS_EVERY = 20  # One gentle seed in so many has thousands of files, which takes some seconds.
@@ -39,10 +40,20 @@ KNOBS = {
 
 
 SYMMETRIC_FROM = 10**6  # Seeds from here on run circuits whose sites are in blocks.
+STRETCHES_FROM = 10**8  # From here on, even short chains are read in many stretches, and by blocks:
+SHORT_STRETCHES = {
+    "sweep.STRETCH_SITES": 2,
+    "sweep.FEWEST_STRETCHES": 1,
+    "sweep.MOST_WAVES": 3,
+    "readout.LEAST_GUESSED_BOND": {Purpose.FINAL: 1, Purpose.SERIES: 2},
+    "environment.SMALLEST_SECTORS": 1,
+}
 
 
 def node_count_of(seed):
     """Most seeds draw a small cluster. These have a large one."""
+    if seed >= STRETCHES_FROM:
+        return None
     return 1000 if seed % 25_000 == 1000 else 96 if seed % 500 == 96 else None
 
 
@@ -50,6 +61,7 @@ def simulate(seed, trace=None):
     """Raises Breach, or whatever the code under test raises. Returns a tally of what happened."""
     world, node_count = World(seed, trace), node_count_of(seed)
     draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
+    draw = draw_workload_for_stretches if seed >= STRETCHES_FROM else draw
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
     shape.rack_count = (0, 0, 1, 2, 2, 3, 4)[seed % 7]
@@ -57,7 +69,7 @@ def simulate(seed, trace=None):
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {knobs}, forced moves a second: {moves_per_s}")
 
-    with substitutes(world, knobs, moves_per_s):
+    with substitutes(world, knobs, moves_per_s, SHORT_STRETCHES if seed >= STRETCHES_FROM else None):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         faults, trouble_s = Faults(cluster), world.between(8, 30)
@@ -90,7 +102,7 @@ def finish(cluster, all_are_content):
 
 
 @contextmanager
-def substitutes(world, knobs=None, moves_per_s=None):
+def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
     """The only changes to the code under test: its chance and its timings come from the seed."""
     is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
 
@@ -110,6 +122,7 @@ def substitutes(world, knobs=None, moves_per_s=None):
         "protocol.keeper.SCRUB_EVERY_S": 5.0,
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
     }
+    changes |= {f"mps.{name}": value for name, value in (readout_knobs or {}).items()}
     if moves_per_s:
         changes["protocol.conductor.Balancer"] = partial(RestlessBalancer, world, moves_per_s)
     with ExitStack() as stack, single_threaded():

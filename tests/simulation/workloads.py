@@ -139,6 +139,12 @@ def draw_symmetric_workload(number):
     return Workload(qubit_count, places, request, random.choice([2, 4, 8, 16]), number, start, cuts, symmetry)
 
 
+@cache
+def draw_workload_for_stretches(number):
+    """Either kind, with a reference of its own, because short stretches give other bits."""
+    return (draw_workload, draw_symmetric_workload)[number % 2].__wrapped__(number)
+
+
 def _program(qubit_count, places, seed, symmetry):
     rng, numbers = np.random.default_rng(seed), np.arange(len(places)) % 7
     matrices = np.linalg.qr(rng.normal(size=(7, 4, 4, 2)) @ [1, 1j]).Q

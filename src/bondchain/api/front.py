@@ -46,6 +46,7 @@ def run(
     at_barriers: bool = False,
     on_series: Callable[[Series], object] | None = None,
     stop_below_fidelity: float | None = None,
+    exact_readout: bool = False,
     start_bits: str = "",
     start_state: PathLike | None = None,
     save_state: PathLike | None = None,
@@ -83,6 +84,8 @@ def run(
         at_barriers: The same, at each of the circuit's barriers.
         on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
         stop_below_fidelity: End the run and read the state once the pessimistic fidelity is seen below this.
+        exact_readout: Sweep the whole chain in turn. By default its stretches are read at once, to far
+            within the truncation error: see `Result.readout_mismatch`.
         start_bits: Start from this bit string, rather than from all zeros.
         start_state: Start from a folder that `save_state` wrote.
         save_state: Write the final state to this new folder.
@@ -111,6 +114,7 @@ def run(
         at_barriers=bool(at_barriers),
         stop_below_fidelity=None if stop_below_fidelity is None else float(stop_below_fidelity),
         start_bits=str(start_bits),
+        exact_readout=bool(exact_readout),
     )
     if on_series and not request.wants_series:
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")

@@ -65,6 +65,7 @@ def _totals(result: Result) -> list[str]:
         "truncation error": f"{result.truncation_error: .3e}",
         "fidelity estimate": f"{result.fidelity_estimate: .6g}",
         "pessimistic fidelity": f" {format_fidelity(result.log_fidelity_pessimistic)}",
+        **({"readout mismatch": f"{result.readout_mismatch: .1e}"} if result.readout_mismatch else {}),
         "largest bond": f" {max(result.bond_dimensions, default=1)}",
         "gates": f" {result.gate_count:,}, with {result.swap_count:,} swaps for routing",
         "state digest": f" {result.state_digest}",

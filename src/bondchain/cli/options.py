@@ -70,6 +70,14 @@ def make_jobs(
         int, _read(help="Draw so many samples at the end, and count the circuit's outcomes.")
     ] = 0,
     seed: Annotated[int | None, _read(help="For the samples. Default: a new one, which is reported.")] = None,
+    exact_readout: Annotated[
+        bool,
+        _read(
+            "--exact-readout",
+            help="Sweep the whole chain. By default, stretches are read at once, to far within the "
+            "truncation error.",
+        ),
+    ] = False,
     start_bits: Annotated[str, _when(help="Start from this bit string, qubit 0 first.")] = "",
     start_state: Annotated[Path | None, _when(help="Start from the state saved in this folder.")] = None,
     every_layers: Annotated[int | None, _when(help="Read a time series, every so many layers.")] = None,
@@ -96,6 +104,7 @@ def make_jobs(
         at_barriers=at_barriers,
         stop_below_fidelity=stop_below_fidelity,
         start_bits=start_bits,
+        exact_readout=exact_readout,
     )
     return rungs(
         Job(circuit, Truncation(max(caps), cutoff, precision), request, start_state), caps, error_bars

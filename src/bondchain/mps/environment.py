@@ -1,4 +1,4 @@
-"""Environments: all of <psi|psi> on one side of a bond, as a matrix.
+"""Environments: all of <psi|psi> on one side of a bond, as a matrix in blocks.
 
 Truncation leaves the chain only roughly canonical, so nothing here assumes that an environment is diagonal.
 
@@ -8,51 +8,177 @@ Truncation leaves the chain only roughly canonical, so nothing here assumes that
 
 Each crosses a site in two products. What lies between the two, a *half*, has a site's shape, and the inner
 product of a left half with a right half is <psi|psi>. So local observables need no further products.
+
+Sites, halves and environments are all dictionaries of blocks, keyed by sectors (tensor.py). A block that is
+absent is zero. With a symmetry an environment has blocks only on its diagonal, but nothing relies on that:
+a Pauli X inside it moves them off the diagonal, and so does a gate that broke the symmetry.
 """
 
 import math
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from bondchain.mps.gate import matmul, single_threaded
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array, BlockTensor, Place, sector_slices
+
+Environment = dict[tuple[int, int], Array]  # By the sectors of its rows and its columns.
+Half = dict[Place, Array]
 
 # Environments have trace 1 and rounding errors near 1e-16. Dividing by less than this would magnify those.
 LEAST_WEIGHT = 1e-12
+SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's overhead outweighs their gain.
 
 
-def left_half(left: Array, tensor: Array, threads: int) -> Array:
-    """Rows of vectors or an environment, times a site."""
-    a, _, b = tensor.shape
-    return matmul(left, tensor.reshape(a, 2 * b), threads).reshape(-1, 2, b)  # bra s b
+class SiteBlocks(NamedTuple):
+    """A site's tensor, in the sectors that the readout uses."""
+
+    left_sizes: tuple[int, ...]
+    right_sizes: tuple[int, ...]
+    blocks: Half
+
+    @classmethod
+    def of(cls, tensor: BlockTensor) -> "SiteBlocks":
+        pattern = tensor.pattern
+        left, right = sectors(pattern.left_sizes), sectors(pattern.right_sizes)
+        if len(left) == len(right) == 1:
+            whole = tensor.data.reshape(tensor.shape) if tensor.fill == 1 else tensor.dense()
+            return cls(left, right, {(0, 0, 0): whole[:, 0], (0, 1, 0): whole[:, 1]})
+        if (left, right) == pattern[:2]:
+            return cls(left, right, {(a, s, b): matrix for a, s, b, matrix in tensor.blocks()})
+        whole, rows, columns = tensor.dense(), sector_slices(left), sector_slices(right)
+        places = np.ndindex(len(left), 2, len(right))
+        blocks = {(a, s, b): whole[rows[a], s, columns[b]] for a, s, b in places}
+        return cls(left, right, {place: block for place, block in blocks.items() if block.any()})
 
 
-def right_half(tensor: Array, right: Array, threads: int) -> Array:
-    a, _, b = tensor.shape
-    return matmul(tensor.reshape(2 * a, b), right, threads).reshape(a, 2, b)  # a s bra
+def sectors(sizes: tuple[int, ...]) -> tuple[int, ...]:
+    """The sizes of the sectors in which a bond is read. Both sites on the bond come to the same."""
+    return sizes if sum(sizes) >= SMALLEST_SECTORS * len(sizes) else (sum(sizes),)
 
 
-def close_left(half: Array, tensor: Array, threads: int) -> Array:
+def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
+    """The environment with this diagonal, rescaled to trace 1."""
+    parts = enumerate(sector_slices(sizes))
+    environment = {(sector, sector): np.diag(weights[part].astype(complex)) for sector, part in parts}
+    rescale(environment)
+    return environment
+
+
+def left_half(left: Environment, site: Half, threads: int) -> Half:
+    """Its blocks are keyed (bra, qubit, ket)."""
+    by_ket = defaultdict(list)
+    for (bra, ket), block in left.items():
+        by_ket[ket].append((bra, block))
+    half: Half = {}
+    for (a, s, b), matrix in site.items():
+        for bra, block in by_ket[a]:
+            _add(half, (bra, s, b), matmul(block, matrix, threads))
+    return half
+
+
+def right_half(site: Half, right: Environment, threads: int) -> Half:
+    """Its blocks are keyed (ket, qubit, bra)."""
+    by_ket = defaultdict(list)
+    for (ket, bra), block in right.items():
+        by_ket[ket].append((bra, block))
+    half: Half = {}
+    for (a, s, b), matrix in site.items():
+        for bra, block in by_ket[b]:
+            _add(half, (a, s, bra), matmul(matrix, block, threads))
+    return half
+
+
+def close_left(half: Half, site: Half, threads: int) -> Environment:
     """The environment on the site's right bond, not yet rescaled."""
-    a, _, b = tensor.shape
-    return matmul(tensor.reshape(2 * a, b).conj().T, half.reshape(2 * a, b), threads)
+    by_row = defaultdict(list)
+    for (bra, s, ket), block in half.items():
+        by_row[bra, s].append((ket, block))
+    left: Environment = {}
+    for (a, s, b), matrix in site.items():
+        adjoint = matrix.conj().T
+        for ket, block in by_row[a, s]:
+            _add(left, (b, ket), matmul(adjoint, block, threads))
+    return _without_zeros(left)
 
 
-def close_right(half: Array, tensor: Array, threads: int) -> Array:
+def close_right(half: Half, site: Half, threads: int) -> Environment:
     """The environment on the site's left bond, not yet rescaled."""
-    a, _, b = tensor.shape
-    return matmul(half.reshape(a, 2 * b), tensor.reshape(a, 2 * b).conj().T, threads)
+    by_column = defaultdict(list)
+    for (ket, s, bra), block in half.items():
+        by_column[s, bra].append((ket, block))
+    right: Environment = {}
+    for (a, s, b), matrix in site.items():
+        adjoint = matrix.conj().T
+        for ket, block in by_column[s, b]:
+            _add(right, (ket, a), matmul(block, adjoint, threads))
+    return _without_zeros(right)
+
+
+def _add(blocks: Half | Environment, key: tuple[int, ...], fresh: Array) -> None:
+    """`fresh` must be the caller's own: it may be written to later."""
+    total = blocks.setdefault(key, fresh)  # type: ignore[arg-type]
+    if total is not fresh:
+        total += fresh
+
+
+def _without_zeros(environment: Environment) -> Environment:
+    """A bond that is read as one sector hands on blocks of zeros, which would spread along the chain."""
+    return {key: block for key, block in environment.items() if key[0] == key[1] or block.any()}
+
+
+def on_qubit(operator: Array, half: Half) -> Half:
+    """A 2x2 matrix on the physical leg of a site or a half.
+
+    Each factor is real or imaginary, because NumPy rounds a full complex product differently on some CPUs.
+    """
+    result: Half = {}
+    columns = operator.T.tolist()
+    for (a, s, b), block in half.items():
+        for qubit, entry in enumerate(columns[s]):
+            for factor in filter(None, (entry.real, entry.imag * 1j)):
+                _add(result, (a, qubit, b), block * factor)
+    return result
+
+
+def pauli_traces(left: Half, right: Half, letters: str) -> dict[str, float]:
+    """Join two halves with a Pauli matrix between them: for I and Z, and for X and Y if they are named."""
+    weights, traces = [0.0, 0.0], {"X": 0.0, "Y": 0.0}
+    for (a, s, b), block in left.items():
+        if (a, s, b) in right:
+            weights[s] += overlap(block, right[a, s, b])
+        if (flipped := right.get((a, 1 - s, b))) is not None:
+            if "X" in letters:
+                traces["X"] += overlap(block, flipped)
+            if "Y" in letters:
+                traces["Y"] += overlap(block * (-1j if s else 1j), flipped)
+    return traces | {"I": weights[0] + weights[1], "Z": weights[0] - weights[1]}
 
 
 def overlap(left: Array, right: Array) -> float:
-    """Join a left half to a right half."""
-    return float(np.einsum("k,k->", left.ravel().view(float), right.ravel().view(float)))
+    """The real part of the inner product of two blocks, summed in double precision."""
+    return float(np.einsum("k,k->", tidy(left).ravel().view(float), tidy(right).ravel().view(float)))
 
 
-def rescaled(environment: Array) -> tuple[Array, float]:
-    """The environment with trace 1, and the factor that made it so."""
-    factor = inverse(environment.trace().real)
-    return environment * factor, factor
+def tidy(array: Array) -> Array:
+    """In complex128. NumPy takes other paths, with other rounding, through strided or unaligned arrays."""
+    array = np.ascontiguousarray(array, complex)
+    return array if array.flags.aligned else array.copy()
+
+
+def rescale(environment: Environment) -> float:
+    """Give the environment trace 1, in place. Returns the factor that did it."""
+    factor = inverse(_trace(environment))
+    for block in environment.values():
+        block *= factor
+    return factor
+
+
+def _trace(environment: Environment) -> float:
+    diagonals = (block.diagonal().real for (row, column), block in environment.items() if row == column)
+    return math.fsum(math.fsum(each.tolist()) for each in diagonals)
 
 
 def inverse(weight: float) -> float:
@@ -60,14 +186,46 @@ def inverse(weight: float) -> float:
     return 1 / float(weight) if weight > LEAST_WEIGHT else 0.0
 
 
-def schmidt_values(left: Array, right: Array) -> Array:
+def weighted(environment: Environment, schmidt: Array, sizes: Sequence[int]) -> Environment:
+    """A right environment with each of the bond's states weighted by its Schmidt value. It has trace 1."""
+    values = [schmidt[part] for part in sector_slices(sizes)]
+    result = {(a, b): block * np.outer(values[a], values[b]) for (a, b), block in environment.items()}
+    trace = _trace(result)
+    return {key: block * (1 / trace) for key, block in result.items()} if trace > 0 else result
+
+
+def distance(first: Environment, second: Environment) -> float:
+    """The Frobenius norm of their difference, over that of the larger of them."""
+    keys = sorted(first.keys() | second.keys())
+    difference = _squared_norm(first.get(key, 0) - second.get(key, 0) for key in keys)  # type: ignore[misc]
+    size = max(_squared_norm(first.values()), _squared_norm(second.values()))
+    return math.sqrt(difference / size) if size else 0.0
+
+
+def _squared_norm(blocks: Iterable[Array]) -> float:
+    return math.fsum(overlap(block, block) for block in map(tidy, blocks))
+
+
+def schmidt_values(left: Environment, right: Environment, sizes: Sequence[int]) -> Array:
     """The true Schmidt values of a bond, descending and normalised, from its two environments.
 
     Their squares are the eigenvalues of left @ right, but going through the factors keeps the small ones.
     """
+    if all(row == column for row, column in (*left, *right)):
+        problems = [(tidy(left[key]), tidy(right[key])) for key in left if key in right]
+    else:
+        problems = [(_dense(left, sizes), _dense(right, sizes))]
     with single_threaded():
-        values = np.linalg.svd(_factor(left).conj().T @ _factor(right), compute_uv=False)
+        found = [np.linalg.svd(_factor(a).conj().T @ _factor(b), compute_uv=False) for a, b in problems]
+    values = -np.sort(-np.concatenate([*found, np.zeros(sum(sizes) - sum(map(len, found)))]))
     return np.asarray(values * np.sqrt(inverse(np.sum(values**2))))
+
+
+def _dense(environment: Environment, sizes: Sequence[int]) -> Array:
+    matrix, parts = np.zeros((sum(sizes), sum(sizes)), complex), sector_slices(sizes)
+    for (row, column), block in environment.items():
+        matrix[parts[row], parts[column]] = block
+    return matrix
 
 
 def entropy_bits(schmidt: Array) -> float:
@@ -85,12 +243,20 @@ def _factor(environment: Array) -> Array:
         return np.asarray(vectors * np.sqrt(np.where(weights > 1e-15 * weights[-1], weights, 0)))
 
 
-def crossing_bytes(tensor: Array, rightwards: bool) -> int:
-    """The memory to carry an environment over a site: the half, the site's copies, and the result twice."""
-    far_bond = tensor.shape[2 if rightwards else 0]
-    return int(3 * tensor.nbytes + 2 * tensor.itemsize * far_bond**2)
+def size_bytes(blocks: Half | Environment | None) -> int:
+    return sum([block.nbytes for block in blocks.values()]) if blocks else 0
 
 
-def product_cost_s(rows: int, tensor: Array) -> float:
+def dense_bytes(tensor: BlockTensor) -> int:
+    """The size of a half that has all its blocks. A Pauli X, or a broken symmetry elsewhere, can fill one."""
+    return 32 * tensor.shape[0] * tensor.shape[2]
+
+
+def crossing_bytes(tensor: BlockTensor, rightwards: bool) -> int:
+    """The most memory to carry an environment over a site: the half, copies of blocks, the result twice."""
+    return 3 * dense_bytes(tensor) + 32 * tensor.shape[2 if rightwards else 0] ** 2
+
+
+def product_cost_s(rows: int, tensor: BlockTensor) -> float:
     """A model of the time that a typical core takes to multiply this many rows by a site."""
-    return 5e-6 + 2e-10 * rows * tensor.size
+    return 1e-5 + 2e-10 * rows * tensor.fill * tensor.data.size

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from bondchain.mps.environment import close_left, left_half, rescaled
+from bondchain.mps.environment import SiteBlocks, close_left, left_half, rescale
 from bondchain.mps.site import Array
 from bondchain.mps.state import load_state
 
@@ -32,9 +32,9 @@ def to_tenpy(folder: Path | str) -> Any:
 
 def _normalised_tensors(folder: Path) -> list[Array]:
     """Truncation lets the norm drift. Mend it site by site, as the whole may not fit in a float."""
-    left, tensors = np.ones((1, 1), complex), []
+    left, tensors = {(0, 0): np.ones((1, 1), complex)}, []
     for site in load_state(folder):
-        tensor = site.tensor.dense()
-        left, factor = rescaled(close_left(left_half(left, tensor, 1), tensor, 1))
-        tensors.append(tensor * np.sqrt(factor))
+        blocks = SiteBlocks.of(site.tensor).blocks
+        left = close_left(left_half(left, blocks, 1), blocks, 1)
+        tensors.append(site.tensor.dense() * np.sqrt(rescale(left)))
     return tensors

@@ -63,7 +63,7 @@ def _test_libraries() -> Iterator[Array]:
     wide, tall = noise(40, 600), noise(600, 40)
     yield from (blas.zgemm(1, wide, tall), wide @ tall, np.linalg.svd(tall, compute_uv=False))
     left, right = wide @ wide.conj().T, tall.conj().T @ tall
-    yield environment.schmidt_values(left, right)
+    yield environment.schmidt_values({(0, 0): left}, {(0, 0): right}, [len(left)])
     yield np.array(environment.overlap(wide, tall))
 
 

@@ -13,39 +13,48 @@ from typing import Protocol
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.environment import close_left, inverse, left_half, overlap, product_cost_s
+from bondchain.mps import environment
+from bondchain.mps.environment import Half, SiteBlocks, dense_bytes, on_qubit, pauli_traces, product_cost_s
+from bondchain.mps.gate import matmul
 from bondchain.mps.request import PauliString, Table
-from bondchain.mps.site import Array
+from bondchain.mps.steps import Cargo
+from bondchain.mps.tensor import Array, BlockTensor, sector_slices
 
 LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 LANE_AMPLITUDES = 256
 
-Cargo = tuple[Array, ...]  # What a lane carries. Empty before its first site.
+PAULIS = {"X": np.array([[0, 1], [1, 0]]), "Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
 
 
-class Frame(Struct, frozen=True):
-    """A site between its true environments."""
+class Setting(Struct, frozen=True):
+    """A site between its environments."""
 
     index: int
-    tensor: Array
-    left_half: Array
-    right_half: Array
+    site: SiteBlocks
+    left_half: Half
+    right_half: Half
     factor: float  # By which the left environment was rescaled after crossing this site.
+
+    def turned(self, basis: Array) -> "Setting":
+        """With a 2x2 unitary applied to the qubit. That leaves both environments as they are."""
+        site = self.site._replace(blocks=on_qubit(basis, self.site.blocks))
+        halves = on_qubit(basis, self.left_half), on_qubit(basis, self.right_half)
+        return Setting(self.index, site, *halves, self.factor)
 
 
 class Lane(Protocol):
     sites: range
 
-    def cross(self, frame: Frame, cargo: Cargo, threads: int) -> Cargo: ...
+    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo: ...
 
     def finish(self, cargo: Cargo) -> bytes:
         """What the lane has found, after its last site."""
 
-    def cost_s(self, index: int, tensor: Array) -> float: ...
+    def cost_s(self, index: int, tensor: BlockTensor) -> float: ...
 
     def cargo_bytes(self, bond: int) -> int: ...
 
-    def workspace_bytes(self, index: int, tensor: Array) -> int: ...
+    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int: ...
 
 
 class Strand(Struct, frozen=True):
@@ -65,6 +74,11 @@ class Strand(Struct, frozen=True):
     @property
     def last(self) -> int:
         return self.probe_sites[-1]
+
+    def probes_at(self, index: int) -> str:
+        return self.probe_letters[
+            bisect_left(self.probe_sites, index) : bisect_right(self.probe_sites, index)
+        ]
 
 
 def string_strands(strings: Iterable[PauliString]) -> list[tuple[Strand, list[PauliString]]]:
@@ -120,31 +134,35 @@ class PauliLane:
         self._strands = [(strand.first, strand.last, strand) for strand in strands]
         self.sites = range(min(s.first for s in strands), max(s.last for s in strands) + 1)
 
-    def cross(self, frame: Frame, cargo: Cargo, threads: int) -> Cargo:
-        found, *environments = cargo or (np.empty(0),)
-        arrived, leaving, values = iter(environments), [], []
+    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
+        (found,), arrived = cargo.arrays or (np.empty(0),), iter(cargo.environments)
+        index, blocks = here.index, here.site.blocks
+        bare_letters = "".join(
+            [strand.probes_at(index) for first, _, strand in self._strands if first == index]
+        )
+        bare = pauli_traces(here.left_half, here.right_half, bare_letters)  # With no letter to the left.
+        leaving, values = [], []
         for first, last, strand in self._strands:
-            if not first <= frame.index <= last:
+            if not first <= index <= last:
                 continue
-            half = (
-                frame.left_half if frame.index == first else left_half(next(arrived), frame.tensor, threads)
-            )
-            probes = slice(*(cut(strand.probe_sites, frame.index) for cut in (bisect_left, bisect_right)))
-            values += [overlap(_apply(p, half), frame.right_half) for p in strand.probe_letters[probes]]
-            if frame.index < last:
-                half = _apply(strand.letters.get(frame.index, "I"), half)
-                leaving.append(close_left(half, frame.tensor, threads) * frame.factor)
+            half = here.left_half if index == first else environment.left_half(next(arrived), blocks, threads)
+            if letters := strand.probes_at(index):
+                traces = bare if index == first else pauli_traces(half, here.right_half, letters)
+                values += [traces[letter] for letter in letters]
+            if index < last:
+                half = on_qubit(PAULIS[strand.letters[index]], half) if index in strand.letters else half
+                closed = environment.close_left(half, blocks, threads)
+                leaving.append({key: block * here.factor for key, block in closed.items()})
         if values:
-            norm = overlap(frame.left_half, frame.right_half)
-            factor = inverse(norm) or math.nan  # With no state there is no value: see `found_no_state`.
+            factor = environment.inverse(bare["I"]) or math.nan  # No state, no value: see `found_no_state`.
             found = np.concatenate([found, np.array(values) * factor])
-        return found, *leaving
+        return Cargo((found,), tuple(leaving))
 
     def finish(self, cargo: Cargo) -> bytes:
         """The values were found site by site. Give them strand by strand."""
         sites = np.concatenate([strand.probe_sites for _, _, strand in self._strands])
         values = np.empty(len(sites))
-        values[np.argsort(sites, kind="stable")] = np.clip(cargo[0], -1, 1)
+        values[np.argsort(sites, kind="stable")] = np.clip(cargo.arrays[0], -1, 1)
         return values.tobytes()
 
     def values(self, found: bytes) -> list[Array]:
@@ -156,17 +174,17 @@ class PauliLane:
     def found_no_state(found: bytes) -> bool:
         return bool(np.isnan(np.frombuffer(found)).any())
 
-    def cost_s(self, index: int, tensor: Array) -> float:
+    def cost_s(self, index: int, tensor: BlockTensor) -> float:
         products = sum((first < index <= last) + (first <= index < last) for first, last, _ in self._strands)
-        return (products + 0.2) * product_cost_s(len(tensor), tensor)
+        return (products + 0.2) * product_cost_s(tensor.shape[0], tensor)
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond**2 * len(self._strands)
 
-    def workspace_bytes(self, index: int, tensor: Array) -> int:
-        """A few halves, and an environment for each strand that goes on. One of them exists twice."""
+    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
+        """A few halves, and an environment for each strand that goes on. One of them exists thrice."""
         leaving = sum(first <= index < last for first, last, _ in self._strands)
-        return int(4 * tensor.nbytes + 16 * tensor.shape[2] ** 2 * (leaving + bool(leaving)))
+        return 4 * dense_bytes(tensor) + 16 * tensor.shape[2] ** 2 * (leaving + 2 * bool(leaving))
 
 
 def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
@@ -180,13 +198,19 @@ def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     return lanes
 
 
-_SIGNS = {"Y": np.array([[-1j], [1j]]), "Z": np.array([[1 + 0j], [-1]])}
+def _through(vectors: Array, site: SiteBlocks, blocks: Half, threads: int) -> Array:
+    """Rows of vectors times a site or its right half, as [row, qubit, bond].
 
-
-def _apply(letter: str, half: Array) -> Array:
-    """A Pauli matrix on the physical leg."""
-    flipped = half[:, ::-1] if letter in "XY" else half
-    return flipped * _SIGNS[letter] if letter in _SIGNS else flipped
+    With a symmetry each vector lies in one sector, so a block meets only the few rows that live there.
+    """
+    parts = [vectors[:, part] for part in sector_slices(site.left_sizes)]
+    rows = [np.flatnonzero(part.any(axis=1)) if len(parts) > 1 else slice(None) for part in parts]
+    parts = [part[live] for part, live in zip(parts, rows, strict=True)]
+    columns = sector_slices(site.right_sizes)
+    product = np.zeros((len(vectors), 2, sum(site.right_sizes)), complex)
+    for (a, qubit, b), block in blocks.items():
+        product[rows[a], qubit, columns[b]] += matmul(parts[a], block, threads)
+    return product
 
 
 class SampleLane:
@@ -195,35 +219,35 @@ class SampleLane:
     def __init__(self, site_count: int, shots: int, seed: int, batch: int) -> None:
         self.sites, self._shots, self._seed, self._batch = range(site_count), shots, seed, batch
 
-    def cross(self, frame: Frame, cargo: Cargo, threads: int) -> Cargo:
-        drawn, vectors = cargo or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
-        branches = left_half(vectors, frame.tensor, threads)  # shot s b
-        closed = left_half(vectors, frame.right_half, threads)
+    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
+        drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
+        branches = _through(vectors, here.site, here.site.blocks, threads)
+        closed = _through(vectors, here.site, here.right_half, threads)
         weights = np.maximum(np.einsum("ksb,ksb->ks", branches.view(float), closed.view(float)), 0)
-        chance = np.random.default_rng([frame.index, self._batch, self._seed]).random(self._shots)
+        chance = np.random.default_rng([here.index, self._batch, self._seed]).random(self._shots)
         ones = chance * (weights[:, 0] + weights[:, 1]) < weights[:, 1]
         taken = 2 * np.arange(self._shots) + ones
         vectors = branches.reshape(2 * self._shots, -1).take(taken, axis=0)
         _normalise_rows(vectors)
-        return np.concatenate([drawn, np.packbits(ones)]), vectors
+        return Cargo((np.concatenate([drawn, np.packbits(ones)]), vectors))
 
     def finish(self, cargo: Cargo) -> bytes:
-        return cargo[0].tobytes()
+        return cargo.arrays[0].tobytes()
 
     def samples(self, found: bytes, qubit_count: int) -> list[str]:
         packed = np.frombuffer(found, np.uint8).reshape(len(self.sites), -1)[:qubit_count]
         text = (np.unpackbits(packed, axis=1, count=self._shots).T + ord("0")).tobytes().decode()
         return [text[shot * qubit_count : (shot + 1) * qubit_count] for shot in range(self._shots)]
 
-    def cost_s(self, index: int, tensor: Array) -> float:
+    def cost_s(self, index: int, tensor: BlockTensor) -> float:
         return 5e-5 + 2.5 * product_cost_s(self._shots, tensor)
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond * self._shots
 
-    def workspace_bytes(self, index: int, tensor: Array) -> int:
+    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
         """Each shot is carried through both outcomes before one is drawn."""
-        return 6 * self.cargo_bytes(max(tensor.shape)) + int(tensor.nbytes)
+        return 6 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
@@ -256,17 +280,18 @@ class AmplitudeLane:
         text = "".join(bits.ljust(site_count, "0") for bits in strings)
         self._bits = np.frombuffer(text.encode(), np.uint8).reshape(-1, site_count) - ord("0")
 
-    def cross(self, frame: Frame, cargo: Cargo, threads: int) -> Cargo:
+    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
         count = len(self._strings)
-        logs, vectors = cargo or (np.zeros(count), np.ones((count, 1), complex))
-        vectors = left_half(vectors, frame.tensor, threads)[np.arange(count), self._bits[:, frame.index]]
-        lengths = _normalise_rows(vectors) * math.sqrt(frame.factor)  # The factors make up 1 / <psi|psi>.
+        logs, vectors = cargo.arrays or (np.zeros(count), np.ones((count, 1), complex))
+        branches = _through(vectors, here.site, here.site.blocks, threads)
+        vectors = branches[np.arange(count), self._bits[:, here.index]]
+        lengths = _normalise_rows(vectors) * math.sqrt(here.factor)  # The factors make up 1 / <psi|psi>.
         steps = [math.log(length) if length else -math.inf for length in lengths.tolist()]
-        return logs + np.array(steps), vectors
+        return Cargo((logs + np.array(steps), vectors))
 
     def finish(self, cargo: Cargo) -> bytes:
-        phases = [math.atan2(last.imag, last.real) for last in cargo[1][:, 0].tolist()]
-        return np.array([cargo[0], phases]).tobytes()
+        phases = [math.atan2(last.imag, last.real) for last in cargo.arrays[1][:, 0].tolist()]
+        return np.array([cargo.arrays[0], phases]).tobytes()
 
     def amplitudes(self, found: bytes) -> dict[str, Amplitude]:
         logs, phases = np.frombuffer(found).reshape(2, -1).tolist()
@@ -277,14 +302,14 @@ class AmplitudeLane:
             for bits, log, phase in zip(self._strings, logs, phases, strict=True)
         }
 
-    def cost_s(self, index: int, tensor: Array) -> float:
+    def cost_s(self, index: int, tensor: BlockTensor) -> float:
         return 2e-5 + 1.2 * product_cost_s(len(self._strings), tensor)
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond * len(self._strings)
 
-    def workspace_bytes(self, index: int, tensor: Array) -> int:
-        return 5 * self.cargo_bytes(max(tensor.shape))
+    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
+        return 5 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
 
 
 def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:

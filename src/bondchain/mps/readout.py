@@ -1,12 +1,10 @@
-"""Reading the state at one layer, as small steps that each live at one site.
+"""Reading the state at one layer, as small steps that each live at one site (steps.py).
 
-A *piece* is one input of one step. It rests with the owner of its site and moves when the cuts do, as sites
-do. A step runs once all of its pieces are there, uses them up, and makes pieces for other steps. The last
-step of a reading makes its *point*, and depends on all the others.
+The last step of a reading makes its *point*, and depends on all the others.
 
-    left     o--->o--->o--->o--->o--->o      The two environments: the only steps that must run in turn.
-    right    o<---o<---o<---o<---o<---o
-    lane     o--->o--->o    o--->o--->o      Pauli strings, amplitudes and samples (lanes.py).
+    left     o--->o--->o    o--->o--->o      The two environments, on all stretches at once (sweep.py).
+    right    o<---o<---o    o<---o<---o
+    lane     o--->o    o--->o--->o--->o      Pauli strings, amplitudes and samples (lanes.py).
     cut      o    o    o    o    o           Schmidt values.
     digest   o    o    o    o    o    o
     gather   o<------------------o           Findings climb a binomial tree to site 0.
@@ -19,40 +17,35 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from enum import IntEnum
+from operator import attrgetter
+from typing import Any
 
-import numpy as np
-from msgspec import Struct, msgpack
-from msgspec.structs import astuple, replace
+from msgspec import msgpack
+from msgspec.structs import replace
 
-from bondchain.mps import environment
+from bondchain.mps import environment, sweep
+from bondchain.mps.environment import SiteBlocks
 from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log, pessimistic_log_of
-from bondchain.mps.lanes import Frame
+from bondchain.mps.lanes import Setting
 from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Quantities, Request, parse_request, series_layers
 from bondchain.mps.site import Array, Site
-from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.steps import Cargo, Crossed, Findings, Held, Kind, Piece, Purpose, Step, Verdict, Wave
+from bondchain.mps.sweep import Shortcuts, Sweep
 
-__all__ = ["Piece", "Point", "Reader", "Request", "read"]
+__all__ = ["Piece", "Point", "Reader", "Request", "Step", "read"]
 
 SHORT_LANE_SITES = 32  # Lanes no longer than this cannot pile up, and so need not wait their turn.
 LONG_LANES_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
 FIDELITY_CHECK_LAYERS = 8
 PROBE_CHECKS = 16  # A run with probes has these instead, to say from which layer on it has not converged.
+# Guessing shortens the wait but adds arithmetic. Below these bonds the exact sweep is the better bargain:
+# it takes a fraction of a second, and the sweeps of a series follow one another behind the gates.
+LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
 
-
-class Piece(Struct, frozen=True, eq=False, gc=False):
-    layer: int
-    site: int
-    step: str
-    slot: int  # Tells the inputs of one step apart.
-    arrays: tuple[Array, ...] = ()
-    data: bytes = b""
-
-    @property
-    def nbytes(self) -> int:
-        return len(self.data) + sum(array.nbytes for array in self.arrays)
+_slot = attrgetter("slot")
 
 
 def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
@@ -68,7 +61,7 @@ def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
 class Reader:
     """The steps of every reading of one run. Immutable, so threads may share it.
 
-    Raises BadInput if the request does not suit the program. A step's name is its reading's, then its kind.
+    Raises BadInput if the request does not suit the program.
     """
 
     def __init__(self, program: Program, request: Request) -> None:
@@ -76,75 +69,79 @@ class Reader:
         quantities = parse_request(request, program.header)
         self._depth, self._threshold = program.depth, request.stop_below_fidelity
         self._series_layers = series_layers(request, program.header)
-        self._tree = _Tree(program.site_count, range(program.site_count))
-        self._readings = {"final": _Reading("final", program, quantities)}
+        self._tree = _Tree(Purpose.VERDICT, program.site_count, range(program.site_count))
+        wanted = {Purpose.FINAL: quantities}
         if self._series_layers:
-            self._readings["series"] = _Reading("series", program, replace(quantities, shots=0))
+            wanted[Purpose.SERIES] = replace(quantities, shots=0)
         if self._threshold is not None or request.probes:
-            self._readings["watch"] = _Reading("watch", program, Quantities())
+            wanted[Purpose.WATCH] = Quantities()
+        self._readings = {
+            purpose: _Reading(purpose, program, each, request.exact_readout)
+            for purpose, each in wanted.items()
+        }
         self.layers = reading_layers(request, program.header)
-        self.memory_factor = self._readings["final"].memory_factor  # A reading's size, over the state's.
+        self.memory_factor = self._readings[
+            Purpose.FINAL
+        ].memory_factor  # A reading's size, over the state's.
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
-        """The first pieces, from a site that has had exactly its gates below `layer`. Takes no time."""
+        """The first pieces, from a site that has had exactly its gates below `layer`. Takes little time."""
         if layer == self._depth or self._threshold is None:
-            return self._readings[self._planned_reading(layer)].begin(layer, site)
+            return self._readings[self._planned_purpose(layer)].begin(layer, site)
         finding = {site.index: msgpack.encode(pessimistic_log_of(site))}
-        return [
-            self._tree.report(layer, site.index, "verdict gather", finding),
-            _site_piece(layer, site, "verdict hold"),
-        ]
+        return [self._tree.report(layer, site.index, finding), Piece(layer, site.index, _HOLD, 0, Held(site))]
 
-    def input_count(self, layer: int, site: int, step: str) -> int:
-        reading, _, kind = step.partition(" ")
-        if reading == "verdict":
-            return self._tree.input_count(site) if kind == "gather" else 2
-        return self._readings[reading].input_count(site, kind)
+    def input_count(self, layer: int, site: int, step: Step) -> int:
+        if step.purpose == Purpose.VERDICT:
+            return self._tree.input_count(site) if step.kind == Kind.GATHER else 2
+        return self._readings[step.purpose].input_count(site, step)
 
     def cost_s(self, pieces: Sequence[Piece]) -> float:
         """A model of the step's time on a typical core."""
-        reading, _, kind = pieces[0].step.partition(" ")
-        first = min(pieces, key=lambda piece: piece.slot)
-        return 3e-5 + (0 if reading == "verdict" else self._readings[reading].cost_s(kind, first))
+        reading = self._readings.get(pieces[0].step.purpose)
+        return 3e-5 + (reading.cost_s(sorted(pieces, key=_slot)) if reading else 0)
 
     def workspace_bytes(self, pieces: Sequence[Piece]) -> int:
         """The most memory that the step needs beyond its pieces."""
-        reading, _, kind = pieces[0].step.partition(" ")
-        first = min(pieces, key=lambda piece: piece.slot)
-        copies = sum(piece.nbytes for piece in pieces)  # Of arrays that are not aligned, and of findings.
-        return copies + (0 if reading == "verdict" else self._readings[reading].workspace_bytes(kind, first))
+        reading = self._readings.get(pieces[0].step.purpose)
+        return reading.workspace_bytes(sorted(pieces, key=_slot)) if reading else 0
+
+    def progress(self, pieces: Sequence[Piece]) -> float:
+        """The step's share of the last reading. All steps' shares add up to 1."""
+        is_final = pieces[0].step.purpose == Purpose.FINAL
+        return self._readings[Purpose.FINAL].progress(pieces) if is_final else 0.0
 
     def run(self, pieces: Sequence[Piece], threads: int = 1) -> list[Piece] | Point:
         """Run one step. Its bits depend neither on the order of the pieces nor on `threads`."""
-        pieces = sorted(map(_tidy, pieces), key=lambda piece: piece.slot)
+        pieces = sorted(pieces, key=_slot)
         layer, index, step = pieces[0].layer, pieces[0].site, pieces[0].step
         assert len({piece.slot for piece in pieces}) == len(pieces) == self.input_count(layer, index, step)
-        if step == "verdict gather":
+        if step.purpose != Purpose.VERDICT:
+            return self._readings[step.purpose].run(pieces, threads)
+        if step.kind == Kind.GATHER:
             return self._tree.gather(pieces) if index else self._decide(layer, _merge(pieces))
-        if step == "verdict hold":
-            held, verdict = pieces
-            onward = [replace(verdict, site=child) for child in self._tree.children(index)]
-            return onward + self._readings[verdict.data.decode()].begin(layer, _site_from(held))
-        reading, _, kind = step.partition(" ")
-        return self._readings[reading].run(kind, pieces, threads)
+        held, verdict = _payloads(pieces)
+        onward = [Piece(layer, child, _HOLD, 1, verdict) for child in self._tree.children(index)]
+        return onward + self._readings[verdict.purpose].begin(layer, held.site)
 
-    def _planned_reading(self, layer: int) -> str:
+    def _planned_purpose(self, layer: int) -> Purpose:
         if layer == self._depth:
-            return "final"
-        return "series" if layer in self._series_layers else "watch"
+            return Purpose.FINAL
+        return Purpose.SERIES if layer in self._series_layers else Purpose.WATCH
 
     def _decide(self, layer: int, findings: dict[int, bytes]) -> list[Piece]:
         assert self._threshold is not None
         log_fidelity = total(msgpack.decode(findings[index]) for index in sorted(findings))
-        reading = self._planned_reading(layer)
-        if log_fidelity < math.log(self._threshold):
-            reading = "final"
-        return [Piece(layer, 0, "verdict hold", 1, data=reading.encode())]
+        purpose = Purpose.FINAL if log_fidelity < math.log(self._threshold) else self._planned_purpose(layer)
+        return [Piece(layer, 0, _HOLD, 1, Verdict(purpose))]
+
+
+_HOLD = Step(Purpose.VERDICT, Kind.HOLD)
 
 
 def read(reader: Reader, layer: int, sites: Iterable[Site], threads: int = 1) -> Point:
     """Run a whole reading in this thread."""
-    waiting: dict[tuple[int, str], list[Piece]] = defaultdict(list)
+    waiting: dict[tuple[int, Step], list[Piece]] = defaultdict(list)
     arriving = [piece for site in sites for piece in reader.begin(layer, site)]
     while True:
         piece = arriving.pop()
@@ -164,6 +161,7 @@ class _Finding(IntEnum):
     ENTROPY = 2
     SPECTRUM = 3
     LANE = 4
+    MISMATCH = 5
 
     def key(self, number: int) -> int:
         return number * len(_Finding) + self
@@ -172,150 +170,166 @@ class _Finding(IntEnum):
 class _Reading:
     """The steps that read one set of quantities, at any layer."""
 
-    def __init__(self, name: str, program: Program, quantities: Quantities) -> None:
-        self._name, self._final, self._program = name, name == "final", program
+    def __init__(self, purpose: Purpose, program: Program, quantities: Quantities, is_exact: bool) -> None:
+        self._purpose, self._final, self._program = purpose, purpose == Purpose.FINAL, program
         self._plan = plan = Plan(program.header, quantities)
-        self._lanes_at: dict[int, list[str]] = defaultdict(list)
+        site_count = program.site_count
+        self._lanes_at: dict[int, list[Step]] = defaultdict(list)
         for number, lane in enumerate(plan.lanes):
-            step = f"{name} lane {number}"
+            step = Step(purpose, Kind.LANE, number)
             for index in lane.sites:
                 self._lanes_at[index].append(step)
         self._long_lanes = [
             number
             for number, lane in enumerate(plan.lanes)
-            if len(lane.sites) > SHORT_LANE_SITES or len(lane.sites) == program.site_count
+            if len(lane.sites) > SHORT_LANE_SITES or len(lane.sites) == site_count
         ]
         self._turns = {number: turn for turn, number in enumerate(self._long_lanes)}
-        # Halves wait for the other environment; for long lanes both wait, until their turn comes.
-        self.memory_factor = 1 + bool(self._long_lanes) + len(plan.cut_bonds) / program.site_count / 2
 
+        may_guess = not is_exact and site_count >= sweep.FEWEST_STRETCHES * sweep.STRETCH_SITES
+        least_bond = LEAST_GUESSED_BOND.get(purpose, math.inf) if may_guess else math.inf
+        # Single precision would bury the small Schmidt values.
+        shortcuts = Shortcuts(least_bond, single_precision=not is_exact and not plan.cut_bonds)
         needed = {*self._lanes_at, *plan.cut_bonds}  # An environment goes no further than it is needed.
-        self._left_sites = range(max(needed, default=-1) + 1)
-        self._right_sites = range(min(needed, default=program.site_count), program.site_count)
-        reporters = [*range(program.site_count)] * (2 if self._final else 1)
+        rightwards = range(max(needed, default=-1) + 1)
+        leftwards = range(site_count - 1, min(needed, default=site_count) - 1, -1)
+        self._left = Sweep(purpose, rightwards, shortcuts, plan.cut_bonds, self._hand_over, self._end_left)
+        self._right = Sweep(purpose, leftwards, shortcuts, plan.cut_bonds, self._hand_over, self._end_right)
+
+        # Halves wait for the other environment. Both wait if they may yet be replaced, or for a lane's turn.
+        both_wait = may_guess or bool(self._long_lanes)
+        self.memory_factor = 1 + both_wait + len(plan.cut_bonds) / site_count / (1 if may_guess else 2)
+        lane_steps = sum(len(lane.sites) for lane in plan.lanes)
+        self._work = len(rightwards) + len(leftwards) + lane_steps + len(plan.cut_bonds)
+
+        reporters = [*range(site_count)] * (2 if self._final else 1)
         reporters += [*plan.cut_bonds, *(lane.sites[-1] for lane in plan.lanes)]
-        self._tree = _Tree(program.site_count, reporters)
+        self._tree = _Tree(purpose, site_count, [*reporters, *rightwards[-1:], *leftwards[-1:]])
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
-        index, one = site.index, (np.ones((1, 1), complex),)
-        pieces = [self._report(layer, index, {_Finding.SUMMARY.key(index): msgpack.encode(Summary.of(site))})]
+        pieces = [self._report(layer, site.index, _Finding.SUMMARY, site.index, Summary.of(site))]
         if self._final:
-            pieces.append(_site_piece(layer, site, f"{self._name} digest"))
-        for kind, sites, end in (("left", self._left_sites, 0), ("right", self._right_sites, -1)):
-            if index in sites:
-                pieces.append(Piece(layer, index, f"{self._name} {kind}", 0, (site.tensor.dense(),)))
-                if index == sites[end]:
-                    pieces.append(Piece(layer, index, f"{self._name} {kind}", 1, one, msgpack.encode(1)))
+            pieces.append(Piece(layer, site.index, Step(self._purpose, Kind.DIGEST), 0, Held(site)))
+        return pieces + self._left.begin(layer, site) + self._right.begin(layer, site)
+
+    def input_count(self, index: int, step: Step) -> int:
+        if step.kind == Kind.GATHER:
+            return self._tree.input_count(index)
+        if step.kind == Kind.LANE:
+            return 2 + (index > self._plan.lanes[step.number].sites[0] or step.number in self._turns)
+        return 1 if step.kind == Kind.DIGEST else 2
+
+    def cost_s(self, pieces: Sequence[Piece]) -> float:
+        index, step, (first, *others) = pieces[0].site, pieces[0].step, _payloads(pieces)
+        match step.kind:
+            case Kind.LEFT | Kind.RIGHT if others[0].environment is not None:
+                return 2 * environment.product_cost_s(first.tensor.shape[0], first.tensor)
+            case Kind.LANE:
+                return self._plan.lanes[step.number].cost_s(index, first.tensor)
+            case Kind.GATHER:
+                return 0 if index else 1e-5 * self._program.site_count
+            case Kind.CUT:
+                return 5e-5 + 2.5e-9 * sum(len(block) ** 3 for block in first.on_right_bond.values())
+            case Kind.DIGEST:
+                return float(2e-10 * first.nbytes)
+            case _:
+                return float(2e-9 * others[0].nbytes)
+
+    def workspace_bytes(self, pieces: Sequence[Piece]) -> int:
+        """An environment is as large as its bond squared, however small the site next to it is."""
+        index, step, (first, *others) = pieces[0].site, pieces[0].step, _payloads(pieces)
+        match step.kind:
+            case Kind.LEFT | Kind.RIGHT if others[0].environment is not None:
+                return int(others[0].nbytes) + environment.crossing_bytes(
+                    first.tensor, step.kind == Kind.LEFT
+                )
+            case Kind.LANE:
+                turned_bytes = 0 if self._basis(pieces[0].layer, index) is None else 4 * first.nbytes
+                return int(turned_bytes) + self._plan.lanes[step.number].workspace_bytes(index, first.tensor)
+            case Kind.CUT:  # Two factors, their product, and LAPACK's scratch.
+                return int(10 * 16 * first.tensor.shape[2] ** 2)
+            case Kind.LEFT_SEAM | Kind.RIGHT_SEAM if others[0].environment is not None:
+                return 6 * 16 * len(first.schmidt) ** 2
+            case Kind.GATHER | Kind.DIGEST:
+                return sum(piece.nbytes for piece in pieces)
+            case _:
+                return 0
+
+    def progress(self, pieces: Sequence[Piece]) -> float:
+        """How many passes a site will need is not known, so each is taken to do half of what is left."""
+        step = pieces[0].step
+        if step.kind in (Kind.LEFT, Kind.RIGHT):
+            _, wave = _payloads(sorted(pieces, key=_slot))
+            return 0.5 ** int(step.number + (not wave.is_settled)) / self._work
+        return 1 / self._work if step.kind in (Kind.LANE, Kind.CUT) else 0.0
+
+    def run(self, pieces: Sequence[Piece], threads: int) -> list[Piece] | Point:
+        at, inputs = pieces[0], _payloads(pieces)
+        match at.step.kind:
+            case Kind.LEFT:
+                return self._left.cross(at, inputs[0], inputs[1], threads)
+            case Kind.RIGHT:
+                return self._right.cross(at, inputs[0], inputs[1], threads)
+            case Kind.GATHER:
+                return self._tree.gather(pieces) if at.site else self._point(at.layer, _merge(pieces))
+            case Kind.LANE:
+                return self._walk(at, inputs[0], inputs[1], inputs[2] if inputs[2:] else Cargo(), threads)
+            case Kind.DIGEST:
+                digest = {_Finding.DIGEST.key(at.site): site_digest(inputs[0].site)}
+                return [self._tree.report(at.layer, at.site, digest)]
+            case Kind.CUT:
+                return [self._cut(at, *inputs)]
+            case _:
+                return (self._left if at.step.kind == Kind.LEFT_SEAM else self._right).join(at, *inputs)
+
+    def _hand_over(self, layer: int, index: int, slot: int, site: Crossed) -> list[Piece]:
+        pieces = [Piece(layer, index, step, slot, site) for step in self._lanes_at.get(index, ())]
+        if index in self._plan.cut_bonds:
+            pieces.append(Piece(layer, index, Step(self._purpose, Kind.CUT), slot, site))
         return pieces
 
-    def input_count(self, index: int, kind: str) -> int:
-        match kind.split():
-            case ["gather"]:
-                return self._tree.input_count(index)
-            case ["lane", number]:
-                return 2 + (index > self._plan.lanes[int(number)].sites[0] or int(number) in self._turns)
-            case _:
-                return 1 if kind == "digest" else 2
-
-    def cost_s(self, kind: str, first: Piece) -> float:
-        match kind.split():
-            case ["gather"]:
-                return 0 if first.site else 1e-5 * self._program.site_count
-            case ["digest"]:
-                return 2e-10 * first.arrays[0].nbytes
-            case ["cut"]:
-                return 5e-5 + 2.5e-9 * len(first.arrays[0]) ** 3
-            case ["lane", number]:
-                return self._plan.lanes[int(number)].cost_s(first.site, first.arrays[0])
-            case _:
-                return 2 * environment.product_cost_s(len(first.arrays[0]), first.arrays[0])
-
-    def workspace_bytes(self, kind: str, first: Piece) -> int:
-        """An environment is as large as its bond squared, however small the site next to it is."""
-        match kind.split():
-            case ["gather"] | ["digest"]:
-                return 0
-            case ["cut"]:
-                return 8 * first.arrays[0].nbytes  # Two factors, their product, and LAPACK's scratch.
-            case ["lane", number]:
-                return self._plan.lanes[int(number)].workspace_bytes(first.site, first.arrays[0])
-            case _:
-                return environment.crossing_bytes(first.arrays[0], rightwards=kind == "left")
-
-    def run(self, kind: str, pieces: Sequence[Piece], threads: int) -> list[Piece] | Point:
-        layer, index = pieces[0].layer, pieces[0].site
-        match kind.split():
-            case ["left"]:
-                return self._cross_from_left(pieces[0], pieces[1], threads)
-            case ["right"]:
-                return self._cross_from_right(pieces[0], pieces[1], threads)
-            case ["lane", number]:
-                return self._walk(int(number), pieces, threads)
-            case ["cut"]:
-                return [self._cut(*pieces)]
-            case ["digest"]:
-                digest = site_digest(_site_from(pieces[0]))
-                return [self._report(layer, index, {_Finding.DIGEST.key(index): digest})]
-            case _:
-                return self._tree.gather(pieces) if index else self._point(layer, _merge(pieces))
-
-    def _cross_from_left(self, site: Piece, arrived: Piece, threads: int) -> list[Piece]:
-        layer, index, (tensor,) = site.layer, site.site, site.arrays
-        half = environment.left_half(arrived.arrays[0], tensor, threads)
-        left, factor = environment.rescaled(environment.close_left(half, tensor, threads))
-        widest_bond = max(msgpack.decode(arrived.data), len(left))
-        if index + 1 in self._left_sites:
-            pieces = [Piece(layer, index + 1, site.step, 1, (left,), msgpack.encode(widest_bond))]
-        else:
-            pieces = self._start_long_lanes(layer, widest_bond)
-        if index in self._plan.cut_bonds:
-            pieces.append(Piece(layer, index, f"{self._name} cut", 0, (left,)))
-        steps, data = self._lanes_at.get(index, ()), msgpack.encode(factor)
-        return pieces + [Piece(layer, index, step, 0, (tensor, half), data) for step in steps]
-
-    def _cross_from_right(self, site: Piece, arrived: Piece, threads: int) -> list[Piece]:
-        layer, index, (tensor,) = site.layer, site.site, site.arrays
-        half = environment.right_half(tensor, arrived.arrays[0], threads)
-        pieces = []
-        if index - 1 in self._right_sites:
-            right, _ = environment.rescaled(environment.close_right(half, tensor, threads))
-            pieces.append(Piece(layer, index - 1, site.step, 1, (right,)))
-        if index in self._plan.cut_bonds:
-            pieces.append(Piece(layer, index, f"{self._name} cut", 1, arrived.arrays))
-        return pieces + [Piece(layer, index, step, 1, (half,)) for step in self._lanes_at.get(index, ())]
-
-    def _start_long_lanes(self, layer: int, widest_bond: int) -> list[Piece]:
-        """Start as many as fit in memory, should they all meet on one node. Each then starts another."""
-        sizes = (self._plan.lanes[number].cargo_bytes(widest_bond) for number in self._long_lanes)
+    def _end_left(self, layer: int, index: int, wave: Wave) -> list[Piece]:
+        """Start as many long lanes as fit in memory, should they meet on one node. Each starts another."""
+        sizes = (self._plan.lanes[number].cargo_bytes(wave.widest_bond) for number in self._long_lanes)
         stride = max(1, LONG_LANES_BYTES // max(sizes, default=1))
-        return [self._start_lane(layer, number, stride) for number in self._long_lanes[:stride]]
+        starts = [self._start_lane(layer, number, stride) for number in self._long_lanes[:stride]]
+        return [*starts, self._report(layer, index, _Finding.MISMATCH, 0, wave.worst_mismatch)]
+
+    def _end_right(self, layer: int, index: int, wave: Wave) -> list[Piece]:
+        return [self._report(layer, index, _Finding.MISMATCH, 1, wave.worst_mismatch)]
 
     def _start_lane(self, layer: int, number: int, stride: int) -> Piece:
         first = self._plan.lanes[number].sites[0]
-        return Piece(layer, first, f"{self._name} lane {number}", 2, (), msgpack.encode(stride))
+        return Piece(layer, first, Step(self._purpose, Kind.LANE, number), 2, Cargo(stride=stride))
 
-    def _walk(self, number: int, pieces: Sequence[Piece], threads: int) -> list[Piece]:
-        lane, (left, right, *carried) = self._plan.lanes[number], pieces
-        layer, index = left.layer, left.site
-        cargo, stride = (carried[0].arrays, carried[0].data) if carried else ((), b"")
-        frame = Frame(index, left.arrays[0], left.arrays[1], right.arrays[0], msgpack.decode(left.data))
-        cargo = lane.cross(frame, cargo, threads)
+    def _basis(self, layer: int, index: int) -> Array | None:
+        """The unitary that turns a site's qubit, as it is stored, into the circuit's. None if they agree."""
+        return None
+
+    def _walk(self, at: Piece, left: Crossed, right: Crossed, cargo: Cargo, threads: int) -> list[Piece]:
+        layer, index, number, stride = at.layer, at.site, at.step.number, cargo.stride
+        lane = self._plan.lanes[number]
+        here = Setting(index, SiteBlocks.of(left.tensor), left.half, right.half, left.factor)
+        if (basis := self._basis(layer, index)) is not None:
+            here = here.turned(basis)
+        cargo = lane.cross(here, cargo, threads)
         if index + 1 in lane.sites:
-            return [Piece(layer, index + 1, left.step, 2, cargo, stride)]
-        made = [self._report(layer, index, {_Finding.LANE.key(number): lane.finish(cargo)})]
-        if stride and (turn := self._turns[number] + msgpack.decode(stride)) < len(self._long_lanes):
-            made.append(self._start_lane(layer, self._long_lanes[turn], msgpack.decode(stride)))
+            return [Piece(layer, index + 1, at.step, 2, replace(cargo, stride=stride))]
+        made = [self._tree.report(layer, index, {_Finding.LANE.key(number): lane.finish(cargo)})]
+        if stride and (turn := self._turns[number] + stride) < len(self._long_lanes):
+            made.append(self._start_lane(layer, self._long_lanes[turn], stride))
         return made
 
-    def _cut(self, left: Piece, right: Piece) -> Piece:
-        bond, values = left.site, environment.schmidt_values(left.arrays[0], right.arrays[0])
+    def _cut(self, at: Piece, left: Crossed, right: Crossed) -> Piece:
+        bond, sizes = at.site, environment.sectors(left.tensor.pattern.right_sizes)
+        values = environment.schmidt_values(left.on_right_bond, right.on_right_bond, sizes)
         findings = {_Finding.ENTROPY.key(bond): msgpack.encode(environment.entropy_bits(values))}
         if bond in self._plan.spectrum_bonds:
             findings[_Finding.SPECTRUM.key(bond)] = msgpack.encode(values.tolist())
-        return self._report(left.layer, bond, findings)
+        return self._tree.report(at.layer, bond, findings)
 
-    def _report(self, layer: int, index: int, findings: dict[int, bytes]) -> Piece:
-        return self._tree.report(layer, index, f"{self._name} gather", findings)
+    def _report(self, layer: int, index: int, kind: _Finding, number: int, value: object) -> Piece:
+        return self._tree.report(layer, index, {kind.key(number): msgpack.encode(value)})
 
     def _point(self, layer: int, findings: dict[int, bytes]) -> Point:
         def each(kind: _Finding, numbers: Iterable[int]) -> list[bytes]:
@@ -330,7 +344,7 @@ class _Reading:
         wiped_out = any(tallies["wipeouts"]) or plan.found_no_state(lane_findings)
         ceiling = LOG_OF_NOTHING if wiped_out else 0.0
         pessimistic_logs = map(pessimistic_log, tallies["discarded_amplitude"], tallies["log_fidelity"])
-        bonds = sorted(plan.spectrum_bonds)
+        bonds, ends = sorted(plan.spectrum_bonds), range(2 if self._left.sites else 0)
         return Point(
             layer,
             self._final,
@@ -345,6 +359,7 @@ class _Reading:
             block_gates=[int(count) for count in tallies["block_gates"][inner_bonds]],
             single_precision_gates=int(total(tallies["single_precision_gates"])),
             last_block_layers=[int(layer) - 1 for layer in tallies["last_block_layer"][inner_bonds]],
+            readout_mismatch=max(map(msgpack.decode, each(_Finding.MISMATCH, ends)), default=0.0),
             observables=observables,
             correlations=correlations,
             entropies=list(map(msgpack.decode, each(_Finding.ENTROPY, plan.entropy_bonds))),
@@ -361,11 +376,12 @@ class _Reading:
 class _Tree:
     """A binomial tree along the chain with its root at site 0, so that few pieces cross any one cut.
 
-    Findings are dictionaries with no key in common. A piece's slot is the lowest of its keys.
+    A piece's slot is the lowest key of its findings.
     """
 
-    def __init__(self, site_count: int, reporters: Iterable[int]) -> None:
+    def __init__(self, purpose: Purpose, site_count: int, reporters: Iterable[int]) -> None:
         """`reporters` names a site once for each piece that it will report."""
+        self._step = Step(purpose, Kind.GATHER)
         self._children: dict[int, list[int]] = defaultdict(list)
         for index in range(1, site_count):
             self._children[_parent(index)].append(index)
@@ -377,11 +393,11 @@ class _Tree:
     def input_count(self, index: int) -> int:
         return self._report_counts[index] + len(self.children(index))
 
-    def report(self, layer: int, index: int, step: str, findings: dict[int, bytes]) -> Piece:
-        return Piece(layer, index, step, min(findings), data=msgpack.encode(findings))
+    def report(self, layer: int, index: int, findings: dict[int, bytes]) -> Piece:
+        return Piece(layer, index, self._step, min(findings), Findings(findings))
 
     def gather(self, pieces: Sequence[Piece]) -> list[Piece]:
-        return [self.report(pieces[0].layer, _parent(pieces[0].site), pieces[0].step, _merge(pieces))]
+        return [self.report(pieces[0].layer, _parent(pieces[0].site), _merge(pieces))]
 
 
 def _parent(index: int) -> int:
@@ -389,28 +405,12 @@ def _parent(index: int) -> int:
 
 
 _decode_summary: Callable[[bytes], Summary] = msgpack.Decoder(Summary).decode
-_decode_findings: Callable[[bytes], dict[int, bytes]] = msgpack.Decoder(dict[int, bytes]).decode
+
+
+def _payloads(pieces: Sequence[Piece]) -> list[Any]:
+    """The kind of step says which types they have."""
+    return [piece.payload for piece in pieces]
 
 
 def _merge(pieces: Sequence[Piece]) -> dict[int, bytes]:
-    return {key: found for piece in pieces for key, found in _decode_findings(piece.data).items()}
-
-
-def _site_piece(layer: int, site: Site, step: str) -> Piece:
-    _, tensor, schmidt, clock, site_layer, history, *numbers = astuple(site)
-    data = msgpack.encode(
-        [tensor.shape, tensor.table, int(clock), int(site_layer), int(history), *map(float, numbers)]
-    )
-    return Piece(layer, site.index, step, 0, (tensor.data, schmidt), data)
-
-
-def _site_from(piece: Piece) -> Site:
-    (entries, schmidt), ((left, _, right), table, *scalars) = piece.arrays, msgpack.decode(piece.data)
-    return Site(piece.site, BlockTensor((left, 2, right), table, entries), schmidt, *scalars)
-
-
-def _tidy(piece: Piece) -> Piece:
-    """NumPy takes other paths, with other rounding, through arrays that are strided or not aligned."""
-    if all(array.flags.c_contiguous and array.flags.aligned for array in piece.arrays):
-        return piece
-    return replace(piece, arrays=tuple(array.copy() for array in piece.arrays))
+    return {key: found for findings in _payloads(pieces) for key, found in findings.found.items()}

@@ -73,6 +73,7 @@ class Result(Struct, frozen=True, kw_only=True):
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
     wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
+    readout_mismatch: float = 0.0  # The worst at any seam of any reading. 0 for an exact sweep: see sweep.py.
     warnings: list[str]
     qubit_count: int
     gate_count: int
@@ -139,6 +140,7 @@ def assemble(
         warnings=_warnings(header, request, last) + wiring_warnings(header.wiring, request.shots),
         log_fidelity_pessimistic=last.log_fidelity_pessimistic,
         wiped_out=last.wiped_out,
+        readout_mismatch=max((point.readout_mismatch for point in read), default=0.0),
         qubit_count=header.qubit_count,
         gate_count=header.gate_count,
         swap_count=header.swap_count,

@@ -33,6 +33,7 @@ SPEED_MEMORY_S = 1.0  # Of busy time,
 SPEED_MEMORY_GATES = 30  # or this many of the costliest gates, if that is longer.
 FORGIVE_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
 LEAST_WORK_S = 0.25  # A core that would get less than this is not worth starting.
+NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 
 
 class Worker(Struct, frozen=True):
@@ -82,7 +83,7 @@ class Balancer:
 
     def __init__(self, program: Program, truncation: Truncation, balance: bool) -> None:
         """With `balance` off, the cuts are even, and move only when the workers change."""
-        self._site_count, self._balance = program.site_count, balance
+        self._site_count, self._depth, self._balance = program.site_count, program.depth, balance
         self._forecaster = Forecaster(program, truncation.max_bond)
         self._speeds = Speeds()
         self._thought_s = -math.inf
@@ -90,11 +91,19 @@ class Balancer:
         self._useful = -1, 1  # The sum of the layers, and the useful threads then.
         self._regret_s = 0.0  # The time lost by staying with the current layout.
 
+    def is_reading(self, chain: Chain) -> bool:
+        """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
+        return bool(chain.layers.min() >= self._depth)
+
     def useful_threads(self, chain: Chain) -> int:
         """How many cores would help the run now."""
         progress = int(chain.layers.sum())
         if progress != self._useful[0]:  # It is asked of every queued run, at every tick.
             busy_cores, work_s = self._forecaster.parallelism(chain)
+            reading_s = chain.reading_costs_s
+            if reading_s.sum() > NOTICEABLE * work_s:  # Or the run would shrink to one node just before it.
+                busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
+                work_s += reading_s.sum()
             self._useful = progress, max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, work_s / LEAST_WORK_S)))
         return self._useful[1]
 
@@ -111,7 +120,7 @@ class Balancer:
         size = float(chain.bonds @ chain.bonds) * len(workers)
         if not self._regret_s and math.isclose(size, self._thought_size, rel_tol=0.01):
             pause_s *= CALM_PAUSES
-        if not forced and (len(workers) == 1 or now_s - self._thought_s < pause_s):
+        if not forced and (len(workers) == 1 or now_s - self._thought_s < pause_s or self.is_reading(chain)):
             return None
         self._thought_size = size
         elapsed_s, self._thought_s = min(now_s - self._thought_s, 3 * pause_s), now_s
@@ -139,12 +148,21 @@ class Balancer:
         enough_s = SPARSEST * forecast.span_s
         work_s = np.append(forecast.work_s, 0)
         work_s += _upkeep_s(sizes, spare_s=enough_s * cores.sum() - work_s.sum())
-        partitioner = Partitioner(work_s, cut_costs_s, sizes, cores, _rooms(workers, chain, sizes))
+        rooms = _rooms(workers, chain, sizes)
+        partitioner = Partitioner(work_s, cut_costs_s, sizes, cores, rooms)
         cuts = partitioner.best(enough_s)
         if forecast.work_s.sum() < forecast.span_s * cores[0]:  # One node is as fast as the round trips.
             alone = [0] + [self._site_count] * len(workers)
             cuts = alone if partitioner.fullness(alone) <= 1 else cuts
         assert cuts, "the rooms are stretched to fit"
+        reading_s = chain.reading_costs_s
+        reading_waits_s = np.diff(np.append(0, reading_s.cumsum())[cuts]) / cores
+        if reading_waits_s.max() > max(LEAST_WORK_S, forecast.left_s):
+            # These cuts suit the last few gates, but would make the reading take longer than they do.
+            if current:
+                return None
+            cuts = Partitioner(reading_s, 0 * cut_costs_s, sizes, cores, rooms).best(LEAST_WORK_S)
+            assert cuts
         if current is None:
             self._regret_s = 0.0
             return Move(_layout(workers, cuts), forced)

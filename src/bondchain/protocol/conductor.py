@@ -97,6 +97,7 @@ class Conductor:
             self._state_bytes_bound,
             self._granted,
             self._blame.isolation(run),
+            is_reading=run.plan is not None and self.balancer.is_reading(self.progress.chain()),
         )
 
     def observe(self, run: Run, saved: Saved) -> None:

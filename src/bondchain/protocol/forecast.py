@@ -22,6 +22,7 @@ MIB = 2**20
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.
 SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
+READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
 
 class Chain(Struct, frozen=True):
@@ -35,6 +36,11 @@ class Chain(Struct, frozen=True):
     @property
     def sizes_bytes(self) -> Array:
         return site_bytes(self.bonds[:-1], self.bonds[1:], self.fills)
+
+    @property
+    def reading_costs_s(self) -> Array:
+        """What the last reading would cost at each site, with the bonds as they are."""
+        return np.append(READING_GATES * self.gate_costs_s(self.bonds), 0)
 
     def gate_costs_s(self, bonds: Array) -> Array:
         """If the chain had these bonds. A site that has yet to grow will be as full as the largest."""

@@ -89,5 +89,4 @@ class Link:
 def size_bytes(parcel: Parcel) -> int:
     if isinstance(parcel, OldValues):
         return sum(site.tensor.nbytes for site in parcel.sites)
-    arrays = parcel.piece.arrays if isinstance(parcel, Carried) else (parcel.site.tensor.data,)
-    return sum(array.nbytes for array in arrays)
+    return parcel.piece.nbytes if isinstance(parcel, Carried) else parcel.site.tensor.nbytes

@@ -114,6 +114,7 @@ class RunReport(Struct, frozen=True, eq=False):
     traffic: dict[str, tuple[int, int]]  # Parcels sent to each peer and received from it.
     unanswered_s: dict[str, float]
     failure: Failure | None
+    reading_done: float = 0.0  # The share of the last reading that was done here. All nodes' add up to 1.
 
 
 class Report(Struct, frozen=True, eq=False, tag=True):

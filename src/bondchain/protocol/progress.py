@@ -40,6 +40,7 @@ class Progress:
         self.horizon = start_layer
         self.layers_per_s = 0.0
         self._absorbed: dict[str, RunReport] = {}
+        self._reading_done: dict[str, float] = {}  # By node, including those that have left.
         self._sample = now_s, start_layer
 
     @property
@@ -59,6 +60,11 @@ class Progress:
         return float(self._pessimistic_logs.sum())
 
     @property
+    def reading_done(self) -> float:
+        """How far the last reading has got, from 0 to 1."""
+        return min(1.0, sum(self._reading_done.values()))
+
+    @property
     def state_bytes(self) -> int:
         return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills).sum())
 
@@ -70,6 +76,7 @@ class Progress:
         fresh = [report for name, report in reports.items() if self._absorbed.get(name) is not report]
         self._absorbed = reports
         if fresh:
+            self._reading_done |= {name: report.reading_done for name, report in reports.items()}
             rows = np.concatenate([report.sites for report in fresh])
             order = np.argsort(rows[:, 1], kind="stable")
             order = order[rows[order, 1] >= self.clocks[rows[order, 0]]]

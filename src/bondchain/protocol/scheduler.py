@@ -7,6 +7,7 @@ Three steps, for each group of nodes with the same arithmetic:
    suspended, but none before it has had its turn.
 2. Shares. The threads that are left go bit by bit to whichever owner has least, counting past use.
 3. Nodes. Runs keep the nodes they have, as far as their shares go. Small runs share nodes; large ones do not.
+   A run in its last reading keeps all its nodes, whatever its share, and small runs may join it there.
 
 A run that is isolated (blame.py) gets whole nodes. All other runs, the *crowd*, share the rest.
 If there are too few nodes for that, the isolated runs and the crowd take turns.
@@ -47,6 +48,7 @@ class Claim(Struct, frozen=True):
     state_bytes_bound: int  # The most that its state could ever take. It may never get there.
     nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
     isolation: Isolation | None = None
+    is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
 
 
 class Scheduler:
@@ -296,7 +298,8 @@ def _place(shares: dict[Claim, float], workers: list[Worker]) -> dict[str, list[
     smallest_first = sorted(shares, key=lambda claim: (shares[claim], claim.submitted_s))
     for claim in smallest_first:
         for name in claim.nodes:
-            if name in free and (needs(claim, name) or (not grants[claim.run] and len(claim.nodes) == 1)):
+            stays = claim.is_reading or (not grants[claim.run] and len(claim.nodes) == 1)
+            if name in free and (stays or needs(claim, name)):
                 give(claim, name)
 
     holders = {name: claim for claim in shares for name in claim.nodes}

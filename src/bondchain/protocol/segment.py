@@ -14,7 +14,7 @@ from itertools import groupby
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Piece, Point, Reader
+from bondchain.mps.readout import Piece, Point, Reader, Step
 from bondchain.mps.site import Site
 from bondchain.protocol.effects import Host, Task
 from bondchain.protocol.failures import Spot
@@ -51,11 +51,12 @@ class Segment:
         self.points = Points(run, host)
         self.finished_tasks = self.running_tasks = 0
         self.modelled_s = 0.0  # What the finished gates should have cost.
+        self.reading_done = 0.0  # The share of the last reading that was done here.
         self._resting: dict[int, Traveller] = {}
         self._in_tasks: dict[int, Traveller] = {}
         self._parked: set[int] = set()  # Resting sites whose next gate is beyond the horizon.
         self._ready: list[tuple[int, int, int, int]] = []  # Heap: (clock, distance to a cut, layer, bond).
-        self._gathering: dict[tuple[int, int, str], list[Piece]] = {}
+        self._gathering: dict[tuple[int, int, Step], list[Piece]] = {}
         self._ready_steps: deque[list[Piece]] = deque()
         self._layout, self._owned = plan.layout, range(0)
         self.adopt(plan)
@@ -289,6 +290,7 @@ class Segment:
 
         def done(outcome: list[Piece] | Point) -> None:
             self._end_task()
+            self.reading_done += reader.progress(pieces)
             if isinstance(outcome, Point):
                 self.points.add(outcome)
             else:

@@ -78,7 +78,12 @@ def command(record: Record) -> list[str]:
     words += [
         word for name, values in options.items() for value in values for word in (f"--{name}", str(value))
     ]
-    return words + ["--entropies"] * request.entropies + ["--at-barriers"] * request.at_barriers
+    flags = {
+        "--entropies": request.entropies,
+        "--at-barriers": request.at_barriers,
+        "--exact-readout": request.exact_readout,
+    }
+    return words + [flag for flag, is_given in flags.items() if is_given]
 
 
 def _needs_file(record: Record) -> bool:
@@ -152,6 +157,7 @@ def _speed(record: Record) -> str:
         "compiling": _duration(timing.compile_s),
         "gates, first to last": _duration(timing.gates_s),
         "last reading": _duration(timing.readout_s),
+        "worst mismatch at a seam": f"{record.readout_mismatch:.1e}",
         "CPU time in gates": _duration(timing.kernel_cpu_s),
         "critical path": _duration(timing.critical_path_s),
         "swaps for routing": f"{record.swap_count:,}",
