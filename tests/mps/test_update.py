@@ -139,6 +139,13 @@ def test_blocks_that_do_not_meet_leave_nothing():
     assert right.wipeouts == 1 and dense([left, right]).tolist() == [[1, 0], [0, 0]]
 
 
+def test_large_sectors_that_hold_nothing():
+    blocks = [Block(0, 0, 0, np.ones((1, 1)))]
+    left = Site(0, BlockTensor.from_blocks([1, 300], [1], blocks), np.ones(301))
+    right = Site(1, BlockTensor.from_blocks([1], [1, 300], blocks), np.ones(1))
+    assert_follows_the_rule(left, right, SWAP, Truncation(4))
+
+
 def test_the_kernel_trusts_no_table():
     left, right, matrix = charged_gate((2, 3, 1))
     table = np.frombuffer(left.tensor.table, "<i4")

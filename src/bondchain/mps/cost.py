@@ -16,10 +16,13 @@ T = TypeVar("T", float, Array)
 
 
 def gate_cost_s(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
-    """A gate's time on a typical core, from its two outer bonds. kernel/module.c has the same formula."""
+    """A gate's time on a typical core, from its two outer bonds. kernel/module.c has the same formula.
+
+    Blocks cut the cubic work by the square of the fill. The root is a fit, as small blocks are wasteful.
+    """
     constant_s, square_s, cube_s = COST_TERMS_S
     smaller = (left_bond + right_bond - abs(left_bond - right_bond)) / 2
-    cost_s: T = constant_s + left_bond * right_bond * fill * (square_s + cube_s * smaller * fill)
+    cost_s: T = constant_s + left_bond * right_bond * (square_s * fill**0.5 + cube_s * smaller * fill**2)
     return cost_s
 
 

@@ -33,8 +33,9 @@ def apply_gate(
     left: Site, right: Site, matrix: Array, layer: int, truncation: Truncation, threads: int = 1
 ) -> tuple[Site, Site]:
     """Apply one gate with the inverse-free update, and advance both sites' clocks and histories."""
-    layers, bonds, slots = np.array([[layer], [left.index], [0]], np.uint32)
-    pages = [Page(site.clock, site.history, layers, bonds, slots, matrix[None]) for site in (left, right)]
+    numbers = np.array((layer, left.index, 0), np.uint32)
+    step = numbers[:1], numbers[1:2], numbers[2:], matrix[None]
+    pages = Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
     left, right = _run((left, right), pages, layer + 1, truncation, 0.0, threads)
     return left, right
 

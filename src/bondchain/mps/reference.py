@@ -97,8 +97,9 @@ class _MemoryWatch:
 
     def before_gate(self, left: Site, right: Site) -> None:
         for site in left, right:
-            self._state_bytes += site.tensor.nbytes - self._site_bytes[site.index]
-            self._site_bytes[site.index] = site.tensor.nbytes
+            size_bytes = site.tensor.data.nbytes
+            self._state_bytes += size_bytes - self._site_bytes[site.index]
+            self._site_bytes[site.index] = size_bytes
         needed_bytes = workspace_bytes(left.tensor.shape[0], right.tensor.shape[2], self._cutoff)
         needed_bytes += int(self._reading_factor * self._state_bytes)  # Better now than after the last gate.
         if self._state_bytes + needed_bytes > self._granted_bytes:

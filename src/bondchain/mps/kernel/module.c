@@ -56,8 +56,8 @@ static bool read_site(Slot *s, PyObject *site, PyObject **arrays) {
     if (!PyTuple_Check(site) || PyTuple_GET_SIZE(site) != FIRST_TALLY + TALLY_COUNT)
         return PyErr_Format(PyExc_TypeError, "the kernel was built for other sites: run `make setup`");
     for (int i = 0; i < TALLY_COUNT; i++)
-        if (!PyArg_Parse(PyTuple_GET_ITEM(site, FIRST_TALLY + i), "d", s->tallies + i)) return false;
-    PyObject *head = PyTuple_GetSlice(site, 0, FIRST_TALLY);
+        s->tallies[i] = PyFloat_AsDouble(PyTuple_GET_ITEM(site, FIRST_TALLY + i));
+    PyObject *head = PyErr_Occurred() ? NULL : PyTuple_GetSlice(site, 0, FIRST_TALLY);
     bool is_read = head && PyArg_ParseTuple(head, "nOOKKK", &s->index, &s->tensor, arrays + SCHMIDT,
                                             &s->clock, &s->layer, &s->history);
     Py_XDECREF(head);
@@ -197,7 +197,7 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
 
             double a = s->now.left, b = right->now.right, f = (fill(s->now) + fill(right->now)) / 2;
             order.budget_s -=
-                order.cost_s[0] + a * b * f * (order.cost_s[1] + order.cost_s[2] * MIN(a, b) * f);
+                order.cost_s[0] + a * b * (order.cost_s[1] * sqrt(f) + order.cost_s[2] * MIN(a, b) * f * f);
             if (order.budget_s <= 0) return NULL;
             moved = true;
         }
