@@ -182,7 +182,7 @@ def test_lanes_undo_the_basis_in_which_a_site_is_stored():
     ]
     reader = Reader(program_of(8, []), Request(random_strings(8, 30, rng), shots=50))
     samples = read(reader, 0, turned).samples
-    reader._readings[Purpose.FINAL]._basis = lambda layer, index: bases[index]
+    reader._readings[Purpose.FINAL]._basis = lambda site: bases[site.index]
     point = read(reader, 0, sites)
     assert point.observables == pytest.approx({key: mean(dense(turned), key) for key in point.observables})
     assert point.samples == samples

@@ -38,6 +38,7 @@ __all__ = ["Piece", "Point", "Reader", "Request", "Step", "read"]
 
 SHORT_LANE_SITES = 32  # Lanes no longer than this cannot pile up, and so need not wait their turn.
 LONG_LANES_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
+QUICK_DIGEST_BYTES = 2**16  # A smaller site is hashed in less time than a step of its own would take.
 FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
 FIDELITY_CHECK_LAYERS = 8
 PROBE_CHECKS = 16  # A run with probes has these instead, to say from which layer on it has not converged.
@@ -164,7 +165,10 @@ class _Finding(IntEnum):
     MISMATCH = 5
 
     def key(self, number: int) -> int:
-        return number * len(_Finding) + self
+        return number * _FINDING_KINDS + self
+
+
+_FINDING_KINDS = len(_Finding)
 
 
 class _Reading:
@@ -202,15 +206,26 @@ class _Reading:
         lane_steps = sum(len(lane.sites) for lane in plan.lanes)
         self._work = len(rightwards) + len(leftwards) + lane_steps + len(plan.cut_bonds)
 
-        reporters = [*range(site_count)] * (2 if self._final else 1)
-        reporters += [*plan.cut_bonds, *(lane.sites[-1] for lane in plan.lanes)]
+        reporters = [*range(site_count), *plan.cut_bonds, *(lane.sites[-1] for lane in plan.lanes)]
         self._tree = _Tree(purpose, site_count, [*reporters, *rightwards[-1:], *leftwards[-1:]])
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
-        pieces = [self._report(layer, site.index, _Finding.SUMMARY, site.index, Summary.of(site))]
+        if self._final and site.tensor.nbytes > QUICK_DIGEST_BYTES:
+            first = Piece(layer, site.index, Step(self._purpose, Kind.DIGEST), 0, Held(site))
+        else:
+            first = self._describe(layer, site)
+        basis = self._basis(site)
+        return [first, *self._left.begin(layer, site, basis), *self._right.begin(layer, site, basis)]
+
+    def _basis(self, site: Site) -> Array | None:
+        """The unitary that turns the site's qubit, as it is stored, into the circuit's. Lanes apply it."""
+        return None
+
+    def _describe(self, layer: int, site: Site) -> Piece:
+        findings = {_Finding.SUMMARY.key(site.index): msgpack.encode(Summary.of(site))}
         if self._final:
-            pieces.append(Piece(layer, site.index, Step(self._purpose, Kind.DIGEST), 0, Held(site)))
-        return pieces + self._left.begin(layer, site) + self._right.begin(layer, site)
+            findings[_Finding.DIGEST.key(site.index)] = site_digest(site)
+        return self._tree.report(layer, site.index, findings)
 
     def input_count(self, index: int, step: Step) -> int:
         if step.kind == Kind.GATHER:
@@ -244,7 +259,7 @@ class _Reading:
                     first.tensor, step.kind == Kind.LEFT
                 )
             case Kind.LANE:
-                turned_bytes = 0 if self._basis(pieces[0].layer, index) is None else 4 * first.nbytes
+                turned_bytes = 0 if first.basis is None else 6 * first.nbytes
                 return int(turned_bytes) + self._plan.lanes[step.number].workspace_bytes(index, first.tensor)
             case Kind.CUT:  # Two factors, their product, and LAPACK's scratch.
                 return int(10 * 16 * first.tensor.shape[2] ** 2)
@@ -275,8 +290,7 @@ class _Reading:
             case Kind.LANE:
                 return self._walk(at, inputs[0], inputs[1], inputs[2] if inputs[2:] else Cargo(), threads)
             case Kind.DIGEST:
-                digest = {_Finding.DIGEST.key(at.site): site_digest(inputs[0].site)}
-                return [self._tree.report(at.layer, at.site, digest)]
+                return [self._describe(at.layer, inputs[0].site)]
             case Kind.CUT:
                 return [self._cut(at, *inputs)]
             case _:
@@ -302,16 +316,12 @@ class _Reading:
         first = self._plan.lanes[number].sites[0]
         return Piece(layer, first, Step(self._purpose, Kind.LANE, number), 2, Cargo(stride=stride))
 
-    def _basis(self, layer: int, index: int) -> Array | None:
-        """The unitary that turns a site's qubit, as it is stored, into the circuit's. None if they agree."""
-        return None
-
     def _walk(self, at: Piece, left: Crossed, right: Crossed, cargo: Cargo, threads: int) -> list[Piece]:
         layer, index, number, stride = at.layer, at.site, at.step.number, cargo.stride
         lane = self._plan.lanes[number]
         here = Setting(index, SiteBlocks.of(left.tensor), left.half, right.half, left.factor)
-        if (basis := self._basis(layer, index)) is not None:
-            here = here.turned(basis)
+        if left.basis is not None:
+            here = here.turned(left.basis)
         cargo = lane.cross(here, cargo, threads)
         if index + 1 in lane.sites:
             return [Piece(layer, index + 1, at.step, 2, replace(cargo, stride=stride))]

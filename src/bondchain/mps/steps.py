@@ -75,6 +75,7 @@ class Crossed(_Payload, frozen=True):
 
     tensor: BlockTensor
     discarded: float  # On its left bond.
+    basis: Array | None  # Turns its qubit, as it is stored, into the circuit's. None if the two agree.
     half: Half = {}
     factor: float = 1.0  # By which the environment was rescaled after crossing.
     on_right_bond: Environment = {}  # Kept only where Schmidt values are wanted.

@@ -28,7 +28,7 @@ from msgspec.structs import replace
 
 from bondchain.mps import environment
 from bondchain.mps.environment import Environment, SiteBlocks
-from bondchain.mps.site import Site
+from bondchain.mps.site import Array, Site
 from bondchain.mps.steps import Crossed, Kind, Piece, Purpose, Seam, Step, Wave
 
 STRETCH_SITES = 16
@@ -80,11 +80,11 @@ class Sweep:
         # A seam is named by the site on its right, which has its Schmidt values, and its steps live there.
         self._seams = {index for index in sites if index % STRETCH_SITES == 0 and index - 1 in sites}
 
-    def begin(self, layer: int, site: Site) -> list[Piece]:
+    def begin(self, layer: int, site: Site, basis: Array | None) -> list[Piece]:
         index = site.index
         if index not in self.sites:
             return []
-        pieces = [self._to_site(layer, index, 0, Crossed(site.tensor, float(site.discarded)))]
+        pieces = [self._to_site(layer, index, 0, Crossed(site.tensor, float(site.discarded), basis))]
         if index == self.sites[0]:
             pieces.append(self._to_site(layer, index, 0, Wave({(0, 0): np.ones((1, 1), complex)}, True)))
         if index in self._seams:
@@ -135,7 +135,7 @@ class Sweep:
             beyond = environment.close_right(half, blocks, threads)
         factor = environment.rescale(beyond)
         kept = on_right_bond if index in self._cut_bonds else {}
-        return Crossed(site.tensor, site.discarded, half, factor, kept), beyond
+        return Crossed(site.tensor, site.discarded, site.basis, half, factor, kept), beyond
 
     def join(self, at: Piece, seam: Seam, wave: Wave) -> list[Piece]:
         """The step at a seam, for each wave that reaches it: must the next stretch be crossed again?"""
