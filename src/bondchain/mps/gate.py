@@ -51,7 +51,8 @@ def advance(
     """Run gates that lie within these neighbouring sites and below a layer, and return the sites.
 
     It stops when no such gate is ready, or when the gates' `gate_cost_s` add up to the budget, and may stop
-    sooner; but it always runs a gate if one is ready. A large gate may use up to `threads` cores.
+    sooner; but it always runs a gate if one is ready. `threads` is the size of the process's pool of
+    cores (kernel/work.c): those that other calls leave idle help with a large gate.
     """
     pages = [program.page(site.index, site.clock) for site in sites]
     return _run(sites, pages, until_layer, truncation, budget_s, threads)

@@ -29,6 +29,12 @@ class Kernel(Protocol):
 
     def matmul(self, a: Array, b: Array, threads: int, /) -> Array: ...
 
+    def hold_core(self, cores: int, /) -> None:
+        """Wait until this thread holds one of the pool's `cores`. With 0, let go of it."""
+
+    def allow_slack(self, slack_s: float, /) -> None:
+        """Say how long this thread's next work may have to give way to urgent work. With 0, it is urgent."""
+
     def use_lapack(self, zgesdd: object, zgesvd: object, /) -> None: ...
 
     def count_routes(self) -> tuple[int, int, int]:

@@ -245,7 +245,7 @@ class Node:
         return stuck
 
     def _start_tasks(self) -> None:
-        """Give free threads to the runs in turn. When little is ready, one task may use several."""
+        """Give free threads to the runs in turn. The cores that get no task help those that have one."""
         threads = self.identity.threads
         while len(self._running) < threads:
             ready = [(part, part.segment) for part in self.parts.values() if part.segment]
@@ -254,9 +254,8 @@ class Node:
                 return
             self._turn += 1
             part, segment = ready[self._turn % len(ready)]
-            share = max(1, threads // (len(self._running) + sum(each.ready_count for _, each in ready)))
             try:
-                task = segment.next_task(threads, share)
+                task = segment.next_task(threads)
             except Exception as error:
                 self._contain(part, error)
                 continue

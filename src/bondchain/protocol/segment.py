@@ -26,6 +26,9 @@ from bondchain.protocol.snapshots import Points, Snapshot
 # Small gates run in batches, to spread the cost of deciding.
 SHORTEST_BATCH_S = 0.0006
 LONGEST_BATCH_S = 0.01
+# A gate that is this many steps behind the node's foremost holds up the run.
+CRITICAL_LAG = 3
+LEAST_SLACK_S = 0.05
 
 
 class Segment:
@@ -56,6 +59,7 @@ class Segment:
         self._in_tasks: dict[int, Traveller] = {}
         self._parked: set[int] = set()  # Resting sites whose next gate is beyond the horizon.
         self._ready: list[tuple[int, int, int, int]] = []  # Heap: (clock, distance to a cut, layer, bond).
+        self._front_clock = 0  # The highest clock at which a gate has begun here.
         self._gathering: dict[tuple[int, int, Step], list[Piece]] = {}
         self._ready_steps: deque[list[Piece]] = deque()
         self._layout, self._owned = plan.layout, range(0)
@@ -124,14 +128,14 @@ class Segment:
         if snapshot := self.snapshot:
             snapshot.tick(any(traveller.mark < snapshot.mark.serial for traveller in self.travellers()))
 
-    def next_task(self, threads: int, share: int) -> Task | None:
-        """Take the most urgent work that is ready. It may use `share` of the node's `threads`."""
+    def next_task(self, threads: int) -> Task | None:
+        """Take the most urgent work that is ready. Any of the node's `threads` may come to help with it."""
         if self._ready_steps:
-            return self._reading_task(self._ready_steps.popleft(), share)
+            return self._reading_task(self._ready_steps.popleft(), threads)
         while self._ready:
-            _, _, layer, bond = heapq.heappop(self._ready)
+            clock, _, layer, bond = heapq.heappop(self._ready)
             if self._waits_for(bond, layer, bond) and self._waits_for(bond + 1, layer, bond):
-                return self._gate_task(layer, bond, threads, share)
+                return self._gate_task(layer, bond, threads, self._is_urgent(clock, bond))
         return None
 
     def _place(self, traveller: Traveller) -> None:
@@ -149,10 +153,22 @@ class Segment:
             if len(self._parked) == len(self._resting) and not self._in_tasks:
                 self._host.on_news()
         elif self._waits_for(2 * bond + 1 - index, layer, bond):
-            distance = min(bond - self._owned.start, self._owned.stop - 1 - bond)
+            distance = self._distance_to_cut(bond)
             # In brickwork the lowest clock is the lowest layer; in a staircase it is the earliest sweep.
             clock = max(self._resting[bond].site.clock, self._resting[bond + 1].site.clock)
             heapq.heappush(self._ready, (clock, distance, layer, bond))
+
+    def _distance_to_cut(self, bond: int) -> int:
+        """0 if a neighbour waits for one of the gate's sites. The ends of the chain are no cuts."""
+        start, stop, site_count = self._owned.start, self._owned.stop, self._program.site_count
+        return min(
+            bond - start if start else site_count, stop - 1 - bond if stop < site_count else site_count
+        )
+
+    def _is_urgent(self, clock: int, bond: int) -> bool:
+        """Whether other tasks should lend it their cores: it is at a cut, or on the critical path."""
+        self._front_clock = max(self._front_clock, clock)
+        return self._distance_to_cut(bond) == 0 or self._front_clock - clock >= CRITICAL_LAG
 
     def _waits_for(self, index: int, layer: int, bond: int) -> bool:
         traveller = self._resting.get(index)
@@ -209,7 +225,7 @@ class Segment:
             stops += [end for end in (suspect.start, suspect.stop) if end > layer]
         return min(stops)
 
-    def _gate_task(self, layer: int, bond: int, threads: int, share: int) -> Task:
+    def _gate_task(self, layer: int, bond: int, threads: int, is_urgent: bool) -> Task:
         resting, until_layer = self._resting, self._next_stop(layer)
         left, right = resting[bond].site.tensor.shape[0], resting[bond + 1].site.tensor.shape[2]
         cost_s = pair_cost_s(resting[bond].site.tensor, resting[bond + 1].site.tensor)
@@ -239,10 +255,11 @@ class Segment:
         self.running_tasks += 1
         return Task(
             "gates",
-            lambda _: advance(program, sites, until_layer, truncation, budget_s, share),
+            lambda _: advance(program, sites, until_layer, truncation, budget_s, threads),
             done,
             self._fail,
             cost_s,
+            0.0 if is_urgent else max(cost_s, LEAST_SLACK_S),
             memory_bytes=workspace_bytes(left, right, truncation.cutoff),
             spot=Spot(self._run, "gates", first, last, layer, min(layer + layer_count, until_layer - 1)),
         )
@@ -285,7 +302,7 @@ class Segment:
             if len(gathered) == self._reader.input_count(*key):
                 self._ready_steps.append(self._gathering.pop(key))
 
-    def _reading_task(self, pieces: list[Piece], share: int) -> Task:
+    def _reading_task(self, pieces: list[Piece], threads: int) -> Task:
         reader = self._reader
 
         def done(outcome: list[Piece] | Point) -> None:
@@ -300,7 +317,7 @@ class Segment:
         site, layer = pieces[0].site, pieces[0].layer
         return Task(
             "reading",
-            lambda _: reader.run(pieces, share),
+            lambda _: reader.run(pieces, threads),
             done,
             self._fail,
             reader.cost_s(pieces),

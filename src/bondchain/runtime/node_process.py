@@ -21,6 +21,7 @@ import zmq
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.gate import single_threaded
 from bondchain.mps.memory import Budget
+from bondchain.mps.native import kernel
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.messages import Identity, Message
@@ -38,6 +39,7 @@ TICK_S = 0.04
 IDLE_TICK_S = 0.2
 DISK_THREADS = 8
 MEASURE_MEMORY_EVERY_S = 0.5
+LARGE_TASK_BYTES = 2**26
 _M_ARENA_MAX = -8
 
 log = logging.getLogger(__name__)
@@ -144,9 +146,17 @@ class NodeProcess:
         return own
 
     def _work(self) -> None:
+        """A worker holds a core of the pool (mps/kernel/work.c) for as long as it has tasks."""
         task = None
         while True:
-            task = self._feed(self._perform(task or self._tasks.get()), as_worker=True)
+            if task is None:
+                kernel.hold_core(0)
+                task = self._tasks.get()
+                kernel.allow_slack(task.slack_s)
+                kernel.hold_core(len(self._workers))
+            else:
+                kernel.allow_slack(task.slack_s)
+            task = self._feed(self._perform(task), as_worker=True)
 
     def _do_job(self, job: Job) -> None:
         self._feed(self._perform(job))
@@ -170,7 +180,7 @@ class NodeProcess:
         """Do a run's job once its memory is reserved, with a note of it in the flight recorder."""
         if job.wait_s:
             time.sleep(job.wait_s)
-        self._budget.reserve(job.memory_bytes)
+        self._reserve(job)
         slot = self._recorder.begin(spot)
         try:
             return job.work(self._disk)
@@ -179,6 +189,16 @@ class NodeProcess:
         finally:
             self._recorder.end(slot)
             self._budget.release(job.memory_bytes)
+
+    def _reserve(self, job: Job) -> None:
+        """A large task may have to wait until another ends. Meanwhile its core helps that one."""
+        if not isinstance(job, Task) or job.memory_bytes < LARGE_TASK_BYTES:
+            return self._budget.reserve(job.memory_bytes)
+        kernel.hold_core(0)
+        try:
+            self._budget.reserve(job.memory_bytes)
+        finally:
+            kernel.hold_core(len(self._workers))
 
     def _task_cpu_s(self) -> float:
         if not hasattr(time, "pthread_getcpuclockid"):

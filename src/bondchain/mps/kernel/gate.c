@@ -284,7 +284,7 @@ static Route run_route(Gate *g, Route route) {
     Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads)) return OUT_OF_MEMORY;
     g->out.route = route, route = try_route(work, g);
-    g->out.helper_cpu_s += end_work(work);
+    end_work();
     return route;
 }
 

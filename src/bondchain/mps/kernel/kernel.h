@@ -14,18 +14,24 @@
 
 /* ---- work.c: memory and threads ---- */
 
-/* Scratch memory and helper threads. It is passed by value, so what a function takes is free on return. */
+/* Scratch memory. It is passed by value, so what a function takes is free on return. */
 typedef struct {
     double *next, *end;
-    struct Team *team;
+    struct Thread *team; /* The thread that began the work, if other cores may help it. */
 } Work;
 typedef void Task(Work work, void *job, Size index);
+typedef struct {
+    double cpu_s;  /* Useful work only, its helpers' included. */
+    double path_s; /* The same, had all that it shared been spread evenly over the pool's cores. */
+} Times;
 
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
-bool begin_work(Work *work, Size doubles, Size task_doubles, int threads);
-double end_work(Work work);                               /* Returns the helpers' CPU seconds. */
-void share(Work work, Size count, Task *task, void *job); /* Tasks run in any order, on any thread. */
-double thread_cpu_s(void);
+bool begin_work(Work *work, Size doubles, Size task_doubles, int cores);
+void end_work(void);
+void share(Work work, Size count, Task *task, void *job); /* Tasks start in order, on any threads. */
+void await(_Atomic Size *progress, Size least);           /* Of an earlier task, which shares nothing. */
+void take_core(int cores), drop_core(void), set_slack(double slack_s); /* See native.py. */
+Times thread_times(void);
 
 INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;
@@ -229,7 +235,7 @@ typedef struct {
 typedef struct {
     Route route;
     Tensor left, right; /* Their data and the right one's Schmidt values are the caller's to free. */
-    double discarded, log_fidelity, helper_cpu_s;
+    double discarded, log_fidelity;
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
 } Outcome;

@@ -142,15 +142,15 @@ static Size step_field(const Slot *s, int array) {
 }
 
 /* A bond's tallies are kept by the site on its right. */
-static void tally_gate(double *left, double *right, Outcome out, Size layer, double took_s) {
+static void tally_gate(double *left, double *right, Outcome out, Size layer, Times before, Times now) {
     right[DISCARDED] += out.discarded;
     right[DISCARDED_AMPLITUDE] += sqrt(out.discarded);
     right[LOG_FIDELITY] += out.log_fidelity;
     right[WIPEOUTS] += out.is_wiped_out;
     if (out.is_by_blocks) right[BLOCK_GATES]++, right[LAST_BLOCK_LAYER] = layer + 1;
     right[SINGLE_GATES] += out.right.is_single;
-    right[CPU_S] += took_s + out.helper_cpu_s;
-    left[PATH_S] = right[PATH_S] = MAX(left[PATH_S], right[PATH_S]) + took_s;
+    right[CPU_S] += now.cpu_s - before.cpu_s;
+    left[PATH_S] = right[PATH_S] = MAX(left[PATH_S], right[PATH_S]) + (now.path_s - before.path_s);
 }
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
@@ -170,7 +170,7 @@ static Outcome apply_next_gate(Slot *left, Slot *right, Order order) {
 /* Sweep over the row until no gate is ready or the budget is spent. Returns the left site of a gate that
  * failed. */
 static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
-    double now_s = thread_cpu_s();
+    Times now = thread_times();
     for (bool moved = true; moved;) {
         moved = false;
         for (Slot *s = row, *right = row + 1; right < row + count; s++, right++) {
@@ -188,8 +188,8 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
             if (out.route >= NO_ROUTE_PASSED) return s;
 
             replace(s, out.left), replace(right, out.right);
-            double began_s = now_s, took_s = (now_s = thread_cpu_s()) - began_s;
-            tally_gate(s->tallies, right->tallies, out, layer, took_s);
+            Times before = now;
+            tally_gate(s->tallies, right->tallies, out, layer, before, now = thread_times());
             for (Slot *each = s; each <= right; each++) {
                 each->clock++, each->step++, each->layer = layer + 1;
                 each->history = (each->history + ((uint64_t)layer << 32) + bond + 1) * HISTORY_FACTOR;
@@ -283,6 +283,19 @@ static PyObject *multiply_arrays(PyObject *module, PyObject *arguments) {
     return result;
 }
 
+static PyObject *hold_core(PyObject *module, PyObject *argument) {
+    long cores = PyLong_AsLong(argument);
+    Py_BEGIN_ALLOW_THREADS
+    cores > 0 ? take_core(cores) : drop_core();
+    Py_END_ALLOW_THREADS
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *allow_slack(PyObject *module, PyObject *argument) {
+    set_slack(PyFloat_AsDouble(argument));
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
 static PyObject *use_lapack(PyObject *module, PyObject *arguments) {
     PyObject *gesdd, *gesvd;
     if (!PyArg_ParseTuple(arguments, "O!O!", &PyCapsule_Type, &gesdd, &PyCapsule_Type, &gesvd)) return NULL;
@@ -311,6 +324,8 @@ static PyObject *source_digest(PyObject *module, PyObject *unused) {
 static PyMethodDef methods[] = {
     {"advance", advance, METH_VARARGS},
     {"matmul", multiply_arrays, METH_VARARGS},
+    {"hold_core", hold_core, METH_O},
+    {"allow_slack", allow_slack, METH_O},
     {"use_lapack", use_lapack, METH_VARARGS},
     {"count_routes", count_routes, METH_NOARGS},
     {"builds", builds, METH_NOARGS},

@@ -221,11 +221,11 @@ INLINE Matrix matrix_of(Strided x) {
 
 bool matmul(Strided c, Strided a, Strided b, int threads) {
     Work work;
-    threads = MIN(threads, 1 + a.rows * b.rows * b.columns / (1 << 22));
+    if (a.rows * b.rows * b.columns < 1 << 22) threads = 1;
     if (!begin_work(&work, 2 * a.rows * (b.columns + 2 * LANES), 0, threads)) return false;
     Matrix parts = take_matrix(&work, a.rows, b.columns);
     multiply(work, parts, SET, matrix_of(a), matrix_of(b));
     copy(work, matrix_of(c), 1, parts);
-    end_work(work);
+    end_work();
     return true;
 }

@@ -1,42 +1,80 @@
-/* Each thread's scratch memory, and the helpers that share a large gate's tasks. */
+/* Each thread's scratch memory, and the one pool of cores that all gates and products of a process share.
+ *
+ * A thread computes only while it holds a core, so the process never uses more cores than it has. What wants
+ * a core stands in one line, earliest due first: threads, and the tasks that a gate has offered with share().
+ * A core that falls free goes to the head of the line, and a helper thread comes along if tasks stand there.
+ * So whenever a core has nothing of its own to do, it helps a gate that is already running.
+ *
+ * Urgent work is due when it begins, and other work after its slack. Between tasks, a thread gives its core
+ * to whatever is due sooner. Only urgent work gets helpers that way: other work must do with idle cores.
+ * Since urgent work that begins later is due later, nothing waits for ever.
+ */
 #define _GNU_SOURCE
 #include <pthread.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <time.h>
 
 #include "kernel.h"
 
-#define MAX_THREADS 64
 #define KEPT_BYTES (32 << 20) /* Up to here, memory is kept for the next gate: page faults would show. */
 #define PRODUCT_DOUBLES (1 << 16)
 #define HUGE_PAGE_BYTES (2 << 20)
+#define SPIN_S 200e-6 /* A gate's next tasks often come sooner than a sleeping thread could be woken. */
+#define WHEN_IDLE_S 1e9
 
-typedef struct {
-    Size bytes;
-    unsigned long float_mode;
-} Arena; /* Its first cache line; the rest is scratch. */
-
-typedef struct Team {
-    pthread_mutex_t lock;
-    pthread_cond_t posted, finished;
-    pthread_t helpers[MAX_THREADS];
-    int helper_count;
-    Work spare;
+/* A place in the line: `thread` wants a core for itself, or helpers for those tasks that have not started. */
+typedef struct Claim {
+    struct Claim *next;
+    double due_s;
+    struct Thread *thread;
     Task *task;
     void *job;
-    Size task_doubles, count, started, done;
-    bool closing;
-    double cpu_s;
-} Team;
+    struct Thread *owner; /* Whose gate it is. */
+    Size count, started, done;
+} Claim;
 
-static pthread_key_t arena_key;
+typedef struct Thread {
+    pthread_cond_t wake;
+    _Atomic bool has_core;
+    bool is_urgent, is_in_task, has_own_core; /* The last if it took its core in begin_work. */
+    double due_s, *scratch;
+    Size scratch_bytes, task_doubles;
+    unsigned long float_mode;
+    double spun_s, helped_s, spared_s; /* CPU time: in waiting, of its helpers, and off the critical path. */
+    struct Thread *next_idle;          /* Helpers only: which one rests below it, and what it is to do. */
+    Claim *claim;
+    Size index;
+} Thread;
 
-__attribute__((constructor)) static void make_arena_key(void) { pthread_key_create(&arena_key, free); }
+static struct Pool {
+    pthread_mutex_t lock;
+    Claim *_Atomic line;
+    Thread *idle;
+    _Atomic int cores;
+    int busy, helper_count;
+} pool;
+static __thread Thread self = {PTHREAD_COND_INITIALIZER};
+static pthread_key_t scratch_key; /* Frees the scratch of a thread that ends. */
 
-double thread_cpu_s(void) {
+/* A forked child has none of the helpers, and the lock may have been held by one. */
+static void reset_pool(void) { pool = (struct Pool){PTHREAD_MUTEX_INITIALIZER}, self.has_core = false; }
+
+__attribute__((constructor)) static void start(void) {
+    reset_pool(), pthread_atfork(NULL, NULL, reset_pool), pthread_key_create(&scratch_key, free);
+}
+
+static double seconds(clockid_t clock) {
     struct timespec now;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &now);
+    clock_gettime(clock, &now);
     return now.tv_sec + 1e-9 * now.tv_nsec;
+}
+
+static double useful_s(void) { return seconds(CLOCK_THREAD_CPUTIME_ID) - self.spun_s; }
+
+Times thread_times(void) {
+    double cpu_s = useful_s() + self.helped_s;
+    return (Times){cpu_s, cpu_s - self.spared_s};
 }
 
 /* Denormals are a hundred times slower, and bits must not depend on a mode that some library left behind. */
@@ -52,99 +90,163 @@ static unsigned long swap_float_mode(unsigned long mode) {
 static unsigned long swap_float_mode(unsigned long mode) { return mode; }
 #endif
 
-/* Called, and returns, with the lock held. */
-static void run_tasks(Team *team, Work work) {
-    while (team->started < team->count) {
-        Size index = team->started++;
-        pthread_mutex_unlock(&team->lock);
-        team->task(work, team->job, index);
-        pthread_mutex_lock(&team->lock);
-        if (++team->done == team->count) pthread_cond_signal(&team->finished);
-    }
-}
-
-static void *help(void *argument) {
-    Team *team = argument;
-    swap_float_mode(FLUSH_TO_ZERO);
-    pthread_mutex_lock(&team->lock);
-    double *scratch = take(&team->spare, team->task_doubles);
-    while (!team->closing) {
-        if (team->started < team->count)
-            run_tasks(team, (Work){scratch, scratch + team->task_doubles, NULL});
-        else
-            pthread_cond_wait(&team->posted, &team->lock);
-    }
-    team->cpu_s += thread_cpu_s();
-    pthread_mutex_unlock(&team->lock);
-    return NULL;
-}
-
-void share(Work work, Size count, Task *task, void *job) {
-    Team *team = work.team;
-    work.team = NULL;
-    if (!team || count == 1) {
-        for (Size index = 0; index < count; index++) task(work, job, index);
-        return;
-    }
-    pthread_mutex_lock(&team->lock);
-    team->task = task, team->job = job, team->count = count, team->started = team->done = 0;
-    pthread_cond_broadcast(&team->posted);
-    run_tasks(team, work);
-    while (team->done < count) pthread_cond_wait(&team->finished, &team->lock);
-    pthread_mutex_unlock(&team->lock);
-}
-
-static Arena *arena_of(Size bytes) {
-    Arena *arena = pthread_getspecific(arena_key);
-    if (arena && arena->bytes >= bytes) return arena;
-    free(arena);
-    bytes = ROUND_UP(bytes, HUGE_PAGE_BYTES);
-    if (posix_memalign((void **)&arena, HUGE_PAGE_BYTES, bytes)) arena = NULL;
-    pthread_setspecific(arena_key, arena);
-    if (!arena) return NULL;
+static bool make_room(Thread *thread, Size doubles) {
+    Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
+    if (thread->scratch_bytes >= bytes) return true;
+    free(thread->scratch), thread->scratch = NULL, thread->scratch_bytes = 0;
+    if (posix_memalign((void **)&thread->scratch, HUGE_PAGE_BYTES, bytes)) return false;
 #ifdef MADV_HUGEPAGE
-    madvise(arena, bytes, MADV_HUGEPAGE);
+    madvise(thread->scratch, bytes, MADV_HUGEPAGE);
 #endif
-    arena->bytes = bytes;
-    return arena;
-}
-
-bool begin_work(Work *work, Size doubles, Size task_doubles, int threads) {
-    threads = MAX(1, MIN(threads, MAX_THREADS));
-    task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES;
-    doubles += threads * task_doubles + sizeof(Team);
-    Arena *arena = arena_of((LANES + doubles) * sizeof(double));
-    if (!arena) return false;
-    arena->float_mode = swap_float_mode(FLUSH_TO_ZERO);
-    *work = (Work){(double *)arena + LANES, (double *)arena + LANES + doubles, NULL};
-    if (threads == 1) return true;
-
-    Team *team = work->team = (Team *)take(work, sizeof(Team) / sizeof(double) + 1);
-    double *spare = take(work, (threads - 1) * task_doubles);
-    *team = (Team){.lock = PTHREAD_MUTEX_INITIALIZER,
-                   .posted = PTHREAD_COND_INITIALIZER,
-                   .finished = PTHREAD_COND_INITIALIZER,
-                   .spare = {spare, work->next, NULL},
-                   .task_doubles = task_doubles};
-    while (team->helper_count < threads - 1 &&
-           !pthread_create(team->helpers + team->helper_count, NULL, help, team))
-        team->helper_count++; /* Fewer helpers than asked for only cost time. */
+    thread->scratch_bytes = bytes;
     return true;
 }
 
-double end_work(Work work) {
-    Team *team = work.team;
-    double cpu_s = 0;
-    if (team) {
-        pthread_mutex_lock(&team->lock);
-        team->closing = true;
-        pthread_cond_broadcast(&team->posted);
-        pthread_mutex_unlock(&team->lock);
-        for (int i = 0; i < team->helper_count; i++) pthread_join(team->helpers[i], NULL);
-        cpu_s = team->cpu_s;
+/* ---- The line. These functions are called, and return, with the lock held. ---- */
+
+static void join_line(Claim *claim) {
+    Claim *before = NULL, *after = pool.line;
+    while (after && after->due_s <= claim->due_s) before = after, after = after->next;
+    claim->next = after;
+    before ? (before->next = claim) : (pool.line = claim);
+}
+
+static void leave_line(Claim *claim) {
+    Claim *before = pool.line;
+    while (before != claim && before->next != claim) before = before->next;
+    before != claim ? (before->next = claim->next) : (pool.line = claim->next);
+}
+
+static Size next_index(Claim *claim) {
+    if (claim->started == claim->count - 1) leave_line(claim);
+    return claim->started++;
+}
+
+static void hand_out_cores(void) {
+    for (Claim *claim = pool.line; claim && pool.busy < pool.cores;) {
+        Thread *thread = claim->task ? pool.idle : claim->thread;
+        if (!thread || (claim->task && !make_room(thread, claim->owner->task_doubles))) {
+            claim = claim->next; /* The tasks are left to the thread that offered them. */
+            continue;
+        }
+        if (claim->task)
+            pool.idle = thread->next_idle, thread->claim = claim, thread->index = next_index(claim);
+        else
+            leave_line(claim);
+        pool.busy++, claim = pool.line, thread->has_core = true;
+        pthread_cond_signal(&thread->wake);
     }
-    Arena *arena = pthread_getspecific(arena_key);
-    swap_float_mode(arena->float_mode);
-    if (arena->bytes > KEPT_BYTES) free(arena), pthread_setspecific(arena_key, NULL);
-    return cpu_s;
+}
+
+/* Give up this thread's core, if it has one, and wait until it is handed one. */
+static void wait_for_core(void) {
+    pool.busy -= self.has_core, self.has_core = false;
+    hand_out_cores();
+    if (self.has_core) return;
+    double began_s = useful_s(), until_s = seconds(CLOCK_MONOTONIC) + (pool.busy < pool.cores ? SPIN_S : 0);
+    pthread_mutex_unlock(&pool.lock);
+    while (!self.has_core && seconds(CLOCK_MONOTONIC) < until_s) sched_yield();
+    pthread_mutex_lock(&pool.lock);
+    while (!self.has_core) pthread_cond_wait(&self.wake, &pool.lock);
+    self.spun_s += useful_s() - began_s;
+}
+
+static void take_turn(void) {
+    if (self.has_core && !(pool.line && pool.line->due_s < self.due_s)) return;
+    Claim claim = {.due_s = self.due_s, .thread = &self};
+    join_line(&claim), wait_for_core();
+}
+
+static void *help(void *unused) {
+#ifdef __linux__
+    pthread_setname_np(pthread_self(), "helper");
+#endif
+    swap_float_mode(FLUSH_TO_ZERO), self.is_in_task = true;
+    for (pthread_mutex_lock(&pool.lock);;) {
+        self.next_idle = pool.idle, pool.idle = &self; /* On top, so that it may well go on itself. */
+        wait_for_core();
+        Claim *claim = self.claim;
+        Thread *owner = claim->owner;
+        self.due_s = owner->due_s;
+        pthread_mutex_unlock(&pool.lock);
+        double began_s = useful_s();
+        claim->task((Work){self.scratch, self.scratch + owner->task_doubles, owner}, claim->job, self.index);
+        double took_s = useful_s() - began_s;
+        pthread_mutex_lock(&pool.lock);
+        owner->helped_s += took_s;
+        if (++claim->done > claim->count) claim->task = NULL, claim->due_s = owner->due_s, join_line(claim);
+    }
+    return NULL;
+}
+
+/* ---- What the rest of the kernel calls ---- */
+
+void share(Work work, Size count, Task *task, void *job) {
+    if (!work.team || count < 2) {
+        for (Size index = 0; index < count; index++) task(work, job, index);
+        return;
+    }
+    bool is_outermost = !self.is_in_task;
+    double began_s = is_outermost ? thread_times().cpu_s : 0;
+    double due_s = self.due_s + (work.team->is_urgent ? 0 : WHEN_IDLE_S);
+    Claim claim = {NULL, due_s, &self, task, job, work.team, count};
+    self.is_in_task = true;
+    pthread_mutex_lock(&pool.lock);
+    for (join_line(&claim); claim.started < count; claim.done++, take_turn()) {
+        Size index = next_index(&claim);
+        hand_out_cores();
+        pthread_mutex_unlock(&pool.lock);
+        task(work, job, index);
+        pthread_mutex_lock(&pool.lock);
+    }
+    /* This wait counts as one more task. The helper that ends the last one puts this thread in line. */
+    if (++claim.done <= count) wait_for_core();
+    if (is_outermost) self.spared_s += (thread_times().cpu_s - began_s) * (1 - 1.0 / pool.cores);
+    pthread_mutex_unlock(&pool.lock);
+    self.is_in_task = !is_outermost;
+}
+
+void await(_Atomic Size *progress, Size least) {
+    if (*progress >= least) return;
+    double began_s = useful_s();
+    while (*progress < least) sched_yield();
+    self.spun_s += useful_s() - began_s;
+}
+
+void set_slack(double slack_s) { self.due_s = seconds(CLOCK_MONOTONIC) + slack_s, self.is_urgent = !slack_s; }
+
+void take_core(int cores) {
+    pthread_mutex_lock(&pool.lock);
+    pool.cores = cores;
+    /* A helper may wait inside its task, so there are more helpers than cores. Fewer only cost time. */
+    for (pthread_t id; pool.helper_count < 2 * (cores - 1) && !pthread_create(&id, NULL, help, NULL);)
+        pthread_detach(id), pool.helper_count++;
+    take_turn();
+    pthread_mutex_unlock(&pool.lock);
+}
+
+void drop_core(void) {
+    pthread_mutex_lock(&pool.lock);
+    pool.busy -= self.has_core, self.has_core = false;
+    hand_out_cores();
+    pthread_mutex_unlock(&pool.lock);
+}
+
+bool begin_work(Work *work, Size doubles, Size task_doubles, int cores) {
+    self.task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES, doubles += self.task_doubles;
+    bool has_room = make_room(&self, doubles);
+    pthread_setspecific(scratch_key, self.scratch);
+    if (!has_room) return false;
+    if ((self.has_own_core = cores > 1 && !self.has_core)) set_slack(1);
+    if (self.has_own_core || (self.has_core && pool.line)) take_core(self.has_core ? pool.cores : cores);
+    self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
+    *work = (Work){self.scratch, self.scratch + doubles, cores > 1 ? &self : NULL};
+    return true;
+}
+
+void end_work(void) {
+    swap_float_mode(self.float_mode);
+    if (self.scratch_bytes > KEPT_BYTES)
+        free(self.scratch), self.scratch = NULL, self.scratch_bytes = 0, pthread_setspecific(scratch_key, NULL);
+    if (self.has_own_core) drop_core();
 }
