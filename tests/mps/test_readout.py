@@ -55,6 +55,13 @@ def test_pauli_strings(truncated, count, longest, seed):
     assert reading(observables=strings).observables == pytest.approx(expected, abs=1e-12)
 
 
+def test_all_strings_on_each_pair_of_neighbours(truncated):
+    reading, state = truncated
+    strings = tuple(f"{p}{bond} {q}{bond + 1}" for bond in range(QUBITS - 1) for p in "XYZ" for q in "XYZ")
+    expected = {string: mean(state, string) for string in strings}
+    assert reading(observables=strings).observables == pytest.approx(expected, abs=1e-12)
+
+
 def test_weighted_sums(truncated):
     reading, state = truncated
     expected = {

@@ -186,3 +186,21 @@ def test_lanes_undo_the_basis_in_which_a_site_is_stored():
     point = read(reader, 0, sites)
     assert point.observables == pytest.approx({key: mean(dense(turned), key) for key in point.observables})
     assert point.samples == samples
+
+
+def test_single_precision_sites_are_crossed_in_it_only_where_that_is_allowed(monkeypatch):
+    program, sites = state("random")
+    sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(np.complex64))) for s in sites]
+    rescale, precisions = environment.rescale, set()
+
+    def watched(made):
+        precisions.update(block.dtype.name for block in made.values())
+        return rescale(made)
+
+    monkeypatch.setattr(environment, "rescale", watched)
+    exact, _ = reading(program, sites, observables=LOCAL, exact_readout=True)
+    reading(program, sites, entropies=True)
+    reading(program, [replace(site, discarded=1e-6) for site in sites])
+    assert precisions == {"complex128"}
+    point, _ = reading(program, sites, observables=LOCAL)
+    assert "complex64" in precisions and largest_difference(point, exact) < point.readout_mismatch

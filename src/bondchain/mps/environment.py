@@ -16,7 +16,7 @@ a Pauli X inside it moves them off the diagonal, and so does a gate that broke t
 
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -56,7 +56,7 @@ class SiteBlocks(NamedTuple):
 
 def sectors(sizes: tuple[int, ...]) -> tuple[int, ...]:
     """The sizes of the sectors in which a bond is read. Both sites on the bond come to the same."""
-    return sizes if sum(sizes) >= SMALLEST_SECTORS * len(sizes) else (sum(sizes),)
+    return sizes if len(sizes) == 1 or sum(sizes) >= SMALLEST_SECTORS * len(sizes) else (sum(sizes),)
 
 
 def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
@@ -126,6 +126,8 @@ def _add(blocks: Half | Environment, key: tuple[int, ...], fresh: Array) -> None
 
 def _without_zeros(environment: Environment) -> Environment:
     """A bond that is read as one sector hands on blocks of zeros, which would spread along the chain."""
+    if len(environment) == 1:
+        return environment
     return {key: block for key, block in environment.items() if key[0] == key[1] or block.any()}
 
 
@@ -141,6 +143,40 @@ def on_qubit(operator: Array, half: Half) -> Half:
             for factor in filter(None, (entry.real, entry.imag * 1j)):
                 _add(result, (a, qubit, b), block * factor)
     return result
+
+
+def close_with_each_pauli(
+    close: Callable[[Half, Half, int], Environment], half: Half, site: Half, threads: int
+) -> dict[str, Environment]:
+    """What `close` gives with X, Y or Z on the half's qubit, for the price of one and a half of them.
+
+    Each is a sum of the four *parts* in which the bra's qubit and the ket's have fixed values. The half must
+    come from a Hermitian environment: then part (1, 0) is the adjoint of part (0, 1).
+    """
+
+    def part(bra: int, ket: int) -> Environment:
+        moved = {(a, bra, b): block for (a, s, b), block in half.items() if s == ket}
+        return close(moved, {place: block for place, block in site.items() if place[1] == bra}, threads)
+
+    def combined(*terms: tuple[complex, Environment]) -> Environment:
+        total: Environment = {}
+        for factor, environment in terms:
+            for key, block in environment.items():
+                _add(total, key, block * factor)
+        return total
+
+    up, down, raised = part(0, 0), part(1, 1), part(0, 1)
+    lowered = {(column, row): np.conjugate(block.T, order="C") for (row, column), block in raised.items()}
+    return {
+        "X": combined((1, raised), (1, lowered)),
+        "Y": combined((-1j, raised), (1j, lowered)),
+        "Z": combined((1, up), (-1, down)),
+    }
+
+
+def join(left: Environment, right: Environment) -> float:
+    """The trace of the product of two Hermitian environments of one bond."""
+    return math.fsum(overlap(block, right[key]) for key, block in left.items() if key in right)
 
 
 def pauli_traces(left: Half, right: Half, letters: str) -> dict[str, float]:
@@ -177,8 +213,10 @@ def rescale(environment: Environment) -> float:
 
 
 def _trace(environment: Environment) -> float:
-    diagonals = (block.diagonal().real for (row, column), block in environment.items() if row == column)
-    return math.fsum(math.fsum(each.tolist()) for each in diagonals)
+    diagonals: list[float] = []
+    for (row, column), block in environment.items():
+        diagonals += block.diagonal().real.tolist() if row == column else ()
+    return math.fsum(diagonals)
 
 
 def inverse(weight: float) -> float:

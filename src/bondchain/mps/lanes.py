@@ -13,8 +13,21 @@ from typing import Protocol
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps import environment
-from bondchain.mps.environment import Half, SiteBlocks, dense_bytes, on_qubit, pauli_traces, product_cost_s
+from bondchain.mps.environment import (
+    Environment,
+    Half,
+    SiteBlocks,
+    close_left,
+    close_right,
+    close_with_each_pauli,
+    dense_bytes,
+    inverse,
+    join,
+    left_half,
+    on_qubit,
+    pauli_traces,
+    product_cost_s,
+)
 from bondchain.mps.gate import matmul
 from bondchain.mps.request import PauliString, Table
 from bondchain.mps.steps import Cargo
@@ -127,6 +140,47 @@ def fill_table(table: Table, values: Sequence[Array]) -> Array:
     return filled
 
 
+class _Crossing:
+    """The strands of one lane at one site, and the products that they share.
+
+    Where several begin, or several end, the site is closed once with each Pauli matrix. So all 15 strings on
+    a pair of neighbours cost half as much again as one of them.
+    """
+
+    def __init__(self, here: Setting, strands: Sequence[Strand], threads: int) -> None:
+        self._here, self._threads, index, site = here, threads, here.index, here.site.blocks
+        beginning = [strand for strand in strands if strand.first == index]
+        probes = "".join([strand.probes_at(index) for strand in beginning])
+        self._bare_traces = pauli_traces(here.left_half, here.right_half, probes)
+        self.norm = self._bare_traces["I"]
+        self._openings, self._endings = {}, {}
+        if sum(index < strand.last for strand in beginning) > 1:
+            self._openings = close_with_each_pauli(close_left, here.left_half, site, threads)
+        if sum(strand.first < index == strand.last for strand in strands) > 1:
+            self._endings = close_with_each_pauli(close_right, here.right_half, site, threads)
+
+    def cross(self, strand: Strand, arrived: Environment | None) -> tuple[list[float], Environment | None]:
+        """The strand's probes here, not yet divided by the norm; and its environment, if it goes on."""
+        here, index = self._here, self._here.index
+        probes, letter = strand.probes_at(index), strand.letters.get(index)
+        if arrived is None:
+            half, traces = here.left_half, self._bare_traces
+        elif self._endings and index == strand.last:
+            return [join(arrived, self._endings[probe]) for probe in probes], None
+        else:
+            half = left_half(arrived, here.site.blocks, self._threads)
+            traces = pauli_traces(half, here.right_half, probes) if probes else {}
+        values = [traces[probe] for probe in probes]
+        if index == strand.last:
+            return values, None
+        if arrived is None and letter in self._openings:
+            closed = self._openings[letter]
+        else:
+            half = on_qubit(PAULIS[letter], half) if letter else half
+            closed = close_left(half, here.site.blocks, self._threads)
+        return values, {key: block * here.factor for key, block in closed.items()}
+
+
 class PauliLane:
     """Carries the values found so far, and one environment for each strand that is open."""
 
@@ -135,26 +189,16 @@ class PauliLane:
         self.sites = range(min(s.first for s in strands), max(s.last for s in strands) + 1)
 
     def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
-        (found,), arrived = cargo.arrays or (np.empty(0),), iter(cargo.environments)
-        index, blocks = here.index, here.site.blocks
-        bare_letters = "".join(
-            [strand.probes_at(index) for first, _, strand in self._strands if first == index]
-        )
-        bare = pauli_traces(here.left_half, here.right_half, bare_letters)  # With no letter to the left.
-        leaving, values = [], []
-        for first, last, strand in self._strands:
-            if not first <= index <= last:
-                continue
-            half = here.left_half if index == first else environment.left_half(next(arrived), blocks, threads)
-            if letters := strand.probes_at(index):
-                traces = bare if index == first else pauli_traces(half, here.right_half, letters)
-                values += [traces[letter] for letter in letters]
-            if index < last:
-                half = on_qubit(PAULIS[strand.letters[index]], half) if index in strand.letters else half
-                closed = environment.close_left(half, blocks, threads)
-                leaving.append({key: block * here.factor for key, block in closed.items()})
+        index, (found,) = here.index, cargo.arrays or (np.empty(0),)
+        present = [strand for first, last, strand in self._strands if first <= index <= last]
+        crossing, arrived = _Crossing(here, present, threads), iter(cargo.environments)
+        values, leaving = [], []
+        for strand in present:
+            probed, environment = crossing.cross(strand, None if strand.first == index else next(arrived))
+            values += probed
+            leaving += [] if environment is None else [environment]
         if values:
-            factor = environment.inverse(bare["I"]) or math.nan  # No state, no value: see `found_no_state`.
+            factor = inverse(crossing.norm) or math.nan  # No state, no value: see `found_no_state`.
             found = np.concatenate([found, np.array(values) * factor])
         return Cargo((found,), tuple(leaving))
 
@@ -182,17 +226,24 @@ class PauliLane:
         return 16 * bond**2 * len(self._strands)
 
     def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
-        """A few halves, and an environment for each strand that goes on. One of them exists thrice."""
+        """A few halves, an environment for each strand that goes on, and those that strands share."""
         leaving = sum(first <= index < last for first, last, _ in self._strands)
-        return 4 * dense_bytes(tensor) + 16 * tensor.shape[2] ** 2 * (leaving + 2 * bool(leaving))
+        opening = sum(first == index < last for first, last, _ in self._strands)
+        ending = sum(first < index == last for first, last, _ in self._strands)
+        on_right = leaving + 2 * bool(leaving) + 8 * (opening > 1)
+        left_bond, _, right_bond = tensor.shape
+        return 4 * dense_bytes(tensor) + 16 * (right_bond**2 * on_right + left_bond**2 * 8 * (ending > 1))
 
 
 def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     """The positions of the strands that share each lane: a few that begin close together."""
     lanes: list[list[int]] = []
     for at in sorted(range(len(strands)), key=lambda at: strands[at].first):
-        if lanes and max(len(lanes[-1]), strands[at].first - strands[lanes[-1][0]].first) < LANE_STRANDS:
-            lanes[-1].append(at)
+        hand, first = lanes[-1] if lanes else [], strands[at].first
+        # The three strands of a pair share their products, so a lane takes two more rather than part them.
+        room = LANE_STRANDS + 2 * (bool(hand) and strands[hand[-1]].first == first)
+        if hand and len(hand) < room and first - strands[hand[0]].first < LANE_STRANDS:
+            hand.append(at)
         else:
             lanes.append([at])
     return lanes
