@@ -17,7 +17,12 @@ from tests.simulation.cluster import Cluster, Shape
 from tests.simulation.faults import GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
 from tests.simulation.people import Researcher
-from tests.simulation.workloads import draw_symmetric_workload, draw_workload, draw_workload_for_stretches
+from tests.simulation.workloads import (
+    draw_single_precision_workload,
+    draw_symmetric_workload,
+    draw_workload,
+    draw_workload_for_stretches,
+)
 from tests.simulation.world import Breach, World, require
 
 KEPT_RUNS_EVERY = 20  # One gentle seed in so many has thousands of files, which takes some seconds.
@@ -48,6 +53,7 @@ SHORT_STRETCHES = {
     "readout.LEAST_GUESSED_BOND": {Purpose.FINAL: 1, Purpose.SERIES: 2},
     "environment.SMALLEST_SECTORS": 1,
 }
+SINGLE_PRECISION_FROM = 10**12  # From here on, the bonds are also wide enough for single precision.
 
 
 def node_count_of(seed):
@@ -62,6 +68,7 @@ def simulate(seed, trace=None):
     world, node_count = World(seed, trace), node_count_of(seed)
     draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
     draw = draw_workload_for_stretches if seed >= STRETCHES_FROM else draw
+    draw = draw_single_precision_workload if seed >= SINGLE_PRECISION_FROM else draw
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
     shape.rack_count = (0, 0, 1, 2, 2, 3, 4)[seed % 7]

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.simulation import SYMMETRIC_FROM, simulate
+from tests.simulation.simulation import SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
 
 # journal/bugs-found.md says what they found. A seed tells another story once the code has changed, so each
 # bug also has a scripted test.
@@ -29,6 +29,11 @@ def test_faults_change_only_the_speed(seed):
 
 @pytest.mark.parametrize("seed", range(SYMMETRIC_FROM, SYMMETRIC_FROM + 60))
 def test_faults_change_only_the_speed_of_gates_by_blocks(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", range(SINGLE_PRECISION_FROM, SINGLE_PRECISION_FROM + 20))
+def test_faults_change_only_the_speed_of_gates_in_single_precision(seed):
     simulate(seed)
 
 

@@ -145,6 +145,18 @@ def draw_workload_for_stretches(number):
     return (draw_workload, draw_symmetric_workload)[number % 2].__wrapped__(number)
 
 
+@cache
+def draw_single_precision_workload(number):
+    """The middle of its chain goes over to single precision, and the ends never do."""
+    random = Random(f"single precision {number}")
+    qubit_count, max_bond, symmetry = random.choice([(13, 32, None), (14, 40, None), (16, 64, "Z2")])
+    request = Request(shots=random.choice([0, 3]), every_layers=random.choice([None, 5]))
+    places = brickwork(qubit_count, random.randint(14, 20))
+    workload = Workload(qubit_count, places, request, max_bond, number, symmetry=symmetry)
+    assert workload.points[-1].single_precision_gates > 0
+    return workload
+
+
 def _program(qubit_count, places, seed, symmetry):
     rng, numbers = np.random.default_rng(seed), np.arange(len(places)) % 7
     matrices = np.linalg.qr(rng.normal(size=(7, 4, 4, 2)) @ [1, 1j]).Q

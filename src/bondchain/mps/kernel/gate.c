@@ -21,7 +21,7 @@
 #define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
 #define MOST_SHARED 64      /* More components than this are too small to be tasks. */
 #define MERGE_ROWS 256
-#define MERGE_COLUMNS 128
+#define MERGE_COLUMNS (16 * LANES)
 
 typedef struct {
     Split split;

@@ -1,8 +1,8 @@
 /* The gate once more, from the same source, in single precision, and the rule for when to try that.
  *
- * Where the cap discards much, rounding to 24 bits adds nothing that matters, and registers hold twice as many
- * numbers. The rule only guesses. The gate then checks what it really discards and keeps (choose_kept), and
- * probes its vectors; if either fails, module.c runs it in double precision. update.py has the same in NumPy.
+ * Where the cap discards much, rounding to 24 bits adds nothing that matters, and a register holds twice as
+ * many numbers. The rule only guesses. The gate then checks what it really discards and keeps (choose_kept),
+ * and probes its vectors. If either fails, module.c runs it in double precision. See also update.py.
  */
 #define IS_SINGLE 1
 #define apply_gate apply_gate_in_single
@@ -17,7 +17,7 @@
 
 #define SINGLE_FROM 32     /* Narrower blocks fill too few registers to gain. */
 #define CLEAR_WEIGHT 1e-10 /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
-#define STRONG_WEIGHT 2e-4 /* Over the cap. If such weights overflow, DISCARDED_FOR_SINGLE nearly always goes. */
+#define STRONG_WEIGHT 2e-4 /* Divided by the cap. If such weights overflow, a gate discards enough. */
 
 /* How many times over a gate multiplies the Schmidt values that matter: 1 if it hardly entangles, 2 for a
  * CNOT, 4 for a swap. This is the participation ratio of its operator-Schmidt weights. */

@@ -198,7 +198,7 @@ typedef struct {
 } Blocks;
 
 /* How many reflectors are applied together. */
-INLINE Size block_size(const Reduction *r) { return r->n < 1000 ? 32 : 64; }
+INLINE Size block_size(const Reduction *r) { return r->n < 1000 ? 32 : r->n < 1600 ? 64 : 8 * LANES; }
 
 INLINE Matrix block_of(const Reduction *r, Size j) {
     Size rest = r->n - r->band - j;
