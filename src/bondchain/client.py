@@ -27,6 +27,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
+from bondchain.mps.frames import frame_matrix, in_users_basis
 from bondchain.mps.request import check_truncation
 from bondchain.mps.result import Result
 from bondchain.mps.site import Site, read_sites
@@ -167,7 +168,8 @@ class Client:
 
     def state(self, run: str) -> Iterator[Site]:
         """The final state of a run that was submitted with `keep_state`, fetched a shard at a time."""
-        for number, shard in enumerate(self._get(list[Shard], "runs", run, "state")):
+        shards, axes = self._get(list[Shard], "runs", run, "state"), self.result(run).final_axes
+        for number, shard in enumerate(shards):
             for _ in range(3):
                 file = io.BytesIO(
                     self._call("GET", "runs", run, "state", str(number), timeout_s=LONGEST_CALL_S)
@@ -176,7 +178,8 @@ class Client:
                     break
             else:
                 raise Unreachable(f"{shard.file} keeps arriving damaged")
-            yield from read_sites(file)
+            for site in read_sites(file):
+                yield in_users_basis(site, frame_matrix(axes[site.index]) if axes else None)
 
     def save_state(self, run: str, folder: Path) -> None:
         save_state(folder, self.state(run))

@@ -180,9 +180,10 @@ def test_lanes_undo_the_basis_in_which_a_site_is_stored():
         replace(site, tensor=BlockTensor.from_dense(basis @ site.tensor.dense()))
         for site, basis in zip(sites, bases, strict=True)
     ]
-    reader = Reader(program_of(8, []), Request(random_strings(8, 30, rng), shots=50))
+    program = program_of(8, [])
+    reader = Reader(program, Request(random_strings(8, 30, rng), shots=50))
     samples = read(reader, 0, turned).samples
-    reader._readings[Purpose.FINAL]._basis = lambda site: bases[site.index]
+    program.frame = lambda site, clock: bases[site]
     point = read(reader, 0, sites)
     assert point.observables == pytest.approx({key: mean(dense(turned), key) for key in point.observables})
     assert point.samples == samples

@@ -68,6 +68,9 @@ def _totals(result: Result) -> list[str]:
         **({"readout mismatch": f"{result.readout_mismatch: .1e}"} if result.readout_mismatch else {}),
         "largest bond": f" {max(result.bond_dimensions, default=1)}",
         "gates": f" {result.gate_count:,}, with {result.swap_count:,} swaps for routing",
+        "symmetry": f" {result.symmetry.describe()}",
+        "gates by blocks": f" {result.counts.block_gates:,}",
+        "in single precision": f" {result.counts.single_precision_gates:,}",
         "state digest": f" {result.state_digest}",
     }
     return [f"{name:<{NAME_WIDTH}} {text}" for name, text in totals.items()]

@@ -1,4 +1,4 @@
-"""A source circuit in, a program file out: read, fuse, route, fuse again, and sort into layers.
+"""From a circuit to a program: read, fuse, route, fuse again, sort into layers, find a symmetry.
 
 The program depends on the circuit and the options alone. Qiskit is imported only if the source needs it.
 """
@@ -17,6 +17,7 @@ from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.routing import route
+from bondchain.circuit.symmetry import Gates, expose_symmetry
 from bondchain.errors import BadInput
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
 
@@ -77,8 +78,12 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     is_gate = rows[:, 0] != NONE
     bonds, numbers = rows[:, 0][is_gate], first_equal(operations.matrices)[rows[:, 2][is_gate]]
     barrier_layers = tuple(layers[~is_gate].tolist())
-    gates = layers[is_gate], bonds, numbers, operations.matrices
-    return write_program(file, qubit_count, *gates, swap_count, barrier_layers, wiring, options.every_layers)
+    gates = Gates(layers[is_gate], bonds, numbers, operations.matrices)
+    del operations
+    gates, frames, symmetry = expose_symmetry(gates, site_count)
+    arrays = gates.layers, gates.bonds, gates.numbers, gates.matrices
+    facts = swap_count, barrier_layers, wiring, options.every_layers
+    return write_program(file, qubit_count, *arrays, *facts, frames=frames, symmetry=symmetry)
 
 
 def _with_cuts_as_asked(header: Header, options: Options) -> Header:

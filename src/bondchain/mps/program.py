@@ -20,6 +20,7 @@ import xxhash
 from msgspec import Struct
 
 from bondchain.errors import Corrupt
+from bondchain.mps.frames import USERS_AXIS, Axis, Frames, Symmetry, are_axes, frame_matrix
 from bondchain.mps.site import Array, Site
 from bondchain.mps.wiring import Wiring
 
@@ -34,7 +35,9 @@ MAX_LAYERS = 10**7
 MAX_BARRIERS = 10**5
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _MATRIX_BYTES = 16 * 16
-_MAX_PAGE_BYTES = 16 + 3 * 4 * LONG_PAGE_STEPS  # Two hashes, and up to three words for each step.
+_AXIS_BYTES = 3 * 8
+# Two hashes, up to three words for each step, and an axis before and after each.
+_MAX_PAGE_BYTES = 16 + 3 * 4 * LONG_PAGE_STEPS + _AXIS_BYTES * (LONG_PAGE_STEPS + 1)
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
 
@@ -69,6 +72,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     digest: str  # Of the gates and the barriers.
     wiring: Wiring = Wiring()
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
+    symmetry: Symmetry = Symmetry()
+    final_axes: tuple[Axis, ...] = ()  # Of each site's last frame. Empty if no site leaves the user's basis.
 
 
 class Page(Struct, frozen=True, gc=False):
@@ -109,6 +114,7 @@ class Program:
             and self.step_counts.min() >= 0
             and self.step_counts.max() <= self.depth == len(self.layer_starts) - 1
             and len(self._page_offsets) == self._first_pages[-1] + 1
+            and len(self.header.final_axes) in (0, self.site_count)
             and self.header.wiring.fits(self.header.qubit_count)
         ):
             raise Corrupt("the program's index contradicts itself")
@@ -145,9 +151,32 @@ class Program:
         at = site.clock - page.first_clock
         return _history_after(page.first_history, page.layers[:at], page.bonds[:at]) == site.history
 
-    def gates(self) -> Iterator[tuple[int, int, Array]]:
-        """Every (layer, bond, matrix), in order of gate index."""
+    def frame(self, site: int, clock: int) -> Array | None:
+        """What turns the site back to the user's basis after so many steps. None if it is there already."""
+        if not self.header.final_axes:
+            return None
+        number, at = divmod(clock, self._page_steps)
+        _, axes = self._split_off_axes(site, number, self._read_raw_page(site, number))
+        return frame_matrix(axes[at])
+
+    def stored_gates(self) -> Iterator[tuple[int, int, Array]]:
+        """Every (layer, bond, matrix), in order of gate index, as they are applied: from frame to frame."""
         return heapq.merge(*map(self._gates_on, range(self.site_count - 1)))
+
+    def gates(self) -> Iterator[tuple[int, int, Array]]:
+        """The same in the user's basis, to rounding, for whoever checks a program with another simulator."""
+        clocks = np.zeros(self.site_count, int)
+
+        def pair_frame(bond: int) -> Array:
+            frames = (self.frame(site, clocks.item(site)) for site in (bond, bond + 1))
+            return np.kron(*(np.eye(2) if frame is None else frame for frame in frames))
+
+        for layer, bond, matrix in self.stored_gates():
+            if self.header.final_axes:
+                before = pair_frame(bond)
+                clocks[bond : bond + 2] += 1
+                matrix = pair_frame(bond) @ matrix @ before.conj().T
+            yield layer, bond, matrix
 
     def matrix_blocks(self) -> Iterator[Array]:
         """All the matrices in the file, a few at a time."""
@@ -168,6 +197,7 @@ class Program:
             page_count = self.step_counts.item(site) // self._page_steps + 1
             raw_pages = [self._read_raw_page(site, number) for number in range(page_count)]
             layers, bonds = self._checked_steps(site, raw_pages)
+            self._check_axes(site, raw_pages)
             if not np.array_equal(layers[bonds != site], right_layers[-1]):
                 raise Corrupt(f"site {site} of the program and its neighbour disagree about their gates")
             right_layers.append(layers[bonds == site])
@@ -200,6 +230,18 @@ class Program:
             raise Corrupt("the program has two gates on one site in one layer")
         return layers, np.concatenate(bonds_by_page)
 
+    def _check_axes(self, site: int, raw_pages: list[bytes]) -> None:
+        if not self.header.final_axes:
+            return
+        axis = USERS_AXIS
+        for number, raw in enumerate(raw_pages):
+            _, axes = self._split_off_axes(site, number, raw)
+            if not are_axes(axes) or tuple(axes[0]) != axis:
+                raise Corrupt(f"the program's frames for site {site} are damaged")
+            axis = tuple(axes[-1])
+        if axis != self.header.final_axes[site]:
+            raise Corrupt("the program does not match its header")
+
     def census(self) -> tuple[Array, Array]:
         """A coarse map of the gates: some layers from 0 to the depth, and each bond's gates below each."""
         counts = np.frombuffer(zlib.decompress(self._census), "<u4").reshape(self.site_count - 1, -1)
@@ -220,9 +262,19 @@ class Program:
         start, stop = self._page_offsets[self._first_pages.item(site) + number :][:2].tolist()
         return _inflate(self._read(start, stop - start), _MAX_PAGE_BYTES, f"page for site {site}")
 
+    def _step_count(self, site: int, number: int) -> int:
+        return int(min(self._page_steps, self.step_counts.item(site) - number * self._page_steps))
+
+    def _split_off_axes(self, site: int, number: int, raw: bytes) -> tuple[bytes, Array]:
+        """In a program with frames, a page ends with the site's axis before its first step and after each."""
+        size = _AXIS_BYTES * (self._step_count(site, number) + 1) if self.header.final_axes else 0
+        if size > len(raw):
+            raise Corrupt(f"the program's frames for site {site} are damaged")
+        return raw[: len(raw) - size], np.frombuffer(raw[len(raw) - size :], "<f8").reshape(-1, 3)
+
     def _decode_page(self, site: int, number: int, raw: bytes) -> Page:
-        first_clock = int(number) * self._page_steps
-        count = min(self._page_steps, self.step_counts.item(site) - first_clock)
+        first_clock, count = int(number) * self._page_steps, self._step_count(site, number)
+        raw, _ = self._split_off_axes(site, number, raw)
         try:
             history, checksum = struct.unpack_from("<QQ", raw)
             words = _unpack_words(raw[16:])
@@ -308,6 +360,9 @@ def write_program(
     barrier_layers: tuple[int, ...] = (),
     wiring: Wiring | None = None,
     every_layers: int | None = None,
+    *,
+    frames: Frames | None = None,
+    symmetry: Symmetry | None = None,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
     site_count = max(2, qubit_count)
@@ -321,21 +376,29 @@ def write_program(
     table = _MatrixTable(file, matrices, np.split(numbers, edges[2:-1]))
     page_steps = LONG_PAGE_STEPS if table.most_on_a_bond <= PAGE_MATRICES else SHORT_PAGE_STEPS
     offsets = [len(MAGIC) + table.count * _MATRIX_BYTES]
+    final_axes = []
     for site in range(site_count):
         start, middle, stop = edges[site : site + 3].tolist()
         own = steps[start:stop] + (np.arange(start, stop) >= middle)  # Twice the layer, + 1 on the right.
         order = np.argsort(own, kind="stable")
         own, own_numbers, history = own[order], numbers[start:stop][order], 0
+        axes = np.empty((0, 3))
+        if frames:  # On its right bond, a site is the gate's left one.
+            after_steps = frames.after_gates[by_bond[start:stop][order], 1 - (own & 1)]
+            axes = frames.axes[np.append(0, after_steps)]
+            final_axes.append(tuple(axes[-1].tolist()))
         for first in range(0, len(own) + 1, page_steps):
             page = own[first : first + page_steps]
             used, slots, checksum = table.select(own_numbers[first : first + page_steps][page & 1 == 1])
             raw = np.array([history, checksum], "<u8").tobytes() + _pack(page, slots, used)
+            raw += axes[first : first + page_steps + 1].astype("<f8").tobytes()
             digest.update(raw)
             offsets.append(offsets[-1] + file.write(_deflate(raw)))
             history = _history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
     counts = qubit_count, site_count, len(bonds), depth, swap_count
-    header = Header(*counts, barrier_layers, digest.hexdigest(), wiring or Wiring(), every_layers)
+    facts = wiring or Wiring(), every_layers, symmetry or Symmetry(), tuple(final_axes)
+    header = Header(*counts, barrier_layers, digest.hexdigest(), *facts)
     _write_index(file, header, page_steps, edges[2:] - edges[:-2], offsets, layers, bonds)
     return header
 

@@ -30,7 +30,7 @@ from bondchain.mps.lanes import Setting
 from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Quantities, Request, parse_request, series_layers
-from bondchain.mps.site import Array, Site
+from bondchain.mps.site import Site
 from bondchain.mps.steps import Cargo, Crossed, Findings, Held, Kind, Piece, Purpose, Step, Verdict, Wave
 from bondchain.mps.sweep import Shortcuts, Sweep
 
@@ -214,12 +214,8 @@ class _Reading:
             first = Piece(layer, site.index, Step(self._purpose, Kind.DIGEST), 0, Held(site))
         else:
             first = self._describe(layer, site)
-        basis = self._basis(site)
+        basis = self._program.frame(site.index, site.clock)  # The lanes turn the site back.
         return [first, *self._left.begin(layer, site, basis), *self._right.begin(layer, site, basis)]
-
-    def _basis(self, site: Site) -> Array | None:
-        """The unitary that turns the site's qubit, as it is stored, into the circuit's. Lanes apply it."""
-        return None
 
     def _describe(self, layer: int, site: Site) -> Piece:
         findings = {_Finding.SUMMARY.key(site.index): msgpack.encode(Summary.of(site))}

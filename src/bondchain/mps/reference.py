@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.fingerprint import fingerprint
+from bondchain.mps.frames import in_users_basis
 from bondchain.mps.gate import Truncation, apply_gate, single_threaded
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Program
@@ -40,7 +41,7 @@ def run_reference(
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
     With `until`, only the gates below that gate index run, and the final reading is made there.
-    `on_gate` gets the number of gates done and the sites after every gate, so it should be quick.
+    `on_gate` gets the number of gates done and the sites, still in their frames, after every gate.
     """
     began_s, request, header = time.perf_counter(), request or Request(), program.header
     check_truncation(truncation)
@@ -51,7 +52,7 @@ def run_reference(
     sites = list(start or (zero_site(index, request.start_bits) for index in range(program.site_count)))
     assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
 
-    gates, memory = program.gates(), _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
+    gates, memory = program.stored_gates(), _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
     points, gates_done, readout_s = [], 0, 0.0
     with single_threaded():
         for reading, whole_layers, gate_index in _stops(program, reader, until):
@@ -72,6 +73,8 @@ def run_reference(
             if point.final:
                 break
 
+    for site in sites:
+        sites[site.index] = in_users_basis(site, program.frame(site.index, site.clock))
     wall_s = time.perf_counter() - began_s
     timing = Timing(wall_s=wall_s, readout_s=readout_s, gates_s=wall_s - readout_s)
     return assemble(header, truncation, request, points, own_arithmetic(), timing), sites

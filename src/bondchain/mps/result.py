@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
+from bondchain.mps.frames import Axis, Symmetry
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
@@ -83,6 +84,8 @@ class Result(Struct, frozen=True, kw_only=True):
     bond_dimensions: list[int]
     discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
     discarded_amplitudes: list[float] = []  # and the sum of their square roots.
+    symmetry: Symmetry = Symmetry()
+    final_axes: tuple[Axis, ...] = ()  # The frames that a cluster keeps the final state in: see frames.py.
     block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
     last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
     correlations: dict[str, Correlations]
@@ -149,6 +152,8 @@ def assemble(
         bond_dimensions=last.bond_dimensions,
         discarded_weights=last.discarded_weights,
         discarded_amplitudes=last.discarded_amplitudes,
+        symmetry=header.symmetry,
+        final_axes=header.final_axes,
         block_gates=last.block_gates,
         last_block_layers=last.last_block_layers,
         correlations=last.correlations,
