@@ -105,6 +105,10 @@ def test_a_failover_with_thousands_of_kept_files_copies_none_and_brings_no_resig
     with scene(machine_count=5, coordinator_count=3, grace_s=3.0, disk_s=0.05) as cluster:
         cluster.submit(depth=10)
         cluster.finish()
+        holders = cluster.saved.copies[cluster.saved.points[0].file]
+        for name in cluster.coordinator_names:
+            if cluster.machine_of[name].name in holders:  # So that the next leader has none of the results.
+                cluster.crash(cluster.processes[name], down_s=5)
         fail_over_with_kept_runs(cluster, "r1")
         term, file_count = cluster.store.term, len(cluster.files("/points/"))
         for _ in range(4):
