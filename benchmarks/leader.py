@@ -135,6 +135,7 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
     cluster = bench.cluster
     wait_for("every store member to vote", lambda: _members_serving(bench) == len(cluster.coordinators))
     before = bench.keep_submitting(10)
+    repairs = cluster.count_in_logs('"event": "repaired"')
     old, resignations = bench.leader(), cluster.count_in_logs("resigning")
     bench.note_memory()
     began_s = time.monotonic()
@@ -143,11 +144,12 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
     first_s = time.monotonic() - began_s
     cluster.start(old)
     after = bench.keep_submitting(watch_s)
+    repairs = cluster.count_in_logs('"event": "repaired"') - repairs
     print(
         f"killed {old}: confirmed again after {first_s:.1f} s; "
         f"slowest confirmation before {max(before):.2f} s, "
         f"in the next {watch_s:.0f} s {max(after):.2f} s of {len(after)}; "
-        f"{cluster.count_in_logs('resigning') - resignations} resignations",
+        f"{cluster.count_in_logs('resigning') - resignations} resignations, {repairs} repairs",
         flush=True,
     )
 

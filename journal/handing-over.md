@@ -27,7 +27,10 @@ resigning and who takes over: whoever another has outmatched for 1.5 s neither k
 
 - **No flapping.** Each hand-over goes to a strictly greater reach. A coordinator claims the nodes that answered in the last
   1.5 s, but judges itself by the last 2.5 s, so a node that dies has left the others' claims when the leader misses it.
-- **No rollback, even with a grace period of 3 s.** From the moment that a rival reaches more, the leader decides nothing about runs.
+- **Evidence in proportion.** Our first version handed over twice for one starved node of six, each time as an etcd member rejoined,
+  which we think held posts up. Now it takes three renewed posts, and a rival that reaches less than twice as many must do so for half
+  the grace period.
+- **No rollback, even with a grace period of 3 s.** From the moment that a rival reaches more, the leader only confirms submissions.
 - **A good network does not excuse a bad disk.** A coordinator whose disk has lately failed posts a reach of 0.
 
 ## Measured

@@ -136,7 +136,7 @@ class Researcher:
     def _read_result(self, process, run, saved):
         def read(disk):
             names = [*run.program_and_request, *(each.file for each in saved.points)]
-            files = [disk.load(process.core.roster.sources(name)) for name in names]
+            files = [disk.load(process.core.roster.sources(name, saved.copies[name])) for name in names]
             return [msgspec.msgpack.decode(data, type=Point) for data in files[2:]]
 
         return [untimed(point) for point in self._on_disk(process, read) or ()]

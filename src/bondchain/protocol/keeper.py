@@ -9,6 +9,7 @@ new leader appoints again goes on from what it knows. Only the scan, which is se
 
 from collections import OrderedDict
 from itertools import islice
+from typing import NamedTuple
 
 from xxhash import xxh3_64_intdigest
 
@@ -34,6 +35,14 @@ class FetchError(OSError):
     """The other machine did not deliver. It says nothing about this machine's disk."""
 
 
+class _Changes(NamedTuple):
+    """What a scan found."""
+
+    new: list[str]
+    gone: list[str]
+    first_listing: Listing | None  # Built on the scan's thread, or the node would fall silent over it.
+
+
 class Keeper:
     def __init__(self, chores: Chores, host: Host) -> None:
         self.chores, self._host, self._clock = chores, host, host.clock
@@ -55,7 +64,8 @@ class Keeper:
         self._is_dismissed = True
 
     def follow(self, chores: Chores) -> None:
-        is_appointed_anew, self.chores = chores.appointment != self.chores.appointment, chores
+        is_appointed_anew = self._is_dismissed or chores.appointment != self.chores.appointment
+        self.chores, self._is_dismissed = chores, False
         if is_appointed_anew:
             self._unheard, self._is_current = {}, False
             if self._serial:
@@ -66,7 +76,7 @@ class Keeper:
 
     def inventory(self) -> Inventory | None:
         """What has changed on the disk, if the leader has not heard it yet."""
-        if self._serial == self.chores.inventory_seen:
+        if self._is_dismissed or self._serial == self.chores.inventory_seen:
             return None
         return Inventory(
             self.chores.appointment,
@@ -165,20 +175,26 @@ class Keeper:
         self._scan_began_s = self._clock.now_s
         self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self.chores.scan_allowance_s
 
-        def scan(files: Files) -> tuple[list[str], list[str]]:
+        def scan(files: Files) -> _Changes:
             """Each keeper shuffles new files, or frequent restarts would leave the last ones unscrubbed."""
             found, salt = files.scan(known), str(appointment)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
-            return new, sorted(known - found)
+            return _Changes(new, sorted(known - found), None if known else Listing(new))
 
-        def done(changes: tuple[list[str], list[str]]) -> None:
-            new, gone = ([name for name in names if name not in self._changed] for names in changes)
+        def done(changes: _Changes) -> None:
+            new, gone = ([name for name in names if name not in self._changed] for names in changes[:2])
             was_vouched_for = self._is_readable and self._is_current
             self._is_readable, self._is_current = True, appointment == self.chores.appointment
             for name in gone:
                 self._remove(name)
-            for name in new:
-                self._add(name, None)
+            if changes.first_listing and not self._changed:
+                self._files, self._checked_s = (
+                    changes.first_listing,
+                    OrderedDict.fromkeys(new, -SCRUB_EVERY_S),
+                )
+            else:
+                for name in new:
+                    self._add(name, None)
             if len(new) > PAGE_FILES:
                 self._list_afresh()
             elif new or gone or not was_vouched_for:

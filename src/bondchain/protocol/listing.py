@@ -3,15 +3,17 @@
 A keeper has one for its disk, and the leader has a copy of each keeper's.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from bondchain.protocol.files import content_of, input_name, run_of
 
 
 class Listing:
-    def __init__(self) -> None:
+    def __init__(self, names: Iterable[str] = ()) -> None:
         self._by_run: dict[str, set[str]] = {}
         self._by_content: dict[str, list[str]] = {}
+        for name in names:
+            self.add(name)
 
     def __contains__(self, name: str) -> bool:
         return name in self._by_run.get(run_of(name), ())

@@ -187,10 +187,9 @@ class Node:
         self._keep_files(orders.chores)
 
     def _keep_files(self, chores: Chores | None) -> None:
-        """A keeper works until this node is no longer appointed, by whichever leader."""
+        """A keeper that is dismissed keeps what it knows, as it may soon be appointed again."""
         if self._keeper and chores is None:
             self._keeper.dismiss()
-            self._keeper = None
         if chores:
             self._keeper = self._keeper or Keeper(chores, self._host(self._emit))
             self._keeper.follow(chores)

@@ -1,6 +1,6 @@
 """What a coordinator knows about nodes and machines, from their reports. None of it is in the store."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 
 from bondchain.protocol.balancer import Worker
@@ -213,10 +213,14 @@ class Roster:
             if known.is_listed and known.files.has_content(content)
         )
 
-    def sources(self, name: str) -> list[Want]:
-        """Where a coordinator can read a file from: its own machine, in case it is there, and then others."""
-        keepers = [(self.machines[machine].keeper, equal) for machine, equal in self.places(name)]
-        others = [Want(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
+    def sources(self, name: str, holders: Collection[str]) -> list[Want]:
+        """Where a coordinator can read a file from: its own machine, in case it is there, and then others.
+
+        The `holders` that the ledger names are tried even if they have yet to list it.
+        """
+        unlisted = [(machine, name) for machine in holders if self.has(machine, name) is None]
+        known = [(self.machines.get(machine), equal) for machine, equal in self.places(name) + unlisted]
+        others = [Want(name, equal, at.keeper.files_address) for at, equal in known if at and at.keeper]
         return [Want(name, name, None), *others]
 
     def has(self, machine: str, name: str) -> bool | None:

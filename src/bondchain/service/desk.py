@@ -18,7 +18,7 @@ from bondchain.mps.request import Request
 from bondchain.mps.result import Counts, Result, Timing, assemble
 from bondchain.protocol.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
 from bondchain.protocol.conductor import Conductor
-from bondchain.protocol.files import Want, size_of
+from bondchain.protocol.files import Want, run_of, size_of
 from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, Shard
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.status import (
@@ -235,8 +235,9 @@ class Desk:
         raise NotLeader(f"no machine that holds {name} can be reached")
 
     def _sources(self, name: str) -> list[Want]:
-        with self._process.view():
-            return self._process.roster.sources(name)
+        with self._process.leading() as term:
+            saved = term.ledger.saved.get(run_of(name), Saved())
+            return self._process.roster.sources(name, saved.copies.get(name, ()))
 
     def _record(self, caller: Caller, run_id: str, stale: bool = False) -> tuple[Run, Saved]:
         try:

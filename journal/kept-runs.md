@@ -1,0 +1,55 @@
+# A leader's work does not grow with finished or waiting runs
+
+## The problem
+With a few thousand kept files, one failover made a healthy cluster change leader every 31 s, 22 times in 19 minutes, while
+submissions hung. The new leader copied every finished run to its own disk. New uploads waited behind those copies, a late copy
+counted as a broken disk, and a leader with a broken disk resigns. Separately, every unfinished run was kept open: 894 queued
+runs took 3.8 GiB. So we went through everything that was done for each run or each file.
+
+| What | Release 0.1 | Now |
+|---|---|---|
+| Results | Copied to each new leader | Read from their holders when asked for |
+| A late copy | The machine is spared, and a leader there resigns | Copies go elsewhere. The time allowed grows with the machine's backlog. A leader resigns only for errors, or for a disk that is not listed |
+| Order of copies | Submissions behind repairs | Submissions, then attempts, then repairs, of about 32 runs at a time |
+| A waiting run | A conductor, with its program and tables | A claim estimated from its record. It is opened when granted nodes, and closed after 10 s without |
+| A tick | Every unfinished run, and every run's errands | The runs under way, the first 8 of each owner's line, and 200 files of the others |
+| A commit, a submission | Went through all runs | Only the runs that they name |
+| A keeper's inventory | All names, at every change | The changes. A new leader gets the rest in pages, newest runs first |
+| Dead folders | All names, twice a second | Only where a run or its files have changed |
+| A change of leader, on a keeper | It started afresh, and synced every folder | It keeps what it knows |
+| The ledger at a failover | Read whole, and decoded twice | Followers keep a copy, and read what has changed |
+| The store's self-check | The whole store in memory | Pages of about 8 MiB |
+
+## The ledger at a failover
+Reading 41,000 runs through etcd's JSON gateway took 4.9 s, and decoding them 3.0 s, on a busy host.
+
+1. **Read it all at the election** (built, and in use at bbc1201). Submissions were confirmed again after 16.6 s and 20.3 s, and a
+   coordinator peaked at 889 MiB. The nodes shared the coordinators' cores in this trial.
+2. **Move ended runs to an archive that is read on demand.** Only this would make memory wholly independent of kept runs. But keys,
+   quotas, lists, repairs and the deletion of folders would each need an index in the store, and stores of 0.1 a migration. Not built.
+3. **A log of changed keys, or etcd's watch.** A leader of 0.1 would not write the log, and a watch breaks at every compaction that it
+   misses. Not built.
+4. **Followers ask for keys written since their revision, and count the rest to find deletions.** That took 0.38 s and 0.07 s. In the
+   same trial as 1: 5.8 s, and about 490 MiB. Chosen.
+
+## What we guessed wrong
+- **That paging the inventory was enough.** On starved cores, thousands of sound files were "repaired" and old results could not be read.
+  A machine that was still on its first scan counted as absent. We also think, from the code and not from a trace, that a keeper
+  which took in 82,000 names under its node's lock fell silent, was dismissed, and began again. Now a keeper that is listing counts
+  as present, the first listing is built on the scan's thread, a dismissed keeper keeps it, and results are read from the holders that
+  the ledger names, listed or not.
+- **That 1.5 s of being outmatched was proof.** Two leaders handed over for one starved node, each just as an etcd member rejoined. See
+  [handing-over.md](handing-over.md).
+
+## Measured
+RESULTS
+
+## What still grows
+The ledger and the listings stay in memory, at a few kilobytes for each kept run. A follower's question makes etcd go through the
+ledger's keys every 5 s. A coordinator that starts reads the whole ledger, and its etcd member checks the whole store before it serves.
+The timelines of all suspended runs are read at a failover. A running run of 1,500 qubits holds about 4 MiB of tables.
+
+## History in bytes
+A checkpoint's event at the lab's size is 260 KB, so 10,000 events were no bound at all. A history now also keeps at most 64 MiB, and
+drops its oldest events 4 MiB at a time. Abridging old events instead would have kept more of the story, but two readers of one history
+would then have seen different events.
