@@ -42,7 +42,21 @@ Reading 41,000 runs through etcd's JSON gateway took 4.9 s, and decoding them 3.
   [handing-over.md](handing-over.md).
 
 ## Measured
-RESULTS
+`python -m benchmarks.leader kept --watch 35`: 40,000 finished runs and 1,000 queued ones of 1,500 qubits and 3 million gates. Three
+coordinators with etcd shared three cores of a busy host, and three nodes shared one. The leader's machine was killed three times.
+
+| | First | Second | Third |
+|---|---|---|---|
+| From the kill to a confirmed submission | 4.3 s | 2.6 s | 2.9 s |
+| Slowest confirmation in the next 35 s | 10.5 s | 2.2 s | 2.2 s |
+| Resignations | 0 | 0 | 0 |
+
+At the end, the leader's process had peaked at 532 MiB and the followers' at 393 and 330 MiB. Their etcd members had peaked at 482 to 600 MiB.
+
+**Not solved.** With a third of a core, 82,000 files and several wide runs each, the nodes fell silent again and again, at times for longer than
+the grace period. Runs restarted, 700 to 4,400 runs were repaired needlessly in each of those 35 s, and old results could not be read for
+over a minute, so the trial was stopped there. A profile of one node showed the scan, which each new appointment begins, and the building of
+reports, which each page of a listing asks for. Results are now also asked of silent holders; that has not been measured.
 
 ## What still grows
 The ledger and the listings stay in memory, at a few kilobytes for each kept run. A follower's question makes etcd go through the

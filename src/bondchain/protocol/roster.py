@@ -216,12 +216,18 @@ class Roster:
     def sources(self, name: str, holders: Collection[str]) -> list[Want]:
         """Where a coordinator can read a file from: its own machine, in case it is there, and then others.
 
-        The `holders` that the ledger names are tried even if they have yet to list it.
+        The `holders` that the ledger names come last if they have not listed it. They are tried even if they
+        are silent, since a node that is too busy to report may still serve files.
         """
-        unlisted = [(machine, name) for machine in holders if self.has(machine, name) is None]
-        known = [(self.machines.get(machine), equal) for machine, equal in self.places(name) + unlisted]
-        others = [Want(name, equal, at.keeper.files_address) for at, equal in known if at and at.keeper]
-        return [Want(name, name, None), *others]
+        keepers = [(self.machines[machine].keeper, equal) for machine, equal in self.places(name)]
+        listed = [Want(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
+        unlisted = {machine for machine in holders if self.has(machine, name) is None}
+        nodes = [node for node in self.nodes.values() if node.identity.machine in unlisted]
+        nodes.sort(key=lambda node: -node.answered_s)
+        addresses: dict[str, str] = {}
+        for node in nodes:
+            addresses.setdefault(node.identity.machine, node.identity.files_address)
+        return [Want(name, name, None), *listed, *(Want(name, name, each) for each in addresses.values())]
 
     def has(self, machine: str, name: str) -> bool | None:
         """Whether the machine has this file; None if there is no telling."""
