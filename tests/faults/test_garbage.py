@@ -14,12 +14,13 @@ import pytest
 import zmq
 
 from bondchain.protocol.messages import Chores, Orders
-from bondchain.runtime import keys
-from bondchain.runtime.wire import FRAME_BYTES, Network, Outbox
+from bondchain.runtime import keys, packets, stream, transfer
+from bondchain.runtime.stream import FRAME_BYTES
+from bondchain.runtime.wire import Network, Outbox
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.scene import Scene, scene
 
-API_PORT, STORE_PORTS = 7401, (7402, 7403, 7404)
+API_PORT, STORE_PORTS, STREAM_PORT = 7401, (7402, 7403, 7404), 7501
 ZMTP_GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x01"
 # If m1 obeyed this, it would drop the run, and ignore every real leader from then on.
 COUP = Orders((2**40, 1), "m1-0", "127.0.0.1:9", 1.0, (), Chores((2**40, 1), 0, (), ("r1",)))
@@ -79,18 +80,39 @@ def attempt_a_coup(address: Address, cluster: Cluster, context: zmq.Context) -> 
             link.disable_monitor()
 
 
-def send_nonsense_with_the_key(address: Address, network: Network, draw: random.Random) -> None:
-    """As another version of the software might."""
+def nonsense(draw: random.Random) -> list[list[bytes]]:
+    """What another version of the software might send."""
     heads = [b"", draw.randbytes(200), msgspec.msgpack.encode({"type": "Orders"}), b"\x91" * 100_000]
     messages = [[len(head).to_bytes(8) + head] for head in heads]
-    messages += [[b"\xff" * 8], [b"../../../keys/cluster.key", b"0"], [b"r1/input/x", b"-1", b""]]
-    is_file_server = address[1] == 7501
-    with network.connect(zmq.DEALER if is_file_server else zmq.PUSH, f"{address[0]}:{address[1]}") as link:
-        for frames in messages:
+    return [*messages, [b"\xff" * 8], [b"../../../keys/cluster.key", b"0"], [b"r1/input/x", b"-1", b""]]
+
+
+def send_nonsense_with_the_key(address: Address, network: Network, draw: random.Random) -> None:
+    with network.connect(zmq.PUSH, f"{address[0]}:{address[1]}") as link:
+        for frames in nonsense(draw):
             link.send_multipart(frames)
-            assert not is_file_server or link.recv() == b""
         link.send(bytes(8 * FRAME_BYTES))
         link.linger = 2000
+
+
+def attack_the_streams(address: Address, secret: bytes, strangers_secret: bytes, draw: random.Random) -> None:
+    """Call with another cluster's key; and with this one's, send nonsense to each service."""
+    where = f"{address[0]}:{address[1]}"
+    for service in (packets.SERVICE, transfer.SERVICE, b"no such service"):
+        with pytest.raises(ConnectionError):
+            stream.call(strangers_secret, where, service, 60)
+        for frames in nonsense(draw):
+            link = stream.call(secret, where, service, 60)
+            with link.socket:
+                if service == transfer.SERVICE:
+                    link.send(frames[0])
+                    assert link.receive() == b""
+                with suppress(OSError):  # It may have hung up already.
+                    for frame in frames:
+                        link.send(frame)
+        link = stream.call(secret, where, service, 60)
+        with link.socket, suppress(OSError):
+            link.socket.sendall((8 * FRAME_BYTES).to_bytes(4) + bytes(8 * FRAME_BYTES))
 
 
 def call_the_store_as_a_stranger(address: Address, stranger: Cluster) -> None:
@@ -128,6 +150,10 @@ def attack_every_port(s: Scene, stranger: Cluster) -> None:
                 call_the_api_as_a_stranger(address, s.run)
             elif address[1] in STORE_PORTS:
                 call_the_store_as_a_stranger(address, stranger)
+            elif address[1] == STREAM_PORT:
+                attempt_a_coup(address, s.cluster, context)
+                secret, strangers = (keys.load_curve(each.config).secret for each in (s.cluster, stranger))
+                attack_the_streams(address, secret, strangers, draw)
             else:
                 attempt_a_coup(address, s.cluster, context)
                 send_nonsense_with_the_key(address, network, draw)

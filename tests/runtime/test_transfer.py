@@ -2,27 +2,26 @@ from functools import partial
 
 import numpy as np
 import pytest
-import zmq
 
 from bondchain.protocol.files import Want
 from bondchain.protocol.keeper import FetchError
 from bondchain.runtime import transfer
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.keys import CurveKeys
-from bondchain.runtime.transfer import fetch_file, serve_files
-from bondchain.runtime.wire import Network
+from bondchain.runtime.stream import Listener
+from bondchain.runtime.transfer import fetch_file, file_service
 
-HOST = "127.0.0.1"
+HOST, SECRET = "127.0.0.1", b"the cluster's key"
 DATA = np.random.default_rng(0).bytes(10_000_001)
 
 
 def serve(tmp_path) -> tuple[Want, Disk]:
     """A file that another machine has, and the disk of this one."""
-    network, there = Network(CurveKeys(*zmq.curve_keypair())), FileSystem(tmp_path / "there")
+    listener, there = Listener(SECRET, HOST, HOST, 0), FileSystem(tmp_path / "there")
     name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA))
-    socket, address = network.listen(zmq.ROUTER, HOST, HOST, 0)
-    serve_files(socket, there)
-    return Want(name, name, address), Disk(FileSystem(tmp_path / "here"), partial(fetch_file, network))
+    listener.start({transfer.SERVICE: file_service(there)})
+    return Want(name, name, listener.address), Disk(
+        FileSystem(tmp_path / "here"), partial(fetch_file, SECRET)
+    )
 
 
 def test_files_are_copied_whole_and_only_from_the_folder(tmp_path):

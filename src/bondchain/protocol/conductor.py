@@ -360,7 +360,7 @@ class Conductor:
 
     def _member(self, name: str, version: int, loads: tuple[int, int] = (0, 0)) -> Member:
         identity = self._roster.nodes[name].identity
-        return Member(identity.incarnation, identity.address, version, loads)
+        return Member(identity.incarnation, identity.files_address, version, loads)
 
     def _begin_progress(self, layer: int, shards: Sequence[Shard], computed_s: float) -> None:
         self.progress = Progress(

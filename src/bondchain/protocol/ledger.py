@@ -83,7 +83,7 @@ class Member(Struct, frozen=True):
     """One life of one node, taking part in an attempt."""
 
     incarnation: int
-    address: str
+    address: str  # Where it takes packets from other nodes.
     joined: int  # The plan version that added it.
     loads: tuple[int, int] = (0, 0)  # The sites that it brings into the attempt.
     left: int | None = None  # The version since which it owns nothing. It stays until it has handed all on.

@@ -67,8 +67,8 @@ class Identity(Struct, frozen=True):
     name: str
     incarnation: int  # Random; new with every start of the process.
     machine: str
-    address: str
-    files_address: str
+    address: str  # For orders.
+    files_address: str  # For other nodes: they fetch files here, and send their packets.
     threads: int  # 0 for a node that only keeps files.
     memory_bytes: int
     arithmetic: str

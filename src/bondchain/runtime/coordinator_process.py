@@ -50,7 +50,8 @@ log = logging.getLogger(__name__)
 class CoordinatorProcess:
     def __init__(self, config: Config, name: str) -> None:
         self.config, self.settings = config, config.coordinator(name)
-        settings, network = self.settings, Network(load_curve(config))
+        settings, curve = self.settings, load_curve(config)
+        network = Network(curve)
         self._inbox = Inbox(network, config.bind_address(settings.host), settings.host, settings.port)
         self._outbox = Outbox(network)
         self.store = open_store(config, name)
@@ -61,7 +62,7 @@ class CoordinatorProcess:
 
             self.member = etcd_member.EtcdMember(config, name)
         self.disk_root = config.machine(settings.machine).data_dir
-        self.disk = Disk(FileSystem(self.disk_root), partial(fetch_file, network))
+        self.disk = Disk(FileSystem(self.disk_root), partial(fetch_file, curve.secret))
         self.event_counts: Counter[str] = Counter()
         self._core = Coordinator(self._inbox.address, settings.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read inside `view` or `leading`.

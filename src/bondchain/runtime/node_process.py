@@ -16,23 +16,22 @@ from functools import partial
 from queue import SimpleQueue
 from typing import NoReturn
 
-import zmq
-
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.gate import single_threaded
 from bondchain.mps.memory import Budget
 from bondchain.mps.native import kernel
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Spot
-from bondchain.protocol.messages import Identity, Message
+from bondchain.protocol.messages import Envelope, Identity, Message
 from bondchain.protocol.node import Node
+from bondchain.runtime import packets, transfer
 from bondchain.runtime.config import Config, Machine, host_port
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_curve
 from bondchain.runtime.recorder import Recorder
+from bondchain.runtime.stream import Listener, Service
 from bondchain.runtime.supervisor import Notice, crash_on_error, inheritance
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.runtime.transfer import fetch_file, serve_files
 from bondchain.runtime.wire import Inbox, Network, Outbox
 
 TICK_S = 0.04
@@ -57,18 +56,23 @@ class NodeProcess:
         arithmetic: str,
     ) -> None:
         _share_one_heap()
-        network, system = Network(load_curve(config)), FileSystem(machine.data_dir)
-        bind_address, (port, files_port) = config.bind_address(machine.host), machine.node_ports(index)
+        keys, system = load_curve(config), FileSystem(machine.data_dir)
+        network = Network(keys)
+        bind_address, (port, data_port) = config.bind_address(machine.host), machine.node_ports(index)
         self._inbox, self._outbox = Inbox(network, bind_address, machine.host, port), Outbox(network)
-        files_socket, files_address = network.listen(zmq.ROUTER, bind_address, machine.host, files_port)
-        serve_files(files_socket, system)
-        self._disk = Disk(system, partial(fetch_file, network))
+        self._listener = Listener(keys.secret, bind_address, machine.host, data_port)
+        self._services: dict[bytes, Service] = {
+            packets.SERVICE: partial(packets.receive_packets, crash_on_error(self._feed)),
+            transfer.SERVICE: transfer.file_service(system),
+        }
+        self._peers = packets.Peers(keys.secret)
+        self._disk = Disk(system, partial(transfer.fetch_file, keys.secret))
         identity = Identity(
             name=name,
             incarnation=secrets.randbits(62),
             machine=machine.name,
             address=self._inbox.address,
-            files_address=files_address,
+            files_address=self._listener.address,
             threads=threads,
             memory_bytes=memory_bytes,
             arithmetic=arithmetic,
@@ -94,12 +98,15 @@ class NodeProcess:
         with single_threaded():
             for worker in self._workers:
                 worker.start()
+            self._listener.start(self._services)
             ticked_s = 0.0
             while True:
                 wait_s = ticked_s + (TICK_S if self._node.parts else IDLE_TICK_S) - time.monotonic()
                 if wait_s < 0.001:
                     ticked_s = time.monotonic()
                     self._feed(self._tick(ticked_s))
+                    with self._lock:
+                        self._peers.close_idle()
                     if self._tracer:
                         self._tracer.flush()
                     if notice and notice.is_given:
@@ -117,15 +124,17 @@ class NodeProcess:
 
     def _feed(self, event: Message | Done | Tick, as_worker: bool = False) -> Task | None:
         """Hand over an event and carry out its effects. A worker keeps one new task for itself."""
-        own, tracer = None, self._tracer
+        own, tracer, to_flush = None, self._tracer, []
         if tracer:
             tracer.passed(event)
             since = tracer.now()
         with self._lock:
             for effect in self._node.handle(event):
-                if isinstance(effect, Send):
+                if isinstance(effect, Send) and isinstance(effect.message, Envelope):
                     if tracer:
                         tracer.passed(effect.message)
+                    to_flush.append(self._peers.post(effect.address, effect.message))
+                elif isinstance(effect, Send):
                     self._outbox.send(effect.address, effect.message)
                 elif isinstance(effect, Task):
                     if as_worker and own is None:
@@ -143,6 +152,8 @@ class NodeProcess:
             if tracer:
                 tracer.waiting(*self._node.waiting())
                 tracer.worked(since)
+        for peer in filter(None, dict.fromkeys(to_flush)):  # Outside the lock, since it encrypts.
+            peer.flush()
         return own
 
     def _work(self) -> None:

@@ -21,7 +21,13 @@ from bondchain.protocol.messages import Envelope, Identity, Traveller
 
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
-_KINDS_OF_THREAD = {"ZMQbg": "wire", "MainThread": "wire", "disk": "disk", "helper": "helping"}
+_KINDS_OF_THREAD = {
+    "ZMQbg": "wire",
+    "stream": "wire",
+    "MainThread": "wire",
+    "disk": "disk",
+    "helper": "helping",
+}
 
 
 class _Event(Struct, array_like=True, tag=True):

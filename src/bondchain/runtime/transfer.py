@@ -1,42 +1,37 @@
-"""Copying files between machines, on a port of its own so that sites never queue behind a checkpoint."""
+"""Copying files between machines. Each copy has a stream of its own, so sites never queue behind one."""
 
 import threading
 import time
 from collections.abc import Iterator
-
-import zmq
+from contextlib import suppress
+from functools import partial
 
 from bondchain.protocol.files import size_of
 from bondchain.runtime.disk import NAME, Disk, FileSystem
-from bondchain.runtime.wire import FRAME_BYTES, Network, Socket
+from bondchain.runtime.stream import FRAME_BYTES, Service, Stream, call
 
-WINDOW_FRAMES = 16
-PATIENCE_MS = 5000
+SERVICE = b"file"
+PATIENCE_S = 5.0
 TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked again for so many seconds.
 
 
-def serve_files(socket: Socket, system: FileSystem) -> None:
-    """Answer each request of (name, offset) with one frame of the file; an empty one if it cannot be had."""
-
+def file_service(system: FileSystem) -> Service:
+    """Answer a name with that file's bytes, and then an empty frame. With only that if it cannot be had."""
     checker = _Checker(system)
 
-    def serve() -> None:
-        while True:
-            peer, *request = socket.recv_multipart()
-            try:
-                name, offset = request[0].decode(), int(request[1])
-                if not NAME.fullmatch(name):
-                    raise ValueError(name)
-                if offset == 0:
-                    checker.check(name)
+    def frames_of(name: str) -> Iterator[bytes]:
+        with suppress(OSError, ValueError):
+            if NAME.fullmatch(name):
+                checker.check(name)
                 with system.open(name) as file:
-                    file.seek(offset)
-                    data = file.read(FRAME_BYTES)
-            except (OSError, ValueError, IndexError, OverflowError):
-                data = b""
-            socket.send_multipart([peer, data])
+                    yield from iter(partial(file.read, FRAME_BYTES), b"")
+        yield b""
 
-    threading.Thread(target=serve, name="files", daemon=True).start()
+    def serve(stream: Stream) -> None:
+        for frame in frames_of(stream.receive().decode(errors="replace")):
+            stream.send(frame)
+
+    return serve
 
 
 class _Checker:
@@ -46,27 +41,24 @@ class _Checker:
     """
 
     def __init__(self, system: FileSystem) -> None:
-        self._disk = Disk(system)
+        self._disk, self._lock = Disk(system), threading.Lock()
         self._trusted_until_s: dict[str, float] = {}
 
     def check(self, name: str) -> None:
-        began_s = time.monotonic()
-        self._trusted_until_s = {each: at_s for each, at_s in self._trusted_until_s.items() if at_s > began_s}
-        if name not in self._trusted_until_s:
-            self._disk.open(name).close()
-            self._trusted_until_s[name] = began_s + TRUST_PER_CHECK_S * (time.monotonic() - began_s)
+        with self._lock:
+            began_s, trusted = time.monotonic(), self._trusted_until_s
+            self._trusted_until_s = {each: at_s for each, at_s in trusted.items() if at_s > began_s}
+            if name not in self._trusted_until_s:
+                self._disk.open(name).close()
+                self._trusted_until_s[name] = began_s + TRUST_PER_CHECK_S * (time.monotonic() - began_s)
 
 
-def fetch_file(network: Network, address: str, name: str) -> Iterator[bytes]:
-    offsets = range(0, size_of(name), FRAME_BYTES)
-    with network.connect(zmq.DEALER, address) as socket:
-        for position in range(-WINDOW_FRAMES, len(offsets)):
-            if position + WINDOW_FRAMES < len(offsets):
-                socket.send_multipart([name.encode(), b"%d" % offsets[position + WINDOW_FRAMES]])
-            if position < 0:
-                continue
-            if not socket.poll(PATIENCE_MS):
-                raise TimeoutError(f"{address} does not answer")
-            if not (data := socket.recv()):
+def fetch_file(secret: bytes, address: str, name: str) -> Iterator[bytes]:
+    stream, lacking_bytes = call(secret, address, SERVICE, PATIENCE_S), size_of(name)
+    with stream.socket:
+        stream.send(name.encode())
+        while lacking_bytes > 0:
+            if not (data := stream.receive()):
                 raise FileNotFoundError(f"{address} does not have it")
-            yield data
+            lacking_bytes -= len(data)
+            yield bytes(data)

@@ -1,35 +1,31 @@
-"""Messages over ZeroMQ. CURVE authenticates and encrypts each frame, and its tag is the frame's checksum.
+"""Orders and reports, over ZeroMQ. CURVE authenticates and encrypts each frame, and its tag is the checksum.
 
-A message is its length, its msgpack, and then the raw bytes of its arrays, all cut into frames. Small frames
-let encryption overlap with sending, and let us refuse large ones before their sender has shown a key.
+A coordinator talks to a thousand nodes, which ZeroMQ serves with one thread. Frames are small, so that we can
+refuse large ones before their sender has shown a key. Sites and files go another way: see stream.py.
 Nothing here is reliable: what cannot be queued is dropped, and the protocol repeats what matters.
 """
 
 import logging
 import threading
 import time
-from typing import Any
 
-import msgspec
-import numpy as np
 import zmq
 import zmq.utils.z85
 
 from bondchain.errors import BadInput
-from bondchain.protocol.messages import Envelope, Message
+from bondchain.protocol.messages import Message
 from bondchain.runtime.config import host_port
+from bondchain.runtime.frames import MALFORMED, FrameReader, FrameWriter
 from bondchain.runtime.keys import CurveKeys
+from bondchain.runtime.stream import FRAME_BYTES
 
-FRAME_BYTES = 2**18
-INLINE_BYTES = 2**14  # Smaller arrays are cheaper to copy into the msgpack than to give a frame.
-QUEUED_PACKETS = 8192  # More than the sites that a migration sends at once.
-QUEUED_OTHERS = 16  # Each order or report replaces the one before, so old ones are worthless.
+QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 120.0
 
 Socket = zmq.Socket[bytes]
 log = logging.getLogger(__name__)
 
-# pyzmq's conveniences (enums, options as attributes) cost more than sending a small site does.
+# pyzmq's conveniences (enums, options as attributes) cost more than sending a small message does.
 _NOW, _MORE_NOW = int(zmq.DONTWAIT), int(zmq.DONTWAIT | zmq.SNDMORE)
 _send = zmq.backend.Socket.send
 
@@ -85,24 +81,17 @@ class Outbox:
     """Call it from one thread at a time."""
 
     def __init__(self, network: Network) -> None:
-        self._network = network
-        self._sockets: dict[tuple[str, bool], Socket] = {}
-        self._used: set[tuple[str, bool]] = set()
+        self._network, self._writer = network, FrameWriter()
+        self._sockets: dict[str, Socket] = {}
+        self._used: set[str] = set()
         self._swept_s = time.monotonic()
-        self._array_frames: list[memoryview] = []
-        self._encoder = msgspec.msgpack.Encoder(enc_hook=self._set_aside)
 
     def send(self, address: str, message: Message) -> None:
-        key = address, isinstance(message, Envelope)
-        if key not in self._sockets:
+        if address not in self._sockets:
             self._close_idle()
-            self._sockets[key] = self._network.connect(
-                zmq.PUSH, address, QUEUED_PACKETS if key[1] else QUEUED_OTHERS
-            )
-        self._used.add(key)
-        socket, head = self._sockets[key], self._encoder.encode(message)
-        frames = _frames(memoryview(len(head).to_bytes(8) + head)) + self._array_frames
-        self._array_frames = []
+            self._sockets[address] = self._network.connect(zmq.PUSH, address, QUEUED_MESSAGES)
+        self._used.add(address)
+        socket, frames = self._sockets[address], self._writer.frames(message)
         try:
             for frame in frames[:-1]:
                 _send(socket, frame, _MORE_NOW)
@@ -110,16 +99,10 @@ class Outbox:
         except zmq.Again:
             pass
 
-    def _set_aside(self, array: np.ndarray) -> tuple[str, tuple[int, ...], bytes | None]:
-        if array.nbytes <= INLINE_BYTES:
-            return array.dtype.str, array.shape, array.tobytes()
-        self._array_frames += _frames(_bytes_of(np.ascontiguousarray(array)))
-        return array.dtype.str, array.shape, None
-
     def _close_idle(self) -> None:
         if time.monotonic() - self._swept_s > CLOSE_IDLE_AFTER_S:
-            for key in self._sockets.keys() - self._used:
-                self._sockets.pop(key).close()
+            for address in self._sockets.keys() - self._used:
+                self._sockets.pop(address).close()
             self._used, self._swept_s = set(), time.monotonic()
 
 
@@ -128,9 +111,7 @@ class Inbox:
 
     def __init__(self, network: Network, bind_address: str, host: str, port: int) -> None:
         self._socket, self.address = network.listen(zmq.PULL, bind_address, host, port)
-        self._decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-            Message, dec_hook=self._read_array
-        )
+        self._reader = FrameReader(_RestOfMessage(self._socket))
 
     def receive(self, timeout_s: float) -> Message | None:
         socket = self._socket
@@ -140,33 +121,23 @@ class Inbox:
         except zmq.Again:
             return None
         try:
-            while len(head) < 8 + int.from_bytes(head[:8]) and socket.get(zmq.RCVMORE):
-                head += socket.recv()
-            return self._decoder.decode(memoryview(head)[8:])
-        except (ValueError, TypeError, MemoryError, RecursionError) as error:
+            return self._reader.read(head)
+        except MALFORMED as error:
             log.warning("dropped a malformed message: %s", error)
             return None
         finally:
             while socket.get(zmq.RCVMORE):
                 socket.recv()
 
-    def _read_array(self, _: type, description: Any) -> np.ndarray:
-        dtype, shape, inline = description
-        array = np.empty(shape, dtype)
-        if array.dtype.kind not in "biufc":
-            raise ValueError(f"an array of {dtype}")
-        if inline is not None:
-            _bytes_of(array)[:] = inline
-            return array
-        for frame in _frames(_bytes_of(array)):
-            if not self._socket.get(zmq.RCVMORE) or self._socket.recv_into(frame) != len(frame):
-                raise ValueError("an array is cut short")
-        return array
 
+class _RestOfMessage:
+    def __init__(self, socket: Socket) -> None:
+        self._socket = socket
 
-def _bytes_of(array: np.ndarray) -> memoryview:
-    return array.reshape(-1).view(np.uint8).data
+    def receive(self) -> bytearray:
+        if not self._socket.get(zmq.RCVMORE):
+            raise ValueError("it is cut short")
+        return bytearray(self._socket.recv())
 
-
-def _frames(view: memoryview) -> list[memoryview]:
-    return [view[start : start + FRAME_BYTES] for start in range(0, len(view), FRAME_BYTES)]
+    def receive_into(self, data: memoryview) -> None:
+        data[:] = self.receive()
