@@ -52,7 +52,9 @@ static struct Pool {
     Claim *_Atomic line;
     Thread *idle;
     _Atomic int cores;
-    int busy, helper_count;
+    int busy, helper_count, large_count; /* The last counts threads whose scratch is too large to keep. */
+    double *spare;
+    Size spare_bytes;
 } pool;
 static __thread Thread self = {PTHREAD_COND_INITIALIZER};
 static pthread_key_t scratch_key; /* Frees the scratch of a thread that ends. */
@@ -232,9 +234,26 @@ void drop_core(void) {
     pthread_mutex_unlock(&pool.lock);
 }
 
+/* Fresh pages cost a large gate up to a seventh of its time. So while other large gates run, the last one
+ * to end leaves its scratch for the next. A process with none running holds nothing. */
+static void swap_with_spare(int count_change) {
+    double *before = self.scratch;
+    Size bytes = self.scratch_bytes;
+    pthread_mutex_lock(&pool.lock);
+    bool leaves_it = (pool.large_count += count_change) > 0 && count_change < 0;
+    self.scratch = pool.spare, self.scratch_bytes = pool.spare_bytes;
+    pool.spare = leaves_it ? before : NULL, pool.spare_bytes = leaves_it ? bytes : 0;
+    pthread_mutex_unlock(&pool.lock);
+    if (!leaves_it) free(before);
+    if (count_change < 0) free(self.scratch), self.scratch = NULL, self.scratch_bytes = 0;
+}
+
 bool begin_work(Work *work, Size doubles, Size task_doubles, int cores) {
     self.task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES, doubles += self.task_doubles;
+    bool is_large = doubles * (Size)sizeof(double) > KEPT_BYTES;
+    if (is_large) swap_with_spare(1);
     bool has_room = make_room(&self, doubles);
+    if (is_large && !has_room) swap_with_spare(-1);
     pthread_setspecific(scratch_key, self.scratch);
     if (!has_room) return false;
     if ((self.has_own_core = cores > 1 && !self.has_core)) set_slack(1);
@@ -246,7 +265,6 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, int cores) {
 
 void end_work(void) {
     swap_float_mode(self.float_mode);
-    if (self.scratch_bytes > KEPT_BYTES)
-        free(self.scratch), self.scratch = NULL, self.scratch_bytes = 0, pthread_setspecific(scratch_key, NULL);
+    if (self.scratch_bytes > KEPT_BYTES) swap_with_spare(-1), pthread_setspecific(scratch_key, NULL);
     if (self.has_own_core) drop_core();
 }
