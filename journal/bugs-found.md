@@ -56,3 +56,4 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 |---|---|---|
 | A keeper whose appointment had ended went on fetching for ever, since each of its jobs started the next, and held half of the node's disk threads | Driving a node's state machine by hand | `test_keeper.py`, "not fetched again" |
 | A founding member of the store that was slow to start was told to stop for having no log. By the time that verdict came it had a leader, but it stopped all the same, and gave up its seat to join again. A rack that was lost in those seconds took the quorum along. It now looks again before it stops | The campaign's "lose a rack", seed 41, on a crowded host; the cause is inferred from the logs | `test_etcd_member.py`, "keeps its vote" |
+| Three passing exceptions, on two machines within 2 s, happened to hit one reading, and a healthy run was failed for them. An exception costs other runs nothing, so there is no hurry: it now takes five, with 7 s of waiting between them | Simulator seed 2004670 at commit 5f91049 | `test_blame.py`, "a few exceptions" |

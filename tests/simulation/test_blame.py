@@ -110,6 +110,17 @@ def test_machines_that_stay_sick_cost_only_time(sickness, machine_count, sick_co
         cluster.finish()
 
 
+def test_a_few_exceptions_at_one_spot_that_then_stop_cost_only_time():
+    with scene(machine_count=2) as cluster:
+        for machine in cluster.machines.values():
+            machine.sickness = "raises"
+        cluster.submit(qubit_count=2, depth=1)
+        cluster.until(lambda: cluster.run and cluster.run.suspicion.lost_attempts == 4)
+        for machine in cluster.machines.values():
+            machine.sickness = None
+        cluster.finish()
+
+
 def test_a_run_waits_while_other_programs_have_the_memory_of_its_only_node():
     with scene(machine_count=1) as cluster:
         cluster.machines["m0"].sickness = "finds no memory"

@@ -148,7 +148,8 @@ class Execution:
         """Jobs that can be resumed have an `identity`, so that they choose the same seed again."""
         self._jobs = seeded(self._jobs, identity or secrets.token_hex())
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-            self._compiled = compile_jobs(self._jobs, Path(scratch))
+            with self._display.compiling():
+                self._compiled = compile_jobs(self._jobs, Path(scratch))
             yield
 
     def _run_here(self, at: int, patience_s: float, until: int | None = None) -> None:

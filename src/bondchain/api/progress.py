@@ -3,7 +3,8 @@
 import math
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from datetime import timedelta
 from importlib import import_module
 from typing import Any, Self
@@ -46,6 +47,14 @@ class Display:
     def say(self, line: str, style: str = "") -> None:
         self._console.print(line, style=style)
 
+    @contextmanager
+    def compiling(self) -> Iterator[None]:
+        """Only a terminal is told: compiling takes seconds at most, and has no progress to show."""
+        if self._console.is_terminal and not self._quiet:
+            self._draw(Text("compiling"))
+        yield
+        self._live.update("")
+
     def show(self, *statuses: Status, others: tuple[int, int] = (0, 0)) -> None:
         """One bar for all. `others` is the gates done, and the gates in all, of runs that are not listed."""
         news = {f"warning: {warning}" for status in statuses for warning in status.warnings}
@@ -72,7 +81,9 @@ class Display:
         done = others[0] + sum(status.gates_done for status in statuses)
         total = others[1] + sum(status.gate_count for status in statuses)
         picture = draw_bonds(main.bonds, main.cuts, main.site_count, main.max_bond, self._width)
-        self.update(done, total, main.largest_bond, main.truncation_error, note, picture)
+        is_alone = len(statuses) == 1 and not others[1]  # The leader's time left is that of one run.
+        outlook = describe_phase(main) if is_alone else None
+        self.update(done, total, main.largest_bond, main.truncation_error, note, picture, outlook)
         if done < total:
             self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
 
@@ -83,8 +94,16 @@ class Display:
             self.say("warning: truncation may have taken most of the state; a larger bond cap may be needed")
 
     def update(
-        self, done: int, total: int, bond: int, error: float, note: str = "", picture: str = ""
+        self,
+        done: int,
+        total: int,
+        bond: int,
+        error: float,
+        note: str = "",
+        picture: str = "",
+        outlook: str | None = None,
     ) -> None:
+        """Without an `outlook` from a leader, the time left is guessed from the rate of gates."""
         now_s, samples = time.monotonic(), self._samples
         if samples and done < samples[-1][1]:
             samples.clear()
@@ -94,7 +113,9 @@ class Display:
         rate = (done - samples[0][1]) / max(now_s - samples[0][0], 1e-9)
         line = f"{done:,}/{total:,} gates"
         if rate and done < total:
-            line += f", {rate:,.0f}/s, {timedelta(seconds=round(min((total - done) / rate, 1e9)))} left"
+            line += f", {rate:,.0f}/s"
+            outlook = f"about {_duration((total - done) / rate)} left" if outlook is None else outlook
+        line += f", {outlook}" if outlook else ""
         line += f", bond {bond}, truncation error {error:.2e}" + (f", {note}" if note else "")
         is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._quiet
         if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:
@@ -127,6 +148,18 @@ class Display:
             self._cell.update(grid)
         else:  # Rich's own live display would need ipywidgets.
             self._cell = import_module("IPython.display").display(grid, display_id=True)
+
+
+def describe_phase(status: Status) -> str:
+    """Such as "reading 40%, about 0:00:12 left". Gates are counted elsewhere, so their phase is not named."""
+    words = [] if status.phase in (None, "gates") else [f"{status.phase} {status.phase_done:.0%}"]
+    if status.time_left_s is not None:
+        words.append(f"{'at least' if status.is_slowing else 'about'} {_duration(status.time_left_s)} left")
+    return ", ".join(words)
+
+
+def _duration(seconds: float) -> timedelta:
+    return timedelta(seconds=round(min(seconds, 1e9)))
 
 
 def draw_bonds(bonds: Sequence[int], cuts: Sequence[int], site_count: int, max_bond: int, width: int) -> str:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec.structs import replace
 from typer import Argument, Exit, Option
 
+from bondchain.api.progress import describe_phase
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.fidelity import format_fidelity
@@ -149,6 +150,7 @@ def _show(found: Status) -> None:
         "run": found.run and f"{found.run} ({found.name}) of {found.owner}",
         "state": found.state + (f": {found.reason}" if found.reason else ""),
         "note": "this is not the leader's word, and may be out of date" if found.stale else "",
+        "phase": ", ".join(filter(None, ["gates" * (found.phase == "gates"), describe_phase(found)])),
         "gates": f"{found.gates_done:,} of {found.gate_count:,}",
         "saved": saved,
         "largest bond": f"{found.largest_bond} of at most {found.max_bond}",

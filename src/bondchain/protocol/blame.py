@@ -34,7 +34,8 @@ from bondchain.protocol.scheduler import Isolation
 STRIKES_KEPT = 8
 MACHINES_TO_CONVICT = 3  # Or all that there are. Two sick machines are not unheard of.
 REPEATS_TO_CONVICT = 3
-REPEATS_ON_WEAK_EVIDENCE = 5  # Anybody can kill a process, and a lone machine may be sick.
+# Anybody can kill a process, a lone machine may be sick, and an exception may have a cause that passes.
+REPEATS_ON_WEAK_EVIDENCE = 5
 FIRST_PROBATION_S = 10.0  # It grows fourfold with each isolation,
 LONGEST_PROBATION_S = 3600.0  # up to this.
 LONGEST_BACKOFF_S = 30.0
@@ -165,7 +166,7 @@ class Blame:
         if not repeats or (kind := repeats[-1].failure.kind) == "crowded":
             return False
         machine_count = len({strike.machine for strike in repeats})
-        is_weak = kind == "killed" or machine_count == 1
+        is_weak = kind != "crash" or machine_count == 1
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_CONVICT
         return len(repeats) >= enough and machine_count >= self._machines_to_convict(run)
 

@@ -17,6 +17,7 @@ from bondchain.protocol.custody import Errands, name_sites
 from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Member, Plan, Run, Saved, Shard, starting_shards, timeline_key
 from bondchain.protocol.messages import RunReport
+from bondchain.protocol.pace import Pace, Stage
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
 from bondchain.protocol.roster import Roster
@@ -105,8 +106,11 @@ class Conductor:
         if run.plan is None or run.plan.attempt != self._attempt:
             return
         progress, wall_s = self.progress, self._roster.clock.wall_s
-        progress.absorb(reports_on(run, self._roster), self._roster.clock.now_s)
+        reports = reports_on(run, self._roster)
+        progress.absorb(reports, self._roster.clock.now_s)
         progress.work.advance(self._roster.clock.now_s, self.trouble is None, progress.slowest)
+        if _has_loaded(run.plan, reports):
+            self._pace.observe()
         self._revise_run_ahead(run.plan)
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
         if not self._suspending:
@@ -127,6 +131,18 @@ class Conductor:
 
     def horizon(self, plan: Plan) -> int:
         return self.progress.horizon if plan.attempt == self._attempt else 0
+
+    def stage(self, run: Run, saved: Saved) -> Stage:
+        if run.plan is None:
+            return Stage()
+        reports = reports_on(run, self._roster)
+        if run.plan.attempt != self._attempt or not _has_loaded(run.plan, reports):
+            return Stage("loading", sum(each.loaded for each in reports.values()) / len(run.plan.members))
+        if saved.is_read or self._suspending:  # The state is to be kept, or the run is about to make room.
+            serial = run.plan.mark.serial if run.plan.mark else None
+            written = (shard for each in reports.values() if each.mark == serial for shard in each.shards)
+            return Stage("saving", sum(len(shard.sites) for shard in written) / self._program.site_count)
+        return self._pace.stage()
 
     def unsaved_s(self, run: Run, saved: Saved) -> float:
         """How much computing a restart would have to do again."""
@@ -366,6 +382,7 @@ class Conductor:
         self.progress = Progress(
             self._program.site_count, layer, shards, self._roster.clock.now_s, computed_s
         )
+        self._pace = Pace(self._program.step_counts, self.progress)
 
     def _record_layout(self, draft: Draft, move: Move) -> None:
         run = draft.run

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
 from bondchain.protocol.ledger import MachineState, Run, Saved
+from bondchain.protocol.pace import Phase, Stage
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.racks import rack_warnings
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
@@ -35,6 +36,10 @@ class Status(Struct, frozen=True, kw_only=True):
     owner: str
     state: State
     reason: str
+    phase: Phase | None = None  # None while the run waits for nodes, and after its end.
+    phase_done: float = 0.0  # The share of that phase that is behind it.
+    time_left_s: float | None = None  # Until the answer, at the present pace. None if that is not known.
+    is_slowing: bool = False  # Bonds are growing, so it will probably take longer than that.
     gates_done: int
     gate_count: int
     saved_gate_index: int | None
@@ -101,6 +106,9 @@ def run_status(
         if not plan:  # It waits, and the reason in the ledger is from when it last had a conductor.
             run, trouble = replace(run, reason=""), why_no_node_can_run(run, roster) or trouble
     state, reason = _state(run, roster, trouble, stale)
+    stage = (
+        conductor.stage(run, saved) if conductor else Stage("compiling" if run.phase == "staging" else None)
+    )
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     return Status(
         run=run.id,
@@ -108,6 +116,10 @@ def run_status(
         owner=run.spec.owner,
         state=state,
         reason=reason,
+        phase=stage.phase,
+        phase_done=stage.done,
+        time_left_s=stage.left_s if state == "running" else None,
+        is_slowing=stage.is_slowing,
         gates_done=run.spec.gate_count if run.phase == "done" else gates_done,
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,

@@ -35,6 +35,14 @@ function fidelityNote({ log_fidelity_pessimistic: log }) {
   return `pessimistic fidelity ${Number(Math.exp(log).toPrecision(3))}`;
 }
 
+/** The share of the present phase that is done. A run that has no phase shows that of its gates. */
+function progressFigure(run) {
+  const isInGates = run.phase === null || run.phase === "gates";
+  const [title, share] = isInGates ? ["Progress", progress(run)] : [sentence(run.phase), run.phase_done];
+  const gates = `${number(run.gates_done)} of ${count(run.gate_count, "gate")}`;
+  return [title, [percent(share), meter(share, title)], gates];
+}
+
 export class RunPage {
   #path;
   #status;
@@ -128,11 +136,7 @@ export class RunPage {
         run.warnings.map((warning) => notice("warning", "Warning:", foreign(warning), ".")),
       ),
       figures(
-        [
-          "Progress",
-          [percent(progress(run)), meter(progress(run), "Progress")],
-          `${number(run.gates_done)} of ${count(run.gate_count, "gate")}`,
-        ],
+        progressFigure(run),
         this.#time(state),
         ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, cap ${number(run.max_bond)}`],
         ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
@@ -157,9 +161,8 @@ export class RunPage {
     if (hasEnded(run)) return ["Took", took || "–", restarts];
     const note = took ? `${took} so far, ${restarts}` : "not started";
     if (state !== "running") return ["Time left", "–", note];
-    if (run.gates_done === run.gate_count) return ["Time left", "reading out", note];
-    const left = secondsLeft(run, this.#frames, this.#events);
-    return ["Time left", left === null ? "–" : `≈ ${duration(roughly(left))}`, note];
+    if (run.time_left_s === null) return ["Time left", "–", note];
+    return ["Time left", `${run.is_slowing ? "≥" : "≈"} ${duration(roughly(run.time_left_s))}`, note];
   }
 
   #history() {
@@ -179,18 +182,6 @@ export class RunPage {
       groups.length > rows.length && h("button", { type: "button", "data-more": "events" }, "Show more"),
     );
   }
-}
-
-/** At the pace of the last third of the time since the run last stood still. Null if it is too soon to say. */
-function secondsLeft(run, frames, events) {
-  const since = events.findLast(({ event }) => event === "restart" || event === "resumed")?.time ?? 0;
-  const steady = frames.filter((frame) => frame.time > since);
-  const last = steady.at(-1);
-  const first = steady.findLast((frame) => last.time - frame.time >= (last.time - steady[0].time) / 3);
-  if (!first || last.gates_done <= first.gates_done) return null;
-  return (
-    ((run.gate_count - run.gates_done) * (last.time - first.time)) / (last.gates_done - first.gates_done)
-  );
 }
 
 function roughly(seconds) {
