@@ -34,3 +34,28 @@ class Layout(Struct, frozen=True, dict=True):
     def owner(self, site: int) -> str:
         """The node that owns this site, and so runs the gates on its right bond."""
         return self.ranges[bisect_right(self._stops, site)].node
+
+    def swayed(self, position: int, layer: int, sway: int) -> int:
+        """Where the range at this position starts in a layer, if cuts zigzag over so many sites."""
+        if not 0 < position < len(self.ranges):
+            return self.ranges[-1].stop if position else 0
+        left, right = self.ranges[position - 1 : position + 1]
+        sway = min(sway, 1 << min(left.stop - left.start, right.stop - right.start).bit_length() - 1)
+        if sway < 2:
+            return right.start
+        return right.start + abs((layer + right.start) % (2 * sway) - sway) - sway // 2
+
+    def runner(self, bond: int, layer: int, sway: int) -> str:
+        position = bisect_right(self._stops, bond)
+        position -= bond < self.swayed(position, layer, sway)
+        position += bond >= self.swayed(position + 1, layer, sway)
+        return self.ranges[position].node
+
+    def bonds_by_phase(self, node: str, sway: int) -> list[range]:
+        position = next((k for k, part in enumerate(self.ranges) if part.node == node), None)
+        if position is None:
+            return [range(0)]
+        return [
+            range(self.swayed(position, layer, sway), self.swayed(position + 1, layer, sway))
+            for layer in range(2 * sway)
+        ]
