@@ -1,10 +1,13 @@
 """What reading costs on one core: each quantity beside the gates, and samples beside Aer's.
 
     python benchmarks/readout.py [--qubits 1500] [--max-bond 64] [--shots 1000] [--aer-shots 1000]
+    python benchmarks/readout.py --seams hopping [--layers 24] [--qubits 256] [--max-bond 48]
 
 The state is the `lab` circuit's, once every bond is at the cap. All times are CPU times. Aer's clock covers
 its sampling alone; ours also covers the environments and the digest. Aer takes minutes: with fewer shots its
 time is projected, and with 0 it is left out.
+
+With --seams, it compares the reading in stretches with the exact sweep, and with what doubling the cap does.
 """
 
 import argparse
@@ -76,6 +79,26 @@ def check_samples(point):
     assert abs(errors).max() < 6 / math.sqrt(len(signs)), "the samples disagree with <Z>"
 
 
+def compare_seams(name, qubits, layers, max_bond, seed):
+    strings = [f"{letter}{qubit}" for qubit in range(qubits) for letter in "XYZ"]
+    request = Request((*strings, *(f"Z{qubit} Z{qubit + 1}" for qubit in range(qubits - 1))))
+    exactly = Request(request.observables, exact_readout=True)
+    with tempfile.TemporaryDirectory() as folder, threadpool_limits(1):
+        source = workloads.write(Path(folder) / "circuit.qasm", name, qubits, layers, seed)
+        compile_circuit(source, compiled := Path(folder) / "program", Options())
+        program = Program(compiled.open("rb"))
+        doubled, _ = run_reference(program, Truncation(2 * max_bond), exactly)
+        exact, sites = run_reference(program, Truncation(max_bond), exactly)
+        times, point = timed_reading(program, sites, request)
+        exact_times, _ = timed_reading(program, sites, exactly)
+    truncation, error = (
+        max(abs(value - exact.observables[key]) for key, value in other.observables.items())
+        for other in (doubled, point)
+    )
+    print(f"truncation {truncation:.0e}, error {error:.0e}, worst mismatch {point.readout_mismatch:.0e}")
+    print(f"CPU time {statistics.median(times):.2f} s, exact sweep {statistics.median(exact_times):.2f} s")
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     for name, default in {
@@ -84,9 +107,14 @@ def main():
         "shots": 1000,
         "aer-shots": 1000,
         "seed": 0,
+        "layers": 24,
     }.items():
         parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--seams", metavar="WORKLOAD")
     args = parser.parse_args()
+    if args.seams:
+        compare_seams(args.seams, args.qubits, args.layers, args.max_bond, args.seed)
+        return
     qubits, layers = args.qubits, math.ceil(math.log2(args.max_bond)) + 2
     z = tuple(f"Z{qubit}" for qubit in range(qubits))
     zz = tuple(f"Z{qubit} Z{qubit + 1}" for qubit in range(qubits - 1))

@@ -16,6 +16,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |
 | [readout.md](readout.md) | Read the true state, in small steps that travel like sites |
+| [stretches.md](stretches.md) | Read all stretches of the chain at once, and check every seam |
 | [sampling.md](sampling.md) | Samples in batches that follow one another down the chain |
 | [series.md](series.md) | What a point of a time series means, and what it costs |
 

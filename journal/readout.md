@@ -82,7 +82,7 @@ Cholesky fails when a truncation elsewhere has emptied some of a bond's states. 
 
 So Z and ZZ every 100 layers add 0.7% to the work, and would add 2% if a gate took 1 ms.
 
-## Not built: sweeps in parallel
+## Sweeps in parallel: not built at first
 
 The last reading has no gates to hide behind, and its path is one whole sweep: 0.4 s here. That is about
 130 gates' time, or 17 layers on 96 cores: 0.4% of a run of 4,000 layers, but 8% of one of 200.
@@ -92,6 +92,14 @@ once, 7e-4 after 16 sites, 1e-6 after 32, 1e-11 after 64 and 1e-15 after 128. St
 therefore each be swept twice, all at once, for a path six times shorter. But a cat state never forgets, so
 every seam would need a check and the serial sweep would have to stay as a fallback, and the work doubles.
 For the long runs that matter most, that is too much machinery for 0.4%. It is the next thing to try for short ones.
+
+That guess was wrong at full size, where the sweep took most of a short run. See [stretches.md](stretches.md).
+
+## Many strings on one pair
+
+Error bars read all 15 Pauli strings on every pair of neighbours. As three strands, they took 12 products of two
+square matrices a site. But closing a site with X, Y or Z gives sums of the same four parts, one of which is another's
+adjoint. So where several strands begin or end, the site is closed once for all, and the pair takes 6.
 
 ## Stopping on low fidelity
 
