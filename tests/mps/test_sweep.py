@@ -180,8 +180,8 @@ def test_lanes_undo_the_basis_in_which_a_site_is_stored():
         replace(site, tensor=BlockTensor.from_dense(basis @ site.tensor.dense()))
         for site, basis in zip(sites, bases, strict=True)
     ]
-    program = program_of(8, [])
-    reader = Reader(program, Request(random_strings(8, 30, rng), shots=50))
+    program, pair = program_of(8, []), tuple(f"{p}3 {q}4" for p in "XYZ" for q in "XYZ")
+    reader = Reader(program, Request(random_strings(8, 30, rng) + pair, shots=50))
     samples = read(reader, 0, turned).samples
     program.frame = lambda site, clock: bases[site]
     point = read(reader, 0, sites)

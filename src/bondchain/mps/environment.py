@@ -132,7 +132,7 @@ def _without_zeros(environment: Environment) -> Environment:
 
 
 def on_qubit(operator: Array, half: Half) -> Half:
-    """A 2x2 matrix on the physical leg of a site or a half.
+    """A 2x2 matrix on the physical leg of a half.
 
     Each factor is real or imaginary, because NumPy rounds a full complex product differently on some CPUs.
     """
@@ -158,13 +158,6 @@ def close_with_each_pauli(
         moved = {(a, bra, b): block for (a, s, b), block in half.items() if s == ket}
         return close(moved, {place: block for place, block in site.items() if place[1] == bra}, threads)
 
-    def combined(*terms: tuple[complex, Environment]) -> Environment:
-        total: Environment = {}
-        for factor, environment in terms:
-            for key, block in environment.items():
-                _add(total, key, block * factor)
-        return total
-
     up, down, raised = part(0, 0), part(1, 1), part(0, 1)
     lowered = {(column, row): np.conjugate(block.T, order="C") for (row, column), block in raised.items()}
     return {
@@ -172,6 +165,15 @@ def close_with_each_pauli(
         "Y": combined((-1j, raised), (1j, lowered)),
         "Z": combined((1, up), (-1, down)),
     }
+
+
+def combined(*terms: tuple[complex, Environment]) -> Environment:
+    """A sum of environments, each with a real or an imaginary factor."""
+    total: Environment = {}
+    for factor, environment in terms:
+        for key, block in environment.items():
+            _add(total, key, block * factor)
+    return total
 
 
 def join(left: Environment, right: Environment) -> float:

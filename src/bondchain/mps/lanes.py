@@ -20,6 +20,7 @@ from bondchain.mps.environment import (
     close_left,
     close_right,
     close_with_each_pauli,
+    combined,
     dense_bytes,
     inverse,
     join,
@@ -37,6 +38,8 @@ LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread o
 LANE_AMPLITUDES = 256
 
 PAULIS = {"X": np.array([[0, 1], [1, 0]]), "Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
+_SAME_PAULIS = {letter: {letter: 1.0} for letter in PAULIS}
+ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
 
 
 class Setting(Struct, frozen=True):
@@ -47,12 +50,18 @@ class Setting(Struct, frozen=True):
     left_half: Half
     right_half: Half
     factor: float  # By which the left environment was rescaled after crossing this site.
+    basis: Array | None  # Turns the qubit, as it is stored, into the circuit's. None if the two agree.
 
-    def turned(self, basis: Array) -> "Setting":
-        """With a 2x2 unitary applied to the qubit. That leaves both environments as they are."""
-        site = self.site._replace(blocks=on_qubit(basis, self.site.blocks))
-        halves = on_qubit(basis, self.left_half), on_qubit(basis, self.right_half)
-        return Setting(self.index, site, *halves, self.factor)
+    def stored_paulis(self) -> dict[str, dict[str, float]]:
+        """Each of the circuit's Pauli matrices as a sum of the stored qubit's. So no block need be turned."""
+        if self.basis is None:
+            return _SAME_PAULIS
+        sums = {}
+        for letter, pauli in PAULIS.items():
+            (up, raised), (_, down) = matmul(self.basis.conj().T, matmul(pauli, self.basis)).tolist()
+            terms = {"X": raised.real, "Y": -raised.imag, "Z": (up.real - down.real) / 2}
+            sums[letter] = {stored: weight for stored, weight in terms.items() if abs(weight) > ROUNDING}
+        return sums
 
 
 class Lane(Protocol):
@@ -148,10 +157,10 @@ class _Crossing:
     """
 
     def __init__(self, here: Setting, strands: Sequence[Strand], threads: int) -> None:
-        self._here, self._threads, index, site = here, threads, here.index, here.site.blocks
+        self._here, self._threads, self._paulis = here, threads, here.stored_paulis()
+        index, site = here.index, here.site.blocks
         beginning = [strand for strand in strands if strand.first == index]
-        probes = "".join([strand.probes_at(index) for strand in beginning])
-        self._bare_traces = pauli_traces(here.left_half, here.right_half, probes)
+        self._bare_traces = self._traces(here.left_half, "".join([s.probes_at(index) for s in beginning]))
         self.norm = self._bare_traces["I"]
         self._openings, self._endings = {}, {}
         if sum(index < strand.last for strand in beginning) > 1:
@@ -162,23 +171,32 @@ class _Crossing:
     def cross(self, strand: Strand, arrived: Environment | None) -> tuple[list[float], Environment | None]:
         """The strand's probes here, not yet divided by the norm; and its environment, if it goes on."""
         here, index = self._here, self._here.index
-        probes, letter = strand.probes_at(index), strand.letters.get(index)
+        probes, goes_on = strand.probes_at(index), index < strand.last
         if arrived is None:
             half, traces = here.left_half, self._bare_traces
-        elif self._endings and index == strand.last:
-            return [join(arrived, self._endings[probe]) for probe in probes], None
+        elif self._endings and not goes_on:
+            half, traces = {}, {each: join(arrived, self._endings[each]) for each in self._stored(probes)}
         else:
             half = left_half(arrived, here.site.blocks, self._threads)
-            traces = pauli_traces(half, here.right_half, probes) if probes else {}
-        values = [traces[probe] for probe in probes]
-        if index == strand.last:
-            return values, None
-        if arrived is None and letter in self._openings:
-            closed = self._openings[letter]
-        else:
-            half = on_qubit(PAULIS[letter], half) if letter else half
-            closed = close_left(half, here.site.blocks, self._threads)
-        return values, {key: block * here.factor for key, block in closed.items()}
+            traces = self._traces(half, probes) if probes else {}
+        sums = (self._paulis[probe].items() for probe in probes)
+        values = [math.fsum([weight * traces[stored] for stored, weight in terms]) for terms in sums]
+        return values, self._close(half, strand.letters.get(index), arrived is None) if goes_on else None
+
+    def _close(self, half: Half, letter: str | None, is_opening: bool) -> Environment:
+        here, terms = self._here, self._paulis[letter].items() if letter else ()
+        if is_opening and self._openings:
+            return combined(*((weight * here.factor, self._openings[stored]) for stored, weight in terms))
+        if terms:
+            half = on_qubit(np.sum([weight * PAULIS[stored] for stored, weight in terms], axis=0), half)
+        return combined((here.factor, close_left(half, here.site.blocks, self._threads)))
+
+    def _stored(self, probes: str) -> str:
+        """The stored qubit's Pauli matrices that these probes need."""
+        return "".join({stored for probe in probes for stored in self._paulis[probe]})
+
+    def _traces(self, half: Half, probes: str) -> dict[str, float]:
+        return pauli_traces(half, self._here.right_half, self._stored(probes))
 
 
 class PauliLane:
@@ -249,19 +267,22 @@ def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     return lanes
 
 
-def _through(vectors: Array, site: SiteBlocks, blocks: Half, threads: int) -> Array:
-    """Rows of vectors times a site or its right half, as [row, qubit, bond].
+def _through(vectors: Array, here: Setting, blocks: Half, threads: int) -> Array:
+    """Rows of vectors times a site or its right half, as [row, the circuit's qubit, bond].
 
     With a symmetry each vector lies in one sector, so a block meets only the few rows that live there.
     """
-    parts = [vectors[:, part] for part in sector_slices(site.left_sizes)]
+    parts = [vectors[:, part] for part in sector_slices(here.site.left_sizes)]
     rows = [np.flatnonzero(part.any(axis=1)) if len(parts) > 1 else slice(None) for part in parts]
     parts = [part[live] for part, live in zip(parts, rows, strict=True)]
-    columns = sector_slices(site.right_sizes)
-    product = np.zeros((len(vectors), 2, sum(site.right_sizes)), complex)
+    columns = sector_slices(here.site.right_sizes)
+    product = np.zeros((len(vectors), 2, sum(here.site.right_sizes)), complex)
     for (a, qubit, b), block in blocks.items():
         product[rows[a], qubit, columns[b]] += matmul(parts[a], block, threads)
-    return product
+    if here.basis is None:
+        return product
+    turned = on_qubit(here.basis, {(0, qubit, 0): product[:, qubit] for qubit in (0, 1)})
+    return np.stack([turned[0, qubit, 0] for qubit in (0, 1)], axis=1)
 
 
 class SampleLane:
@@ -272,8 +293,8 @@ class SampleLane:
 
     def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
         drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
-        branches = _through(vectors, here.site, here.site.blocks, threads)
-        closed = _through(vectors, here.site, here.right_half, threads)
+        branches = _through(vectors, here, here.site.blocks, threads)
+        closed = _through(vectors, here, here.right_half, threads)
         weights = np.maximum(np.einsum("ksb,ksb->ks", branches.view(float), closed.view(float)), 0)
         chance = np.random.default_rng([here.index, self._batch, self._seed]).random(self._shots)
         ones = chance * (weights[:, 0] + weights[:, 1]) < weights[:, 1]
@@ -298,7 +319,7 @@ class SampleLane:
 
     def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
         """Each shot is carried through both outcomes before one is drawn."""
-        return 6 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
+        return 10 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
@@ -334,7 +355,7 @@ class AmplitudeLane:
     def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
         count = len(self._strings)
         logs, vectors = cargo.arrays or (np.zeros(count), np.ones((count, 1), complex))
-        branches = _through(vectors, here.site, here.site.blocks, threads)
+        branches = _through(vectors, here, here.site.blocks, threads)
         vectors = branches[np.arange(count), self._bits[:, here.index]]
         lengths = _normalise_rows(vectors) * math.sqrt(here.factor)  # The factors make up 1 / <psi|psi>.
         steps = [math.log(length) if length else -math.inf for length in lengths.tolist()]
@@ -360,7 +381,7 @@ class AmplitudeLane:
         return 16 * bond * len(self._strings)
 
     def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
-        return 5 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
+        return 8 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
 
 
 def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:

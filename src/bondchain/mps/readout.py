@@ -255,8 +255,7 @@ class _Reading:
                     first.tensor, step.kind == Kind.LEFT
                 )
             case Kind.LANE:
-                turned_bytes = 0 if first.basis is None else 6 * first.nbytes
-                return int(turned_bytes) + self._plan.lanes[step.number].workspace_bytes(index, first.tensor)
+                return self._plan.lanes[step.number].workspace_bytes(index, first.tensor)
             case Kind.CUT:  # Two factors, their product, and LAPACK's scratch.
                 return int(10 * 16 * first.tensor.shape[2] ** 2)
             case Kind.LEFT_SEAM | Kind.RIGHT_SEAM if others[0].environment is not None:
@@ -315,9 +314,7 @@ class _Reading:
     def _walk(self, at: Piece, left: Crossed, right: Crossed, cargo: Cargo, threads: int) -> list[Piece]:
         layer, index, number, stride = at.layer, at.site, at.step.number, cargo.stride
         lane = self._plan.lanes[number]
-        here = Setting(index, SiteBlocks.of(left.tensor), left.half, right.half, left.factor)
-        if left.basis is not None:
-            here = here.turned(left.basis)
+        here = Setting(index, SiteBlocks.of(left.tensor), left.half, right.half, left.factor, left.basis)
         cargo = lane.cross(here, cargo, threads)
         if index + 1 in lane.sites:
             return [Piece(layer, index + 1, at.step, 2, replace(cargo, stride=stride))]
