@@ -99,3 +99,4 @@ With no gates left, the balancer saw no work, and moved the whole state to one n
 one thread, and in a busy queue took that node away dozens of times. Now the reading counts as work in both. Cuts are not
 moved if the reading would then outlast the remaining gates, and not at all once it has begun, unless a node goes. The run
 keeps its nodes until it ends. The price: a large run that arrives meanwhile gets one shared node until then.
+With balancing off, the cuts still follow any change of the nodes, as that option promises.

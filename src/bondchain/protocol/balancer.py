@@ -120,7 +120,8 @@ class Balancer:
         size = float(chain.bonds @ chain.bonds) * len(workers)
         if not self._regret_s and math.isclose(size, self._thought_size, rel_tol=0.01):
             pause_s *= CALM_PAUSES
-        if not forced and (len(workers) == 1 or now_s - self._thought_s < pause_s or self.is_reading(chain)):
+        is_fixed = len(workers) == 1 or (self._balance and self.is_reading(chain))
+        if not forced and (is_fixed or now_s - self._thought_s < pause_s):
             return None
         self._thought_size = size
         elapsed_s, self._thought_s = min(now_s - self._thought_s, 3 * pause_s), now_s
