@@ -46,13 +46,13 @@ CASES = [
     *(Case("ising", 18, layers, 64) for layers in (24, 30, 40)),
     *(Case("ising", 20, layers, 64, step=0.1) for layers in (300, 400, 1000)),
     Case("ising", 16, 6000, 48, step=0.01),
-    *(Case("heisenberg", 20, layers, 128) for layers in (36, 44, 60)),
+    *(Case("heisenberg", 20, layers, 160) for layers in (36, 44, 60)),
     Case("heisenberg", 20, 600, 128, step=0.1),
     Case("front", 40, 200, 128),
     Case("parity", 20, 24, 128),
     Case("fsim", 20, 16, 256),
     Case("hotspot", 100, 60, 128, cutoff=1e-10),
-    Case("hopping", 1000, 24, 192),
+    Case("hopping", 1000, 32, 256),
     Case("echo", 40, 300, 256),
 ]
 

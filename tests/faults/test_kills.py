@@ -143,3 +143,14 @@ def test_everything_dies_and_the_same_command_resumes(tmp_path: Path, nodes: int
     restart = next(event for event in map(json.loads, history) if event["event"] == "restart")
     assert restart["gate_index"] == 460  # Where layer 40 begins.
     subprocess.run([*BONDCHAIN, "verify", f"--dir={tmp_path / 'run'}"], check=True)
+
+
+def test_a_node_dies_with_sites_in_single_precision(tmp_path: Path) -> None:
+    job = JOB._replace(max_bond=32)
+    assert reference(job).result["counts"]["single_precision_gates"] > 0
+    with scene(tmp_path, job=job) as s:
+        saved = s.save_at(40)
+        s.traps.arm("gate", "kill", where="^m1-0 .*site=12,")
+        s.allow(80)
+        s.traps.wait("gate")
+        assert s.wait_for_event("restart")["gate_index"] >= saved["gate_index"]

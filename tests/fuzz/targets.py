@@ -24,6 +24,7 @@ from tests.fuzz import circuits, texts
 from tests.mps.oracles import dense
 from tests.mps.pairs import sites_of, with_spectrum
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
+from tests.mps.test_single_precision import after_truncation, assert_as_good_as_double
 
 COMPARED, REFUSED, NO_ANSWER = "compared", "refused", "Qiskit has no answer"
 LARGEST_ANGLE = 1e5  # Beyond it, the order in which an angle is rounded shows in the matrix.
@@ -97,6 +98,8 @@ def gates(seed: int) -> str:
     pair = with_spectrum(left, right, rng.choice(list(SPECTRA.values())), is_diagonal=rng.random() < 0.2)
     truncation = Truncation(rng.randint(1, 2 * largest), rng.choice([0, 1e-24, 1e-14, 1e-14, 1e-10, 1e-3]))
     assert_truncated_as_by_svd(*sites_of(pair), np.eye(4), truncation, threads=rng.choice([1, 1, 3]))
+    if min(left, right) >= 32:  # Then single precision is tried.
+        assert_as_good_as_double(*after_truncation(*sites_of(pair)), rng.randint(1, min(left, right)))
     return COMPARED
 
 
