@@ -35,7 +35,7 @@ old and new in turn, the median of the ratios. Differences of 0.03 are noise.
 |---|---|---|---|---|---|---|---|---|
 | Components, with Jacobi's rotations up to 5 rows (b9fba33) | 0.84 | 0.85 | 0.89 | 0.92 | 0.86 | 0.87 | 1.01 | 0.94 |
 | Products of small matrices without packing | 0.90 | 0.94 | 0.98 | 1.01 | 0.96 | 1.00 | 1.17 | 1.14 |
-| Rotations that update their weights, in an order that overlaps; up to 6 rows | 0.93 | 0.95 | 0.98 | 0.99 | 1.03 | 1.00 | 1.23 | 1.11 |
+| Rotations that update their weights, in an order that overlaps; up to 6 rows for now | 0.93 | 0.95 | 0.98 | 0.99 | 1.03 | 1.00 | 1.23 | 1.11 |
 | One pass of the gate over each tile, not sixteen (2a3ceea) | 0.95 | 0.95 | 0.99 | 0.96 | 1.02 | 1.05 | | |
 | Fetching the next gate's matrix ahead | 0.97 | 0.97 | | 1.01 | 1.02 | 0.99 | | |
 
@@ -47,7 +47,35 @@ of it was one cache miss on the gate's matrix, which 0.1 had paid elsewhere.
 
 ## What it gains
 
-SPEED
+One core of an otherwise idle AMD EPYC at 97fd0e0, where other cores ran the other rows. No Intel machine was measured.
+
+**Against 0.1.** The mean gate of a chain at the cap (100 qubits up to bond 16, 40 up to 64, then 28), with the two kernels
+in turn on one core: the median of three runs, with `--precision double`, and in brackets by default.
+
+| Random gates with | Bond 1 | 2 | 3 | 4 | 8 | 16 | 32 | 64 | 128 | 256 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| U(1) | 1.35× | 1.33 | 1.26 | 1.23 | 1.27 | 1.63 | 2.3 | 4.2 (4.3) | 7.7 | 11.7 (17) |
+| Z2 | 1.35× | 1.17 | 1.10 | 1.02 | 1.26 | 1.66 | 1.9 | 2.5 (3.4) | 3.2 | 3.6 (6.1) |
+| No symmetry | 1.21× | 1.10 | 0.90 | 0.99 | 0.99 | 0.99 | 0.95 | 0.97 (1.45) | 0.98 | 1.00 (1.65) |
+
+The 0.90 showed that rotations lose on a full 6 × 6 matrix, so they now stop at 5 rows. On the busy machine bond 3 then
+read 0.95 and 0.96. That and bond 32 are right at the 5% that we allow ourselves.
+
+**Against TeNPy** with `conserve='Sz'`: whole circuits of 26 qubits (30 at bond 128), cutoff 1e-14 on both sides, the median
+of three fresh seeds. Each cell is how many times as fast we are, by default and with `--precision double`.
+
+| Circuit | TeNPy's update | Bond 128 | 256 | 512 | 1,024 |
+|---|---|---|---|---|---|
+| `heisenberg`, 60 layers | SVD | 12.9, 11.0 | 5.7, 5.6 | 3.8, 3.3 | 2.7, 2.4 |
+| | QR | 15.8, 14.5 | 7.1, 6.3 | 3.8, 3.2 | 2.6, 2.4 |
+| `fsim`, 20 layers | SVD | 12.7, 13.4 | 8.3, 5.8 | 4.5, 3.3 | 2.8, 2.4 |
+| | QR | 15.6, 14.7 | 7.5, 5.2 | 2.9, 2.0 | **1.4, 1.0** |
+
+    python benchmarks/kernel.py peers --workload fsim --layers 20 --bonds 128 256 512 1024 --cutoff 1e-14 --peers bondchain-double tenpy tenpy-qr
+
+We wanted twice TeNPy's faster update everywhere, and miss that on `fsim` at 1,024. But the QR update does not give the same
+answer there: its ⟨Z⟩ differ from ours by 0.02 to 0.05, while those of TeNPy's SVD agree with ours to 3e-7. With TeNPy's SVD
+the gap narrows at large bonds, where its overhead in Python no longer counts.
 
 ## What it costs in accuracy: nothing that we could find
 

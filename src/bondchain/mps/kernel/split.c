@@ -3,7 +3,7 @@
 #include "kernel.h"
 
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
-#define ROTATIONS_UNTIL 6 /* Rows. Beyond, the Gram matrix is quicker. */
+#define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 30
 
 void weigh_columns(double *weights, Matrix m, const double *row_weights) {
