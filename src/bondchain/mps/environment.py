@@ -183,11 +183,12 @@ def join(left: Environment, right: Environment) -> float:
 
 def pauli_traces(left: Half, right: Half, letters: str) -> dict[str, float]:
     """Join two halves with a Pauli matrix between them: for I and Z, and for X and Y if they are named."""
+    flips = "X" in letters or "Y" in letters
     weights, traces = [0.0, 0.0], {"X": 0.0, "Y": 0.0}
     for (a, s, b), block in left.items():
         if (a, s, b) in right:
             weights[s] += overlap(block, right[a, s, b])
-        if (flipped := right.get((a, 1 - s, b))) is not None:
+        if flips and (flipped := right.get((a, 1 - s, b))) is not None:
             if "X" in letters:
                 traces["X"] += overlap(block, flipped)
             if "Y" in letters:
@@ -292,9 +293,9 @@ def dense_bytes(tensor: BlockTensor) -> int:
     return 32 * tensor.shape[0] * tensor.shape[2]
 
 
-def crossing_bytes(tensor: BlockTensor, rightwards: bool) -> int:
-    """The most memory to carry an environment over a site: the half, copies of blocks, the result twice."""
-    return 3 * dense_bytes(tensor) + 32 * tensor.shape[2 if rightwards else 0] ** 2
+def crossing_bytes(tensor: BlockTensor) -> int:
+    """The most memory to carry an environment over a site: the half, copies of blocks, environments."""
+    return 3 * dense_bytes(tensor) + 32 * (tensor.shape[0] ** 2 + tensor.shape[2] ** 2)
 
 
 def product_cost_s(rows: int, tensor: BlockTensor) -> float:

@@ -163,6 +163,8 @@ class _Crossing:
         self._bare_traces = self._traces(here.left_half, "".join([s.probes_at(index) for s in beginning]))
         self.norm = self._bare_traces["I"]
         self._openings, self._endings = {}, {}
+        if len(strands) < 2:
+            return
         if sum(index < strand.last for strand in beginning) > 1:
             self._openings = close_with_each_pauli(close_left, here.left_half, site, threads)
         if sum(strand.first < index == strand.last for strand in strands) > 1:
@@ -179,9 +181,14 @@ class _Crossing:
         else:
             half = left_half(arrived, here.site.blocks, self._threads)
             traces = self._traces(half, probes) if probes else {}
-        sums = (self._paulis[probe].items() for probe in probes)
-        values = [math.fsum([weight * traces[stored] for stored, weight in terms]) for terms in sums]
+        values = [self._value(probe, traces) for probe in probes]
         return values, self._close(half, strand.letters.get(index), arrived is None) if goes_on else None
+
+    def _value(self, probe: str, traces: dict[str, float]) -> float:
+        value = 0.0
+        for stored, weight in self._paulis[probe].items():
+            value += weight * traces[stored]
+        return value
 
     def _close(self, half: Half, letter: str | None, is_opening: bool) -> Environment:
         here, terms = self._here, self._paulis[letter].items() if letter else ()
@@ -193,6 +200,8 @@ class _Crossing:
 
     def _stored(self, probes: str) -> str:
         """The stored qubit's Pauli matrices that these probes need."""
+        if self._here.basis is None:
+            return probes
         return "".join({stored for probe in probes for stored in self._paulis[probe]})
 
     def _traces(self, half: Half, probes: str) -> dict[str, float]:
@@ -204,6 +213,7 @@ class PauliLane:
 
     def __init__(self, strands: Sequence[Strand]) -> None:
         self._strands = [(strand.first, strand.last, strand) for strand in strands]
+        self._spans = [(first, last) for first, last, _ in self._strands if first < last]
         self.sites = range(min(s.first for s in strands), max(s.last for s in strands) + 1)
 
     def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
@@ -237,7 +247,7 @@ class PauliLane:
         return bool(np.isnan(np.frombuffer(found)).any())
 
     def cost_s(self, index: int, tensor: BlockTensor) -> float:
-        products = sum((first < index <= last) + (first <= index < last) for first, last, _ in self._strands)
+        products = sum([(first < index <= last) + (first <= index < last) for first, last in self._spans])
         return (products + 0.2) * product_cost_s(tensor.shape[0], tensor)
 
     def cargo_bytes(self, bond: int) -> int:
@@ -245,9 +255,11 @@ class PauliLane:
 
     def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
         """A few halves, an environment for each strand that goes on, and those that strands share."""
-        leaving = sum(first <= index < last for first, last, _ in self._strands)
-        opening = sum(first == index < last for first, last, _ in self._strands)
-        ending = sum(first < index == last for first, last, _ in self._strands)
+        leaving = opening = ending = 0
+        for first, last in self._spans:
+            leaving += first <= index < last
+            opening += first == index
+            ending += last == index
         on_right = leaving + 2 * bool(leaving) + 8 * (opening > 1)
         left_bond, _, right_bond = tensor.shape
         return 4 * dense_bytes(tensor) + 16 * (right_bond**2 * on_right + left_bond**2 * 8 * (ending > 1))

@@ -24,14 +24,26 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.mps import environment, sweep
-from bondchain.mps.environment import SiteBlocks
+from bondchain.mps.environment import SiteBlocks, crossing_bytes, product_cost_s
 from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log, pessimistic_log_of
 from bondchain.mps.lanes import Setting
 from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Quantities, Request, parse_request, series_layers
 from bondchain.mps.site import Site
-from bondchain.mps.steps import Cargo, Crossed, Findings, Held, Kind, Piece, Purpose, Step, Verdict, Wave
+from bondchain.mps.steps import (
+    Cargo,
+    Crossed,
+    Findings,
+    Held,
+    Kind,
+    Piece,
+    Purpose,
+    Seam,
+    Step,
+    Verdict,
+    Wave,
+)
 from bondchain.mps.sweep import Shortcuts, Sweep
 
 __all__ = ["Piece", "Point", "Reader", "Request", "Step", "read"]
@@ -80,6 +92,9 @@ class Reader:
             purpose: _Reading(purpose, program, each, request.exact_readout)
             for purpose, each in wanted.items()
         }
+        self._input_counts = self._tree.input_counts()  # Of all steps that do not have two.
+        for reading in self._readings.values():
+            self._input_counts |= reading.input_counts()
         self.layers = reading_layers(request, program.header)
         self.memory_factor = self._readings[
             Purpose.FINAL
@@ -93,9 +108,7 @@ class Reader:
         return [self._tree.report(layer, site.index, finding), Piece(layer, site.index, _HOLD, 0, Held(site))]
 
     def input_count(self, layer: int, site: int, step: Step) -> int:
-        if step.purpose == Purpose.VERDICT:
-            return self._tree.input_count(site) if step.kind == Kind.GATHER else 2
-        return self._readings[step.purpose].input_count(site, step)
+        return self._input_counts.get((site, step), 2)
 
     def cost_s(self, pieces: Sequence[Piece]) -> float:
         """A model of the step's time on a typical core."""
@@ -117,8 +130,8 @@ class Reader:
         pieces = sorted(pieces, key=_slot)
         layer, index, step = pieces[0].layer, pieces[0].site, pieces[0].step
         assert len({piece.slot for piece in pieces}) == len(pieces) == self.input_count(layer, index, step)
-        if step.purpose != Purpose.VERDICT:
-            return self._readings[step.purpose].run(pieces, threads)
+        if reading := self._readings.get(step.purpose):
+            return reading.run(pieces, threads)
         if step.kind == Kind.GATHER:
             return self._tree.gather(pieces) if index else self._decide(layer, _merge(pieces))
         held, verdict = _payloads(pieces)
@@ -223,47 +236,41 @@ class _Reading:
             findings[_Finding.DIGEST.key(site.index)] = site_digest(site)
         return self._tree.report(layer, site.index, findings)
 
-    def input_count(self, index: int, step: Step) -> int:
-        if step.kind == Kind.GATHER:
-            return self._tree.input_count(index)
-        if step.kind == Kind.LANE:
-            return 2 + (index > self._plan.lanes[step.number].sites[0] or step.number in self._turns)
-        return 1 if step.kind == Kind.DIGEST else 2
+    def input_counts(self) -> dict[tuple[int, Step], int]:
+        """By site and step. A lane has its cargo beside two halves, unless it can start unasked."""
+        counts, digest = self._tree.input_counts(), Step(self._purpose, Kind.DIGEST)
+        counts |= {(index, digest): 1 for index in range(self._program.site_count)}
+        for number, lane in enumerate(self._plan.lanes):
+            step = Step(self._purpose, Kind.LANE, number)
+            counts |= {(index, step): 3 for index in lane.sites[0 if number in self._turns else 1 :]}
+        return counts
 
     def cost_s(self, pieces: Sequence[Piece]) -> float:
-        index, step, (first, *others) = pieces[0].site, pieces[0].step, _payloads(pieces)
-        match step.kind:
-            case Kind.LEFT | Kind.RIGHT if others[0].environment is not None:
-                return 2 * environment.product_cost_s(first.tensor.shape[0], first.tensor)
-            case Kind.LANE:
-                return self._plan.lanes[step.number].cost_s(index, first.tensor)
-            case Kind.GATHER:
-                return 0 if index else 1e-5 * self._program.site_count
-            case Kind.CUT:
-                return 5e-5 + 2.5e-9 * sum(len(block) ** 3 for block in first.on_right_bond.values())
-            case Kind.DIGEST:
-                return float(2e-10 * first.nbytes)
-            case _:
-                return float(2e-9 * others[0].nbytes)
+        at, first, last = pieces[0], pieces[0].payload, pieces[-1].payload
+        if isinstance(first, Findings):
+            return 0 if at.site else 1e-5 * self._program.site_count
+        if not isinstance(first, Crossed):  # A digest or a seam, which only run through their arrays.
+            return 1e-9 * last.nbytes
+        if isinstance(last, Wave):
+            return 2 * product_cost_s(first.tensor.shape[0], first.tensor) if last.environment else 0
+        if at.step.kind == Kind.CUT:
+            return 5e-5 + 2.5e-9 * sum(len(block) ** 3 for block in first.on_right_bond.values())
+        return self._plan.lanes[at.step.number].cost_s(at.site, first.tensor)
 
     def workspace_bytes(self, pieces: Sequence[Piece]) -> int:
         """An environment is as large as its bond squared, however small the site next to it is."""
-        index, step, (first, *others) = pieces[0].site, pieces[0].step, _payloads(pieces)
-        match step.kind:
-            case Kind.LEFT | Kind.RIGHT if others[0].environment is not None:
-                return int(others[0].nbytes) + environment.crossing_bytes(
-                    first.tensor, step.kind == Kind.LEFT
-                )
-            case Kind.LANE:
-                return self._plan.lanes[step.number].workspace_bytes(index, first.tensor)
-            case Kind.CUT:  # Two factors, their product, and LAPACK's scratch.
-                return int(10 * 16 * first.tensor.shape[2] ** 2)
-            case Kind.LEFT_SEAM | Kind.RIGHT_SEAM if others[0].environment is not None:
-                return 6 * 16 * len(first.schmidt) ** 2
-            case Kind.GATHER | Kind.DIGEST:
-                return sum(piece.nbytes for piece in pieces)
-            case _:
-                return 0
+        at, first, last = pieces[0], pieces[0].payload, pieces[-1].payload
+        if isinstance(first, Findings):
+            return 0 if at.site else sum(piece.nbytes for piece in pieces)
+        if isinstance(first, Seam):
+            return 6 * 16 * len(first.schmidt) ** 2 if last.nbytes else 0
+        if not isinstance(first, Crossed):
+            return first.nbytes
+        if isinstance(last, Wave):
+            return crossing_bytes(first.tensor) if last.environment else 0
+        if at.step.kind == Kind.CUT:  # Two factors, their product, and LAPACK's scratch.
+            return 10 * 16 * first.tensor.shape[2] ** 2
+        return self._plan.lanes[at.step.number].workspace_bytes(at.site, first.tensor)
 
     def progress(self, pieces: Sequence[Piece]) -> float:
         """How many passes a site will need is not known, so each is taken to do half of what is left."""
@@ -388,15 +395,17 @@ class _Tree:
         self._children: dict[int, list[int]] = defaultdict(list)
         for index in range(1, site_count):
             self._children[_parent(index)].append(index)
-        self._report_counts = Counter(reporters)
+        self._input_counts = Counter([*reporters, *map(_parent, range(1, site_count))])
 
     def children(self, index: int) -> list[int]:
         return self._children.get(index, [])
 
-    def input_count(self, index: int) -> int:
-        return self._report_counts[index] + len(self.children(index))
+    def input_counts(self) -> dict[tuple[int, Step], int]:
+        return {(index, self._step): count for index, count in self._input_counts.items()}
 
     def report(self, layer: int, index: int, findings: dict[int, bytes]) -> Piece:
+        if self._input_counts[index] == 1:  # There is nothing to gather here.
+            index = _parent(index)
         return Piece(layer, index, self._step, min(findings), Findings(findings))
 
     def gather(self, pieces: Sequence[Piece]) -> list[Piece]:

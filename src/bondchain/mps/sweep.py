@@ -122,10 +122,9 @@ class Sweep:
         self, index: int, site: Crossed, arrived: Environment, threads: int
     ) -> tuple[Crossed, Environment]:
         blocks = SiteBlocks.of(site.tensor).blocks
-        may_blur = (
-            self._shortcuts.single_precision and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE
-        )
-        precision = site.tensor.data.dtype if may_blur else complex
+        precision = np.dtype(complex)
+        if self._shortcuts.single_precision and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE:
+            precision = site.tensor.data.dtype
         arrived = {key: block.astype(precision, copy=False) for key, block in arrived.items()}
         if self._is_left:
             half = environment.left_half(arrived, blocks, threads)
