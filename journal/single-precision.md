@@ -87,6 +87,14 @@ One saturated gate on one core, as a multiple of the speed in double. Best of se
 Dense gates from bond 256 to 1,024 gained 1.9 to 2.1 times. At bond 24 the gain was 5%, so blocks must be 32 wide.
 `hotspot` at its own cap has no gate in single precision and no vain try. At half of it, its bonds are as in double.
 
+A whole `lab` job at cap 1,024, of 36 qubits and 16 layers, on four cores of a busy EPYC (AVX-512). Each figure is
+one run, in seconds of wall time and, in brackets, of CPU time in gates. We have not timed such a job on 32 cores.
+
+| Seed | Release 0.1 | Now | With `--precision double` | Shift of the middle ⟨Z⟩ |
+|---|---|---|---|---|
+| 5 | 80.7 (195) | 33.1 (91) | | 1e-8 |
+| 6 | 67.3 (211) | 38.2 (106) | 70.0 (205) | 2e-8 |
+
 ### The gate at bond 1,024 on a full machine
 
 Alone, it spent 60% in products, 11% in undoing the bulges, 9% in page faults and 4% in chasing bulges. A quarter of
