@@ -12,6 +12,7 @@ import argparse
 import json
 import os
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -50,6 +51,10 @@ def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace
         | {"extrapolation": extrapolation.summary(ratios[name])}
         for name in cases
     }
+    for name, parts in by_family(scoring.gate_counts).items():
+        figures[name]["gates"] = sum(parts, Counter())
+        if SETS[options.set][name].oracle == "published":
+            figures[name]["each_cap"] = scoring.each_bar(load(options.folder / f"{name}-0.msgpack"))
     options.out.write_text(json.dumps(figures, indent=1) + "\n")
     print("| Family | Values | Given a bar | Covered | Median bar / error | Covered by the last step |")
     print("|---" * 6 + "|")

@@ -1,5 +1,6 @@
 """Set each bar beside the true error of its value, and sum up how well the bars did."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, fields
 from typing import Any, Self
@@ -102,6 +103,24 @@ def breakdown(cases: Cases) -> dict[str, Any]:
     by_kind = {kind: summary(cases.where(cases.kind == kind)) for kind in KINDS}
     by_cap = {str(cap): summary(cases.where(cases.cap == cap)) for cap in np.unique(cases.cap)}
     return summary(cases) | {"by_kind": by_kind, "by_cap": by_cap}
+
+
+def gate_counts(ladder: Ladder) -> Counter[str]:
+    """Which routes of the kernel the ladder took."""
+    return Counter(
+        all=sum(rung.gate_count for rung in ladder.rungs),
+        in_blocks=sum(rung.counts.block_gates for rung in ladder.rungs),
+        in_single_precision=sum(rung.counts.single_precision_gates for rung in ladder.rungs),
+    )
+
+
+def each_bar(ladder: Ladder) -> dict[int, dict[str, Any]]:
+    """For a circuit with one published value: at each cap, its error and its bar."""
+    found = {}
+    for smaller, larger in pairs_of(ladder):
+        (bar,) = with_error_bars(smaller, larger).error_bars.values()
+        found[larger.settings.max_bond] = {"error": _rounded(errors_of(ladder, larger).item()), "bar": bar}
+    return found
 
 
 def tolerance_misses(ladder: Ladder) -> list[float]:
