@@ -24,3 +24,4 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's seeds, and the campaign | New kinds of fault (short of memory, a task that raises, a sick machine, a harmful run), so a seed draws other faults than before. A simulated crash now tells the next process which tasks were under way. The campaign's nodes load one trap | The same | Not yet |
 | `Cluster.crashes` | It passes over the traceback that a node logs for a task that a trap made raise, and no other | That node has not crashed | Not yet |
 | "garbage on every port" | The nodes' second port gets the same raw garbage and ZeroMQ strangers as before. The same nonsense from a holder of the key now goes over streams, to each service, with an oversized frame; a bad file name must still get an empty answer. A caller with another cluster's key is new | [That port no longer speaks ZeroMQ](exchange.md) | Not yet |
+| The simulator's seeds from 100,000,000 on | They read in stretches of two sites, with seams that guess at any bond. Lower seeds draw what they drew, but a reading has fewer steps, so their stories differ | [Stretches](stretches.md) are new, and no simulated chain is long enough for them | Not yet |

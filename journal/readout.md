@@ -58,7 +58,8 @@ Every site reports its error and digest. With 15 sites a node, and all Z:
 | all, straight to site 0 | 6,001 | 3,355 | 3,065 |
 
 Leaves of four (commit 1395ba4) looked like a saving. At about 30 µs a step and 150 µs a crossing they save 34 ms
-and cost 33 ms, so the simpler tree stayed.
+and cost 33 ms, so the simpler tree stayed. A site that has only one report to pass on now sends it straight to its parent,
+which saves up to half of the steps and adds no crossing.
 
 ## Schmidt values
 

@@ -86,6 +86,25 @@ sweep takes a fraction of a second, and only on chains of 80 sites or more. The 
 on: the sweeps of smaller states already follow one another behind the gates, but only two readings of a large state may
 be under way at once, so there the sweep would set the pace.
 
+## What it gains, and what it costs
+
+Whole jobs on 4 cores of a busy host, in turn with release 0.1. They are single runs, and differ by tens of percent.
+
+| | 0.1 | Now |
+|---|---|---|
+| `lab`, 200 qubits at bond 256 on 4 nodes: from the last gate to the answer | 1.6 s | 0.2 s |
+| The same with 12 layers and a point after each: the whole job | 14.4 s | 14.3 s, though the gates take 40% less CPU time |
+| `lab`, 600 qubits at bond 32: the CPU time that 30 points add | 6.2 and 7.4 s | 7.8 and 9.3 s |
+| The steps of one point for each site, in one process, at bond 4; at bond 32 | 98 µs; 133 µs | 120 µs; 159 µs |
+
+So a series without a symmetry costs about a fifth more than it did. At small bonds that is Python: a site with one sector
+takes four products where it took two, and each step declares its memory. Running several small steps in one task should
+more than win it back, and has not been tried. From bond 256 on it is the second pass, which single precision hides
+only in part, and `--precision double` not at all.
+
+*Projected, and not measured:* at bond 1,024, `lab`'s path of 32 crossings, at the 75 ms that one took on four threads in
+single precision, is 2.4 s. Seams, lanes and up to two environments of 8 MB on a link should add about a second.
+
 ## Blocks
 
 Sites, halves and environments are dictionaries of blocks, and one set of loops serves all cases: an X inside a string, or
