@@ -3,7 +3,8 @@
  */
 #include "kernel.h"
 
-#define SLAB 128
+#define SLAB 64
+#define SWEEPS 4 /* So many go down the band together, in one task. */
 
 typedef struct {
     Matrix h, u, u_columns, y;
@@ -27,48 +28,62 @@ static void slab_task(Work work, void *job, Size index) {
     multiply(work, y, rest ? ADD : SET, block(p->u, 0, 0, y.rows, stop), block(p->h, 0, start, stop, width));
 }
 
-/* Reflect H from both sides by the rows of `u`, first to last: H -= u w† + w u† for each. */
-static void reflect_both_sides(Work work, Matrix h, Matrix u) {
-    Size n = h.rows, count = u.rows;
-    Matrix uwu = take_matrix(&work, 3 * count, n), w = block(uwu, count, 0, count, n);
-    Matrix u_columns = take_matrix(&work, n, count);
-    copy(work, u_columns, 1, transposed(u));
-    share(work, DIVIDE_UP(n, SLAB), slab_task, &(HermitianProduct){h, u, u_columns, w});
-    for (Size j = 0; j < count; j++) {
-        Row uj = at(u, j, 0), wj = at(w, j, 0);
-        for (Size i = 0; i < j; i++) {
-            add_to(n, wj, scaled(dot(n, at(w, i, 0), uj), -1), at(u, i, 0));
-            add_to(n, wj, scaled(dot(n, at(u, i, 0), uj), -1), at(w, i, 0));
+/* Make the reflectors that clear BAND columns of H beyond the band, and move what is left into the band. */
+static void reduce_panel(Matrix h, Matrix band) {
+    for (Size j = 0, n = h.rows; j < MIN(BAND, n); j++) {
+        Size start = j + BAND, length = n - start;
+        if (length > 0) {
+            Row u = at(h, j, start);
+            set(at(band, j, start), 0, make_reflector(length, u));
+            for (Size later = j + 1; later < BAND; later++)
+                add_to(length, at(h, later, start), scaled(dot(length, u, at(h, later, start)), -1), u);
         }
-        add_to(n, wj, (Complex){-dot(n, uj, wj).re / 2, 0}, uj);
-        scale_into(n, at(uwu, j, 0), 1, uj), scale_into(n, at(uwu, 2 * count + j, 0), 1, uj);
+        for (Size i = j; i < MIN(start, n); i++) {
+            set(at(band, j, i), 0, get(at(h, j, i), 0)), set(at(band, i, j), 0, bar(get(at(h, j, i), 0)));
+            set(at(h, j, i), 0, (Complex){0, 0});
+        }
+        *at(band, j, j).im = 0;
     }
-    multiply(work, h, SUBTRACT | UPPER, adjoint(block(uwu, count, 0, 2 * count, n)),
-             block(uwu, 0, 0, 2 * count, n));
 }
 
-static void reduce_to_band(Work work, Matrix h, Matrix band) {
-    Size n = h.rows;
-    for (Size top = 0; top < n; top += BAND) {
-        Size corner = top + BAND, rest = n - corner;
-        for (Size j = top; j < MIN(corner, n); j++) {
-            Size start = j + BAND, length = n - start;
-            if (length > 0) {
-                Row u = at(h, j, start);
-                set(at(band, j, start), 0, make_reflector(length, u));
-                for (Size later = j + 1; later < corner; later++)
-                    add_to(length, at(h, later, start), scaled(dot(length, u, at(h, later, start)), -1), u);
-            }
-            for (Size i = j; i < MIN(start, n); i++) {
-                set(at(band, j, i), 0, get(at(h, j, i), 0)), set(at(band, i, j), 0, bar(get(at(h, j, i), 0)));
-                set(at(h, j, i), 0, (Complex){0, 0});
-            }
-            *at(band, j, j).im = 0;
-        }
-        if (rest > 0)
-            reflect_both_sides(work, block(h, corner, corner, rest, rest),
-                               block(h, top, corner, MIN(BAND, rest), rest));
+typedef struct {
+    Matrix h, band, wu, uw;
+    struct Thread *team;
+} Update;
+
+/* H -= u w† + w u†. The first task does the next panel and reduces it, while the second shares the rest. */
+static void update_task(Work work, void *job, Size index) {
+    Update p = *(Update *)job;
+    Size n = p.h.rows, top = index ? MIN(BAND, n) : 0, rows = index ? n - top : MIN(BAND, n);
+    if (index) work.team = p.team;
+    if (rows)
+        multiply(work, block(p.h, top, top, rows, n - top), SUBTRACT | UPPER,
+                 adjoint(block(p.wu, 0, top, p.wu.rows, rows)), block(p.uw, 0, top, p.uw.rows, n - top));
+    if (!index) reduce_panel(p.h, p.band);
+}
+
+/* Reflect H from both sides by the rows of `u`, first to last, and reduce its next panel. The product of the
+ * reflectors is 1 - v u†, where v mixes the u. Then w = H v - u (v† H v) / 2. */
+static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
+    Size n = h.rows, count = u.rows;
+    Matrix uwu = take_matrix(&work, 3 * count, n), w = block(uwu, count, 0, count, n);
+    Matrix v = take_matrix(&work, count, n), v_columns = take_matrix(&work, n, count);
+    Matrix overlaps = take_matrix(&work, count, count), mixing = take_matrix(&work, count, count);
+    multiply(work, overlaps, UPPER, conjugated(u), transposed(u));
+    for (Size j = 0; j < count; j++) {
+        clear(count, at(mixing, j, 0)), *at(mixing, j, j).re = 1;
+        for (Size i = 0; i < j; i++)
+            add_to(count, at(mixing, j, 0), scaled(get(at(overlaps, i, j), 0), -1), at(mixing, i, 0));
     }
+    multiply(work, v, SET, mixing, u);
+    copy(work, v_columns, 1, transposed(v));
+    share(work, DIVIDE_UP(n, SLAB), slab_task, &(HermitianProduct){h, v, v_columns, w});
+    multiply(work, overlaps, SET, w, conjugated(v_columns));
+    copy(work, mixing, 0.5, overlaps);
+    multiply(work, w, SUBTRACT, mixing, u);
+    copy(work, block(uwu, 0, 0, count, n), 1, u), copy(work, block(uwu, 2 * count, 0, count, n), 1, u);
+    Matrix wu = block(uwu, count, 0, 2 * count, n), uw = block(uwu, 0, 0, 2 * count, n);
+    share(work, 2, update_task, &(Update){h, band, wu, uw, work.team});
 }
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with zeros between.
@@ -78,14 +93,17 @@ Matrix bulge_chain(const Reduction *r, Size level) {
     return (Matrix){from(r->bulges, 1 + before * (BAND + 1)), count, count, BAND, 1, 1};
 }
 
-/* Clear `column` below row `start`, which leaves a bulge BAND rows further down. */
-static void chase(Matrix band, Size column, Size start, Row u) {
+/* Make the reflector that clears `column` below row `start`, and apply it to the columns up to that row. */
+static void clear_bulge(Matrix band, Size column, Size start, Row u) {
     Row x = at(band, column, start);
     scale_into(BAND, u, 1, x), clear(BAND, x);
     set(x, 0, make_reflector(BAND, u)), set(u, BAND, (Complex){0, 0});
     for (Size j = column + 1; j < start; j++)
         add_to(BAND, at(band, j, start), scaled(dot(BAND, u, at(band, j, start)), -1), u);
+}
 
+/* Apply it to the next BAND columns, which leaves a bulge below them. */
+static void reflect_block(Matrix band, Size start, Row u) {
     /* The block on the diagonal is kept whole. Only its last column is new since the sweep before. */
     Size last = start + BAND - 1;
     for (Size j = start; j < last; j++) set(at(band, last, j), 0, bar(get(at(band, j, last), 0)));
@@ -99,6 +117,34 @@ static void chase(Matrix band, Size column, Size start, Row u) {
     }
 }
 
+typedef struct {
+    const Reduction *r;
+    Matrix band;
+    struct {
+        _Alignas(64) _Atomic Size steps;
+    } *done; /* By the task before each one. */
+} Chase;
+
+/* A sweep may do a level once the sweep before it has done the next. So sweeps follow each other down the
+ * band, one level apart, within a task and from one task to the next. */
+static void chase_task(Work work, void *job, Size index) {
+    Chase c = *(Chase *)job;
+    Size n = c.r->n, first = index * SWEEPS;
+    for (Size step = 0; step < DIVIDE_UP(n - first, BAND) + SWEEPS; c.done[index + 1].steps = ++step) {
+        await(&c.done[index].steps, step + 1 + SWEEPS);
+        for (Size sweep = first, level = step; sweep < first + SWEEPS && level >= 0; sweep++, level--) {
+            Size start = sweep + 1 + level * BAND;
+            if (start >= n) continue;
+            Row u = at(bulge_chain(c.r, level), sweep, sweep);
+            if (level == 0) clear_bulge(c.band, sweep, start, u);
+            reflect_block(c.band, start, u);
+            if (start + BAND < n)
+                clear_bulge(c.band, start, start + BAND, at(bulge_chain(c.r, level + 1), sweep, sweep));
+        }
+    }
+    c.done[index + 1].steps = 2 * n;
+}
+
 void reduce_in_two_stages(Work *kept, Reduction *r) {
     Size n = r->n, levels = DIVIDE_UP(n - 1, BAND), width = 3 * BAND + LANES;
     r->bulges = take_row(kept, 1 + (levels * (n - 1) - levels * (levels - 1) / 2 * BAND) * (BAND + 1));
@@ -110,11 +156,16 @@ void reduce_in_two_stages(Work *kept, Reduction *r) {
     clear((n + BAND) * (width + 1), storage);
     Matrix band = {from(storage, BAND), n, n, width, 1, 1};
 
-    reduce_to_band(work, r->reflectors, band);
-    for (Size sweep = 0; sweep < n - 1; sweep++) {
-        for (Size level = 0, start = sweep + 1; start < n; level++, start += BAND)
-            chase(band, level ? start - BAND : sweep, start, at(bulge_chain(r, level), sweep, sweep));
-        set(r->phases, sweep + 1, get(at(band, sweep, sweep + 1), 0));
-    }
+    reduce_panel(r->reflectors, band);
+    for (Size corner = BAND, rest; (rest = n - corner) > 0; corner += BAND)
+        reflect_both_sides(work, block(r->reflectors, corner, corner, rest, rest),
+                           block(band, corner, corner, rest, rest),
+                           block(r->reflectors, corner - BAND, corner, MIN(BAND, rest), rest));
+
+    Size task_count = DIVIDE_UP(n - 1, SWEEPS);
+    Chase chase = {r, band, (void *)take_doubles(&work, 8 * (task_count + 1))};
+    for (Size i = 0; i <= task_count; i++) chase.done[i].steps = i ? 0 : 2 * n;
+    share(work, task_count, chase_task, &chase);
     for (Size j = 0; j < n; j++) r->t.diagonal[j] = *at(band, j, j).re;
+    for (Size j = 1; j < n; j++) set(r->phases, j, get(at(band, j - 1, j), 0));
 }

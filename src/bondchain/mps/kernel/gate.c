@@ -18,7 +18,7 @@
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-100) /* Squares of smaller weights underflow. */
 #define CLEAR_SHARE 1e-8    /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800 /* As in fidelity.py. */
-#define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
+#define THREADS_FROM 96     /* Below this bond, waking a thread takes longer than its task. */
 #define MOST_SHARED 64      /* More components than this are too small to be tasks. */
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)
@@ -201,10 +201,7 @@ static bool write_component(Work *room, Gate *g, Size k) {
 
 static void component_task(Work work, void *job, Size k) {
     Gate *g = job;
-    Work *room = &g->parts[k].room;
-    work.next = room->next, work.end = room->end;
-    g->parts[k].has_failed = !g->step(&work, g, k);
-    room->next = work.next;
+    g->parts[k].has_failed = !g->step(&g->parts[k].room, g, k);
 }
 
 static bool for_each_component(Work *work, Gate *g, bool (*step)(Work *, Gate *, Size)) {
@@ -245,9 +242,8 @@ static Route try_route(Work work, Gate *g) {
     if (!isfinite(weight) || (out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
     for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
         Component c = g->plan.components[k];
-        g->parts[k].room.next =
-            take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
-        g->parts[k].room.end = work.next;
+        double *room = take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
+        g->parts[k].room = (Work){room, work.next, work.team};
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
     if (!lay_out_sites(&g->plan, &out->left, &out->right, sizeof(Complex))) return OUT_OF_MEMORY;

@@ -13,6 +13,7 @@
 #define TILE_COLUMNS (2 * WIDTH)
 #define TASK_ROWS 384
 #define TASK_COLUMNS (16 * LANES) /* DEPTH rows of these, packed, stay in the second-level cache. */
+#define SHARED_FROM (1 << 19)     /* Terms. Fewer take no longer than waking a helper. */
 #define DIRECT_UNTIL 48
 
 typedef struct {
@@ -217,9 +218,10 @@ INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const doubl
 INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights) {
     bool is_small = MAX(MAX(c.rows, c.columns), a.columns) <= DIRECT_UNTIL;
     if (is_small && !(how & (ADD | SUBTRACT))) return multiply_directly(c, how, a, b, weights);
-    Product p = {c, a, b, how, weights, work.team ? TASK_ROWS : c.rows};
-    Size count = DIVIDE_UP(p.c.rows, p.task_rows) * (DIVIDE_UP(p.c.columns, TASK_COLUMNS));
-    share(work, count, product_task, &p);
+    Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), task_rows = c.rows;
+    if (c.rows * c.columns * a.columns < SHARED_FROM) work.team = NULL;
+    if (work.team) task_rows = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
+    share(work, DIVIDE_UP(c.rows, task_rows) * across, product_task, &(Product){c, a, b, how, weights, task_rows});
 }
 
 void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
@@ -248,6 +250,7 @@ static void copy_task(Work work, void *job, Size index) {
 }
 
 void copy(Work work, Matrix to, Real factor, Matrix source) {
+    if (to.rows * to.columns < SHARED_FROM / 8) work.team = NULL;
     share(work, DIVIDE_UP(to.rows, COPY_ROWS), copy_task, &(Copy){to, source, factor});
 }
 

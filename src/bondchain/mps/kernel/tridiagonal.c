@@ -3,6 +3,9 @@
 
 #define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
 #define BLOCKS_FROM 350      /* From here on, a strip of vectors overflows the first-level cache. */
+#ifndef GROUPS
+#define GROUPS 1
+#endif
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
@@ -72,6 +75,33 @@ static void sweep_panel(Tile *tiles, Size count, Row v, Row w, Row u, Row y) {
     add_strands(y.re, re), add_strands(y.im, im);
 }
 
+typedef struct {
+    Tile *tiles;
+    Size count, first;
+    bool is_forwards; /* To and fro, for the cache. */
+    Row v, w, u, y;
+    Matrix others; /* What each group of panels but the first adds to y. */
+    Size groups;
+} Sweep;
+
+static void sweep_group(Work work, void *job, Size group) {
+    Sweep s = *(Sweep *)job;
+    Row y = group ? at(s.others, group, 0) : s.y;
+    if (group) clear((s.count - s.first) * LANES, from(y, s.first * LANES));
+    Size lowest = s.first + group, steps = DIVIDE_UP(s.count - lowest, s.groups);
+    for (Size step = 0; step < steps; step++) {
+        Size t = lowest + s.groups * (s.is_forwards ? step : steps - 1 - step), i = t * LANES;
+        sweep_panel(panel_of(s.tiles, s.count, t), s.count - t, from(s.v, i), from(s.w, i), from(s.u, i), from(y, i));
+    }
+}
+
+static void sweep_matrix(Work work, Sweep *s) {
+    Size start = s->first * LANES, rest = s->count * LANES - start;
+    s->groups = MAX(1, MIN(GROUPS, rest / 96));
+    share(work, s->groups, sweep_group, s);
+    for (Size g = 1; g < s->groups; g++) add_to(rest, from(s->y, start), (Complex){1, 0}, at(s->others, g, start));
+}
+
 static void fill_tiles(Tile *tiles, Size count, Matrix h) {
     for (Size j = 0; j < count * LANES; j++) {
         Size corner = j / LANES * LANES, c = j - corner;
@@ -90,6 +120,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
     Size n = r->n, padded = ROUND_UP(n, LANES), count = padded / LANES;
     Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
     Row v = take_row(&work, padded), w = take_row(&work, padded), y = take_row(&work, padded);
+    Matrix others = take_matrix(&work, GROUPS, padded);
     fill_tiles(tiles, count, r->reflectors);
     clear(padded, v), clear(padded, w);
 
@@ -108,11 +139,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
         for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
         set(r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
 
-        Size first = (j + 1) / LANES;
-        for (Size step = first; step < count; step++) {
-            Size t = j % 2 ? step : first + count - 1 - step, i = t * LANES; /* To and fro, for the cache. */
-            sweep_panel(panel_of(tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
-        }
+        sweep_matrix(work, &(Sweep){tiles, count, (j + 1) / LANES, j % 2, v, w, u, y, others});
         Real half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
         add_to(padded - corner, from(y, corner), (Complex){-half, 0}, from(u, corner));
         Row spare = w;
@@ -195,6 +222,7 @@ static void strip_task(Work work, void *job, Size index) {
 typedef struct {
     const Reduction *reduction;
     Matrix mutual, columns;
+    Size width; /* Of a task. */
 } Blocks;
 
 /* How many reflectors are applied together. */
@@ -232,7 +260,7 @@ static void correct_overlaps(Matrix overlaps, Matrix mutual) {
 /* Apply all reflectors to some columns, last first, a block at a time. */
 static void blocks_task(Work work, void *job, Size index) {
     Blocks b = *(Blocks *)job;
-    Size left = index * BLOCK_COLUMNS, width = MIN(BLOCK_COLUMNS, b.columns.columns - left);
+    Size left = index * b.width, width = MIN(b.width, b.columns.columns - left);
     Size size = b.mutual.columns;
     Matrix room = take_matrix(&work, size, BLOCK_COLUMNS);
     for (Size top = (b.mutual.rows - 1) / size * size; top >= 0; top -= size) {
@@ -247,7 +275,8 @@ static void blocks_task(Work work, void *job, Size index) {
 void transform_back(Work work, const Reduction *r, const Real *rows, Size down, Matrix columns) {
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &(Strips){r, rows, down, columns});
     if (r->n < BLOCKS_FROM) return;
-    Blocks blocks = {r, take_matrix(&work, r->n - r->band, block_size(r)), columns};
+    Size width = piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS);
+    Blocks blocks = {r, take_matrix(&work, r->n - r->band, block_size(r)), columns, width};
     share(work, DIVIDE_UP(blocks.mutual.rows, block_size(r)), mutual_task, &blocks);
-    share(work, DIVIDE_UP(columns.columns, BLOCK_COLUMNS), blocks_task, &blocks);
+    share(work, DIVIDE_UP(columns.columns, width), blocks_task, &blocks);
 }

@@ -51,8 +51,8 @@ static struct Pool {
     pthread_mutex_t lock;
     Claim *_Atomic line;
     Thread *idle;
-    _Atomic int cores;
-    int busy, helper_count, large_count; /* The last counts threads whose scratch is too large to keep. */
+    _Atomic int cores, busy;
+    int helper_count, large_count; /* The last counts threads whose scratch is too large to keep. */
     double *spare;
     Size spare_bytes;
 } pool;
@@ -172,7 +172,7 @@ static void *help(void *unused) {
         self.due_s = owner->due_s;
         pthread_mutex_unlock(&pool.lock);
         double began_s = useful_s();
-        claim->task((Work){self.scratch, self.scratch + owner->task_doubles, owner}, claim->job, self.index);
+        claim->task((Work){self.scratch, self.scratch + owner->task_doubles}, claim->job, self.index);
         double took_s = useful_s() - began_s;
         pthread_mutex_lock(&pool.lock);
         owner->helped_s += took_s;
@@ -184,8 +184,9 @@ static void *help(void *unused) {
 /* ---- What the rest of the kernel calls ---- */
 
 void share(Work work, Size count, Task *task, void *job) {
+    Work alone = {work.next, work.end};
     if (!work.team || count < 2) {
-        for (Size index = 0; index < count; index++) task(work, job, index);
+        for (Size index = 0; index < count; index++) task(alone, job, index);
         return;
     }
     bool is_outermost = !self.is_in_task;
@@ -198,7 +199,7 @@ void share(Work work, Size count, Task *task, void *job) {
         Size index = next_index(&claim);
         hand_out_cores();
         pthread_mutex_unlock(&pool.lock);
-        task(work, job, index);
+        task(alone, job, index);
         pthread_mutex_lock(&pool.lock);
     }
     /* This wait counts as one more task. The helper that ends the last one puts this thread in line. */
@@ -207,6 +208,14 @@ void share(Work work, Size count, Task *task, void *job) {
     pthread_mutex_unlock(&pool.lock);
     self.is_in_task = !is_outermost;
 }
+
+Size piece_size(Work work, Size total, Size least, Size most) {
+    Size hands = !work.team ? 1 : work.team->is_urgent ? pool.cores : 1 + MAX(0, pool.cores - pool.busy);
+    return MIN(most, DIVIDE_UP(total, hands * least) * least);
+}
+
+static void touch_task(Work work, void *start, Size page) { ((char *)start)[page * HUGE_PAGE_BYTES] = 0; }
+void touch_pages(Work work, void *start, Size bytes) { share(work, bytes / HUGE_PAGE_BYTES, touch_task, start); }
 
 void await(_Atomic Size *progress, Size least) {
     if (*progress >= least) return;
