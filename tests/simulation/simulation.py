@@ -113,10 +113,10 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
     """The only changes to the code under test: its chance and its timings come from the seed."""
     is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
 
-    def seeded_advance(program, sites, until_layer, truncation, budget_s, threads):
+    def seeded_advance(program, sites, until_layer, truncation, budget_s, threads, stretch):
         budget_s *= world.pick(0, 0, 0.01, 0.1)
         took_s = world.now_s * is_timed
-        after = advance(program, sites, until_layer, truncation, budget_s, 1)
+        after = advance(program, sites, until_layer, truncation, budget_s, 1, stretch)
         return [
             new if new.clock == old.clock else replace(new, cpu_s=took_s, path_s=took_s)
             for old, new in zip(sites, after, strict=True)

@@ -47,15 +47,17 @@ def advance(
     truncation: Truncation,
     budget_s: float,
     threads: int = 1,
+    stretch: int = 0,
 ) -> list[Site]:
     """Run gates that lie within these neighbouring sites and below a layer, and return the sites.
 
     It stops when no such gate is ready, or when the gates' `gate_cost_s` add up to the budget, and may stop
     sooner; but it always runs a gate if one is ready. `threads` is the size of the process's pool of
-    cores (kernel/work.c): those that other calls leave idle help with a large gate.
+    cores (kernel/work.c): those that other calls leave idle help with a large gate. With a `stretch` of
+    4 or more they share the row instead, so many sites at a time, which suits thousands of small gates.
     """
     pages = [program.page(site.index, site.clock) for site in sites]
-    return _run(sites, pages, until_layer, truncation, budget_s, threads)
+    return _run(sites, pages, until_layer, truncation, budget_s, threads, stretch)
 
 
 def _run(
@@ -65,6 +67,7 @@ def _run(
     truncation: Truncation,
     budget_s: float,
     threads: int,
+    stretch: int = 0,
 ) -> list[Site]:
     settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads, truncation.precision == "auto"
     with single_threaded():
@@ -75,6 +78,7 @@ def _run(
             settings,
             budget_s,
             COST_TERMS_S,
+            stretch,
         )
     return [Site(*fields) if fields else site for site, fields in zip(sites, changes, strict=True)]
 

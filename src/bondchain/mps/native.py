@@ -23,6 +23,7 @@ class Kernel(Protocol):
         cap_cutoff_threads_single: tuple[int, float, int, bool],
         budget_s: float,
         cost_terms_s: tuple[float, float, float],
+        stretch: int,
         /,
     ) -> list[list[Any] | None]:
         """The new fields of each site, or None where it had no gate."""

@@ -26,6 +26,10 @@ from bondchain.protocol.snapshots import Points, Snapshot
 # Small gates run in batches, to spread the cost of deciding.
 SHORTEST_BATCH_S = 0.0006
 LONGEST_BATCH_S = 0.01
+# Where gates are so small that threads would queue for the interpreter, they share one long row instead.
+SHARED_ROWS_BELOW_S = 1e-5  # A gate's cost, divided by the threads.
+SHARED_BATCH_S = 0.1
+SHARED_ROW_LAYERS = 64  # Sites that are further ahead would only be carried along.
 # A gate that is this many steps behind the node's foremost holds up the run.
 CRITICAL_LAG = 3
 LEAST_SLACK_S = 0.05
@@ -295,14 +299,24 @@ class Segment:
         resting, until_layer = self._resting, self._next_stop(layer)
         left, right = resting[bond].site.tensor.shape[0], resting[bond + 1].site.tensor.shape[2]
         cost_s = pair_cost_s(resting[bond].site.tensor, resting[bond + 1].site.tensor)
-        budget_s = self._budget_s(bond, layer, cost_s * len(self._owned) / 2 / threads)
+        is_alone = len(self._layout.ranges) == 1
+        is_shared = is_alone and threads > 1 and cost_s < threads * SHARED_ROWS_BELOW_S
         if layer in self._suspect_layers:
-            budget_s = 0.0  # One gate only, so that a failure here names it.
-        # A row of w sites can run about w * w / 4 gates before its ends need their other neighbours.
-        width = min(int((4 * budget_s / cost_s) ** 0.5), len(self._owned) // threads + 1)
+            budget_s, width = 0.0, 0  # One gate only, so that a failure here names it.
+        elif is_shared:
+            budget_s, width = threads * SHARED_BATCH_S, len(self._owned)
+        else:
+            budget_s = self._budget_s(bond, layer, cost_s * len(self._owned) / 2 / threads)
+            # A row of w sites can run about w * w / 4 gates before its ends need their other neighbours.
+            width = min(int((4 * budget_s / cost_s) ** 0.5), len(self._owned) // threads + 1)
         first, last = self._row_around(
-            layer, bond, width, largest=max(int(8 * left * right * resting[bond].site.tensor.fill), 512)
+            layer,
+            bond,
+            width,
+            largest=max(int(8 * left * right * resting[bond].site.tensor.fill), 512),
+            below=layer + SHARED_ROW_LAYERS if is_shared else until_layer,
         )
+        stretch = min(max((last - first) // (2 * threads), 4), 32) if is_shared and last - first > 4 else 0
         block = [resting.pop(index) for index in range(first, last + 1)]
         self._in_tasks.update(zip(range(first, last + 1), block, strict=True))
         sites = [traveller.site for traveller in block]
@@ -321,7 +335,7 @@ class Segment:
         self.running_tasks += 1
         return Task(
             "gates",
-            lambda _: advance(program, sites, until_layer, truncation, budget_s, threads),
+            lambda _: advance(program, sites, until_layer, truncation, budget_s, threads, stretch),
             done,
             self._fail,
             cost_s,
@@ -338,13 +352,14 @@ class Segment:
             return SHORTEST_BATCH_S
         return min(max(layer_s, SHORTEST_BATCH_S), LONGEST_BATCH_S)
 
-    def _row_around(self, layer: int, bond: int, width: int, largest: int) -> tuple[int, int]:
+    def _row_around(self, layer: int, bond: int, width: int, largest: int, below: int) -> tuple[int, int]:
         """The ends of a row of resting sites that are about as cheap as this gate, and bound for its stop."""
         until_layer = self._next_stop(layer)
+        below = min(below, until_layer)
 
         def may_join(index: int) -> bool:
             other = self._resting.get(index)
-            if other is None or other.layer >= until_layer or other.site.tensor.data.size > largest:
+            if other is None or other.layer >= below or other.site.tensor.data.size > largest:
                 return False
             return other.layer >= layer or self._next_stop(other.layer) == until_layer
 

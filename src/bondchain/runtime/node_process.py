@@ -55,7 +55,7 @@ class NodeProcess:
         memory_bytes: int,
         arithmetic: str,
     ) -> None:
-        _share_one_heap()
+        _limit_heaps(threads)
         keys, system = load_curve(config), FileSystem(machine.data_dir)
         network = Network(keys)
         bind_address, (port, data_port) = config.bind_address(machine.host), machine.node_ports(index)
@@ -219,7 +219,8 @@ class NodeProcess:
         )
 
 
-def _share_one_heap() -> None:
-    """A site is made by one thread and freed by another. With a heap for each, glibc keeps it twice over."""
+def _limit_heaps(threads: int) -> None:
+    """A site is made by one thread and freed by another, so with a heap for every thread glibc keeps it twice
+    over. But with one heap for all, cores that run small gates queue for its lock."""
     if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 2 * threads - 1)

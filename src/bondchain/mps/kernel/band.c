@@ -48,14 +48,14 @@ static void reduce_panel(Matrix h, Matrix band) {
 
 typedef struct {
     Matrix h, band, wu, uw;
-    struct Thread *team;
+    bool may_share;
 } Update;
 
 /* H -= u w† + w u†. The first task does the next panel and reduces it, while the second shares the rest. */
 static void update_task(Work work, void *job, Size index) {
     Update p = *(Update *)job;
     Size n = p.h.rows, top = index ? MIN(BAND, n) : 0, rows = index ? n - top : MIN(BAND, n);
-    if (index) work.team = p.team;
+    if (index) work.may_share = p.may_share;
     if (rows)
         multiply(work, block(p.h, top, top, rows, n - top), SUBTRACT | UPPER,
                  adjoint(block(p.wu, 0, top, p.wu.rows, rows)), block(p.uw, 0, top, p.uw.rows, n - top));
@@ -83,7 +83,7 @@ static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
     multiply(work, w, SUBTRACT, mixing, u);
     copy(work, block(uwu, 0, 0, count, n), 1, u), copy(work, block(uwu, 2 * count, 0, count, n), 1, u);
     Matrix wu = block(uwu, count, 0, 2 * count, n), uw = block(uwu, 0, 0, 2 * count, n);
-    share(work, 2, update_task, &(Update){h, band, wu, uw, work.team});
+    share(work, 2, update_task, &(Update){h, band, wu, uw, work.may_share});
 }
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with zeros between.

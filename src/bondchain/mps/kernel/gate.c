@@ -243,7 +243,7 @@ static Route try_route(Work work, Gate *g) {
     for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
         Component c = g->plan.components[k];
         double *room = take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
-        g->parts[k].room = (Work){room, work.next, work.team};
+        g->parts[k].room = (Work){room, work.next, work.may_share};
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
     if (!lay_out_sites(&g->plan, &out->left, &out->right, sizeof(Complex))) return OUT_OF_MEMORY;
@@ -278,7 +278,7 @@ static Route run_route(Gate *g, Route route) {
         doubles += 2 * (g->left.entry_count + g->right.entry_count);
     Work work;
     Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
-    if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads)) return OUT_OF_MEMORY;
+    if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
     g->out.route = route, route = try_route(work, g);
     end_work();
     return route;

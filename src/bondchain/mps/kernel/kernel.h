@@ -17,7 +17,7 @@
 /* Scratch memory. It is passed by value, so what a function takes is free on return. */
 typedef struct {
     double *next, *end;
-    struct Thread *team; /* The thread that began the work, if other cores may help. Tasks start without. */
+    bool may_share; /* Other cores may help. A task starts with this unset. */
 } Work;
 typedef void Task(Work work, void *job, Size index);
 typedef struct {
@@ -26,13 +26,14 @@ typedef struct {
 } Times;
 
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
-bool begin_work(Work *work, Size doubles, Size task_doubles, int cores);
+bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
 void share(Work work, Size count, Task *task, void *job); /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void touch_pages(Work work, void *start, Size bytes); /* Or tasks would all wait for the same page faults. */
 void await(_Atomic Size *progress, Size least);           /* Of an earlier task, which shares nothing. */
-void take_core(int cores), drop_core(void), set_slack(double slack_s); /* See native.py. */
+bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one already. */
+void drop_core(void), set_slack(double slack_s); /* See native.py. */
 Times thread_times(void);
 
 INLINE double *take_doubles(Work *work, Size count) {
@@ -51,7 +52,7 @@ INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Si
 }
 INLINE Row take_row(Work *work, Size count) {
     Real *re = take(work, count), *im = take(work, count);
-    if (work->team) touch_pages(*work, re, 2 * count * sizeof(Real));
+    if (work->may_share) touch_pages(*work, re, 2 * count * sizeof(Real));
     return (Row){re, im};
 }
 

@@ -8,6 +8,7 @@
 #include "kernel.h"
 
 #define CLOCKS_PER_MISS 32                 /* A vain try in single precision costs about a third of a gate. */
+#define LONGEST_STRETCH_S 0.01 /* Bonds may grow meanwhile, and large gates are better shared one by one. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 enum { TENSOR, SCHMIDT, LAYERS, BONDS, SLOTS, MATRICES, ARRAY_COUNT };
@@ -169,21 +170,21 @@ static Outcome apply_next_gate(Slot *left, Slot *right, Order order) {
 
 /* Sweep over the row until no gate is ready or the budget is spent. Returns the left site of a gate that
  * failed. */
-static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
+static Slot *run_gates(Slot *row, Size count, Order *order, Size *routes) {
     Times now = thread_times();
     for (bool moved = true; moved;) {
         moved = false;
         for (Slot *s = row, *right = row + 1; right < row + count; s++, right++) {
             Size layer = step_field(s, LAYERS), bond = s->index;
             if (step_field(s, BONDS) != bond || step_field(right, BONDS) != bond ||
-                step_field(right, LAYERS) != layer || layer < 0 || layer >= order.until_layer)
+                step_field(right, LAYERS) != layer || layer < 0 || layer >= order->until_layer)
                 continue;
             if (!share_a_bond(s->now.table, right->now.table) || step_field(s, SLOTS) >= DIM(MATRICES, 0))
                 return s;
             Slot *next = MIN(right + 1, row + count - 1); /* Fetching a matrix would show in a tiny gate. */
             for (int i = 0; i < 4; i++)
                 __builtin_prefetch(PyArray_GETPTR2(next->arrays[MATRICES], step_field(next, SLOTS), i));
-            Outcome out = apply_next_gate(s, right, order);
+            Outcome out = apply_next_gate(s, right, *order);
             routes[out.route]++;
             if (out.route >= NO_ROUTE_PASSED) return s;
 
@@ -196,26 +197,60 @@ static Slot *run_gates(Slot *row, Size count, Order order, Size *routes) {
             }
 
             double a = s->now.left, b = right->now.right, f = (fill(s->now) + fill(right->now)) / 2;
-            order.budget_s -=
-                order.cost_s[0] + a * b * (order.cost_s[1] * sqrt(f) + order.cost_s[2] * MIN(a, b) * f * f);
-            if (order.budget_s <= 0) return NULL;
+            order->budget_s -=
+                order->cost_s[0] + a * b * (order->cost_s[1] * sqrt(f) + order->cost_s[2] * MIN(a, b) * f * f);
+            if (order->budget_s <= 0) return NULL;
             moved = true;
         }
     }
     return NULL;
 }
 
+typedef struct {
+    Slot *row, *_Atomic failed;
+    Size count, stretch, offset;
+    Order order;
+    _Atomic Size spent_ns, routes[OUT_OF_MEMORY + 1];
+} Batch;
+
+static void stretch_task(Work work, void *job, Size index) {
+    Batch *b = job;
+    Size start = MAX(0, index * b->stretch - b->offset), routes[OUT_OF_MEMORY + 1] = {0};
+    Size stop = MIN(b->count, (index + 1) * b->stretch - b->offset);
+    Order order = b->order;
+    Slot *failed = run_gates(b->row + start, stop - start, &order, routes);
+    if (failed) b->failed = failed;
+    b->spent_ns += (Size)(1e9 * (b->order.budget_s - order.budget_s));
+    for (int route = 0; route <= OUT_OF_MEMORY; route++)
+        if (routes[route]) b->routes[route] += routes[route];
+}
+
+/* Cores share a long row of small gates by stretches, each of which runs until its ends need their other
+ * neighbours. The next round's stretches lie across those ends. */
+static void run_by_stretches(Batch *b) {
+    Size budget_ns = 1e9 * b->order.budget_s;
+    bool may_share = b->order.settings.threads > 1;
+    b->order.budget_s = MIN(b->order.budget_s, LONGEST_STRETCH_S), b->order.settings.threads = 1;
+    for (int vain_rounds = 0; vain_rounds < 2 && b->spent_ns <= budget_ns && !b->failed;) {
+        Size before_ns = b->spent_ns;
+        b->offset = b->offset ? 0 : b->stretch / 2;
+        share((Work){.may_share = may_share}, DIVIDE_UP(b->count + b->offset, b->stretch), stretch_task, b);
+        vain_rounds = b->spent_ns > before_ns ? 0 : vain_rounds + 1;
+    }
+}
+
 static PyObject *advance(PyObject *module, PyObject *arguments) {
     PyObject *sites, *pages, *result = NULL;
-    Order o = {0};
-    if (!PyArg_ParseTuple(arguments, "O!O!n(ndip)d(ddd)", &PyTuple_Type, &sites, &PyTuple_Type, &pages,
-                          &o.until_layer, &o.settings.max_bond, &o.settings.cutoff, &o.settings.threads,
-                          &o.allows_single, &o.budget_s, o.cost_s, o.cost_s + 1, o.cost_s + 2))
+    Batch b = {0};
+    Order *o = &b.order;
+    if (!PyArg_ParseTuple(arguments, "O!O!n(ndip)d(ddd)n", &PyTuple_Type, &sites, &PyTuple_Type, &pages,
+                          &o->until_layer, &o->settings.max_bond, &o->settings.cutoff, &o->settings.threads,
+                          &o->allows_single, &o->budget_s, o->cost_s, o->cost_s + 1, o->cost_s + 2, &b.stretch))
         return NULL;
-    Size count = PyTuple_GET_SIZE(sites), read = 0, routes[OUT_OF_MEMORY + 1] = {0};
-    if (count != PyTuple_GET_SIZE(pages) || o.settings.max_bond < 1 || !zgesvd)
+    Size count = b.count = PyTuple_GET_SIZE(sites), read = 0;
+    if (count != PyTuple_GET_SIZE(pages) || o->settings.max_bond < 1 || !zgesvd)
         return PyErr_Format(PyExc_ValueError, "gates need a page for each site, a positive cap, and LAPACK");
-    Slot *row = PyMem_Calloc(count + 1, sizeof(Slot)), *failed;
+    Slot *row = b.row = PyMem_Calloc(count + 1, sizeof(Slot));
     if (!row) return PyErr_NoMemory();
     while (read < count &&
            read_slot(row + read, PyTuple_GET_ITEM(sites, read), PyTuple_GET_ITEM(pages, read)))
@@ -223,14 +258,20 @@ static PyObject *advance(PyObject *module, PyObject *arguments) {
 
     if (read == count) {
         Py_BEGIN_ALLOW_THREADS
-        failed = run_gates(row, count, o, routes);
+        bool took_core = o->settings.threads > 1 && take_core(o->settings.threads);
+        if (b.stretch >= 4)
+            run_by_stretches(&b);
+        else
+            b.stretch = count, stretch_task((Work){0}, &b, 0);
+        if (took_core) drop_core();
         Py_END_ALLOW_THREADS
-        for (int route = 0; route <= OUT_OF_MEMORY; route++) route_counts[route] += routes[route];
+        Slot *failed = b.failed;
+        for (int route = 0; route <= OUT_OF_MEMORY; route++) route_counts[route] += b.routes[route];
         if (!failed)
             result = PyList_New(count);
-        else if (routes[OUT_OF_MEMORY])
+        else if (b.routes[OUT_OF_MEMORY])
             PyErr_Format(PyExc_MemoryError, "no room for the gate on bond %zd", failed->index);
-        else if (routes[NO_ROUTE_PASSED])
+        else if (b.routes[NO_ROUTE_PASSED])
             PyErr_Format(PyExc_ArithmeticError, "no factorisation on bond %zd passed its check",
                          failed->index);
         else
@@ -265,7 +306,9 @@ static PyObject *product(Strided a, Strided b, int type, int threads) {
     if (!result || !a.rows || !b.rows || !b.columns) return result;
     bool has_room;
     Py_BEGIN_ALLOW_THREADS
+    bool took_core = threads > 1 && take_core(threads);
     has_room = (type == NPY_COMPLEX64 ? matmul_in_single : matmul)(strided(result), a, b, threads);
+    if (took_core) drop_core();
     Py_END_ALLOW_THREADS
     return has_room ? result : (Py_DECREF(result), PyErr_NoMemory());
 }
@@ -286,7 +329,7 @@ static PyObject *multiply_arrays(PyObject *module, PyObject *arguments) {
 static PyObject *hold_core(PyObject *module, PyObject *argument) {
     long cores = PyLong_AsLong(argument);
     Py_BEGIN_ALLOW_THREADS
-    cores > 0 ? take_core(cores) : drop_core();
+    cores > 0 ? (void)take_core(cores) : drop_core();
     Py_END_ALLOW_THREADS
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }

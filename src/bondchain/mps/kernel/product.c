@@ -219,8 +219,8 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
     bool is_small = MAX(MAX(c.rows, c.columns), a.columns) <= DIRECT_UNTIL;
     if (is_small && !(how & (ADD | SUBTRACT))) return multiply_directly(c, how, a, b, weights);
     Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), task_rows = c.rows;
-    if (c.rows * c.columns * a.columns < SHARED_FROM) work.team = NULL;
-    if (work.team) task_rows = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
+    if (c.rows * c.columns * a.columns < SHARED_FROM) work.may_share = false;
+    if (work.may_share) task_rows = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
     share(work, DIVIDE_UP(c.rows, task_rows) * across, product_task, &(Product){c, a, b, how, weights, task_rows});
 }
 
@@ -250,7 +250,7 @@ static void copy_task(Work work, void *job, Size index) {
 }
 
 void copy(Work work, Matrix to, Real factor, Matrix source) {
-    if (to.rows * to.columns < SHARED_FROM / 8) work.team = NULL;
+    if (to.rows * to.columns < SHARED_FROM / 8) work.may_share = false;
     share(work, DIVIDE_UP(to.rows, COPY_ROWS), copy_task, &(Copy){to, source, factor});
 }
 
@@ -263,7 +263,7 @@ INLINE Matrix matrix_of(Strided x) {
 bool matmul(Strided c, Strided a, Strided b, int threads) {
     Work work;
     if (a.rows * b.rows * b.columns < 1 << 22) threads = 1;
-    if (!begin_work(&work, 2 * a.rows * (b.columns + 2 * LANES), 0, threads)) return false;
+    if (!begin_work(&work, 2 * a.rows * (b.columns + 2 * LANES), 0, threads > 1)) return false;
     Matrix parts = take_matrix(&work, a.rows, b.columns);
     multiply(work, parts, SET, matrix_of(a), matrix_of(b));
     copy(work, matrix_of(c), 1, parts);

@@ -30,14 +30,14 @@ typedef struct Claim {
     struct Thread *thread;
     Task *task;
     void *job;
-    struct Thread *owner; /* Whose gate it is. */
-    Size count, started, done;
+    Size count, task_doubles, started, done;
+    double helped_s;
 } Claim;
 
 typedef struct Thread {
     pthread_cond_t wake;
     _Atomic bool has_core;
-    bool is_urgent, is_in_task, has_own_core; /* The last if it took its core in begin_work. */
+    bool is_urgent, is_in_task;
     double due_s, *scratch;
     Size scratch_bytes, task_doubles;
     unsigned long float_mode;
@@ -127,7 +127,7 @@ static Size next_index(Claim *claim) {
 static void hand_out_cores(void) {
     for (Claim *claim = pool.line; claim && pool.busy < pool.cores;) {
         Thread *thread = claim->task ? pool.idle : claim->thread;
-        if (!thread || (claim->task && !make_room(thread, claim->owner->task_doubles))) {
+        if (!thread || (claim->task && !make_room(thread, claim->task_doubles))) {
             claim = claim->next; /* The tasks are left to the thread that offered them. */
             continue;
         }
@@ -135,15 +135,22 @@ static void hand_out_cores(void) {
             pool.idle = thread->next_idle, thread->claim = claim, thread->index = next_index(claim);
         else
             leave_line(claim);
-        pool.busy++, claim = pool.line, thread->has_core = true;
+        pool.busy++;
+        thread->has_core = true;
+        claim = pool.line;
         pthread_cond_signal(&thread->wake);
     }
 }
 
+static void pass_core_on(void) {
+    pool.busy -= self.has_core;
+    self.has_core = false;
+    hand_out_cores();
+}
+
 /* Give up this thread's core, if it has one, and wait until it is handed one. */
 static void wait_for_core(void) {
-    pool.busy -= self.has_core, self.has_core = false;
-    hand_out_cores();
+    pass_core_on();
     if (self.has_core) return;
     double began_s = useful_s(), until_s = seconds(CLOCK_MONOTONIC) + (pool.busy < pool.cores ? SPIN_S : 0);
     pthread_mutex_unlock(&pool.lock);
@@ -168,15 +175,15 @@ static void *help(void *unused) {
         self.next_idle = pool.idle, pool.idle = &self; /* On top, so that it may well go on itself. */
         wait_for_core();
         Claim *claim = self.claim;
-        Thread *owner = claim->owner;
-        self.due_s = owner->due_s;
+        self.due_s = claim->thread->due_s, self.is_urgent = claim->thread->is_urgent;
+        self.task_doubles = claim->task_doubles;
         pthread_mutex_unlock(&pool.lock);
-        double began_s = useful_s();
-        claim->task((Work){self.scratch, self.scratch + owner->task_doubles}, claim->job, self.index);
-        double took_s = useful_s() - began_s;
+        double began_s = thread_times().cpu_s;
+        claim->task((Work){self.scratch, self.scratch + self.task_doubles}, claim->job, self.index);
+        double took_s = thread_times().cpu_s - began_s;
         pthread_mutex_lock(&pool.lock);
-        owner->helped_s += took_s;
-        if (++claim->done > claim->count) claim->task = NULL, claim->due_s = owner->due_s, join_line(claim);
+        claim->helped_s += took_s;
+        if (++claim->done > claim->count) claim->task = NULL, claim->due_s = self.due_s, join_line(claim);
     }
     return NULL;
 }
@@ -185,14 +192,14 @@ static void *help(void *unused) {
 
 void share(Work work, Size count, Task *task, void *job) {
     Work alone = {work.next, work.end};
-    if (!work.team || count < 2) {
+    if (!work.may_share || count < 2) {
         for (Size index = 0; index < count; index++) task(alone, job, index);
         return;
     }
     bool is_outermost = !self.is_in_task;
     double began_s = is_outermost ? thread_times().cpu_s : 0;
-    double due_s = self.due_s + (work.team->is_urgent ? 0 : WHEN_IDLE_S);
-    Claim claim = {NULL, due_s, &self, task, job, work.team, count};
+    double due_s = self.due_s + (self.is_urgent ? 0 : WHEN_IDLE_S);
+    Claim claim = {NULL, due_s, &self, task, job, count, self.task_doubles};
     self.is_in_task = true;
     pthread_mutex_lock(&pool.lock);
     for (join_line(&claim); claim.started < count; claim.done++, take_turn()) {
@@ -204,13 +211,13 @@ void share(Work work, Size count, Task *task, void *job) {
     }
     /* This wait counts as one more task. The helper that ends the last one puts this thread in line. */
     if (++claim.done <= count) wait_for_core();
-    if (is_outermost) self.spared_s += (thread_times().cpu_s - began_s) * (1 - 1.0 / pool.cores);
     pthread_mutex_unlock(&pool.lock);
-    self.is_in_task = !is_outermost;
+    self.helped_s += claim.helped_s, self.is_in_task = !is_outermost;
+    if (is_outermost) self.spared_s += (thread_times().cpu_s - began_s) * (1 - 1.0 / pool.cores);
 }
 
 Size piece_size(Work work, Size total, Size least, Size most) {
-    Size hands = !work.team ? 1 : work.team->is_urgent ? pool.cores : 1 + MAX(0, pool.cores - pool.busy);
+    Size hands = !work.may_share ? 1 : self.is_urgent ? pool.cores : 1 + MAX(0, pool.cores - pool.busy);
     return MIN(most, DIVIDE_UP(total, hands * least) * least);
 }
 
@@ -226,7 +233,9 @@ void await(_Atomic Size *progress, Size least) {
 
 void set_slack(double slack_s) { self.due_s = seconds(CLOCK_MONOTONIC) + slack_s, self.is_urgent = !slack_s; }
 
-void take_core(int cores) {
+bool take_core(int cores) {
+    bool had_none = !self.has_core;
+    if (!self.due_s) set_slack(1);
     pthread_mutex_lock(&pool.lock);
     pool.cores = cores;
     /* A helper may wait inside its task, so there are more helpers than cores. Fewer only cost time. */
@@ -234,12 +243,12 @@ void take_core(int cores) {
         pthread_detach(id), pool.helper_count++;
     take_turn();
     pthread_mutex_unlock(&pool.lock);
+    return had_none;
 }
 
 void drop_core(void) {
     pthread_mutex_lock(&pool.lock);
-    pool.busy -= self.has_core, self.has_core = false;
-    hand_out_cores();
+    pass_core_on();
     pthread_mutex_unlock(&pool.lock);
 }
 
@@ -257,7 +266,7 @@ static void swap_with_spare(int count_change) {
     if (count_change < 0) free(self.scratch), self.scratch = NULL, self.scratch_bytes = 0;
 }
 
-bool begin_work(Work *work, Size doubles, Size task_doubles, int cores) {
+bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
     self.task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES, doubles += self.task_doubles;
     bool is_large = doubles * (Size)sizeof(double) > KEPT_BYTES;
     if (is_large) swap_with_spare(1);
@@ -265,15 +274,12 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, int cores) {
     if (is_large && !has_room) swap_with_spare(-1);
     pthread_setspecific(scratch_key, self.scratch);
     if (!has_room) return false;
-    if ((self.has_own_core = cores > 1 && !self.has_core)) set_slack(1);
-    if (self.has_own_core || (self.has_core && pool.line)) take_core(self.has_core ? pool.cores : cores);
     self.float_mode = swap_float_mode(FLUSH_TO_ZERO);
-    *work = (Work){self.scratch, self.scratch + doubles, cores > 1 ? &self : NULL};
+    *work = (Work){self.scratch, self.scratch + doubles, may_share};
     return true;
 }
 
 void end_work(void) {
     swap_float_mode(self.float_mode);
     if (self.scratch_bytes > KEPT_BYTES) swap_with_spare(-1), pthread_setspecific(scratch_key, NULL);
-    if (self.has_own_core) drop_core();
 }
