@@ -18,7 +18,7 @@
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-100) /* Squares of smaller weights underflow. */
 #define CLEAR_SHARE 1e-8    /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800 /* As in fidelity.py. */
-#define THREADS_FROM 96     /* Below this bond, waking a thread takes longer than its task. */
+#define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
 #define MOST_SHARED 64      /* More components than this are too small to be tasks. */
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)

@@ -3,9 +3,6 @@
 
 #define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
 #define BLOCKS_FROM 350      /* From here on, a strip of vectors overflows the first-level cache. */
-#ifndef GROUPS
-#define GROUPS 1
-#endif
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
@@ -75,33 +72,6 @@ static void sweep_panel(Tile *tiles, Size count, Row v, Row w, Row u, Row y) {
     add_strands(y.re, re), add_strands(y.im, im);
 }
 
-typedef struct {
-    Tile *tiles;
-    Size count, first;
-    bool is_forwards; /* To and fro, for the cache. */
-    Row v, w, u, y;
-    Matrix others; /* What each group of panels but the first adds to y. */
-    Size groups;
-} Sweep;
-
-static void sweep_group(Work work, void *job, Size group) {
-    Sweep s = *(Sweep *)job;
-    Row y = group ? at(s.others, group, 0) : s.y;
-    if (group) clear((s.count - s.first) * LANES, from(y, s.first * LANES));
-    Size lowest = s.first + group, steps = DIVIDE_UP(s.count - lowest, s.groups);
-    for (Size step = 0; step < steps; step++) {
-        Size t = lowest + s.groups * (s.is_forwards ? step : steps - 1 - step), i = t * LANES;
-        sweep_panel(panel_of(s.tiles, s.count, t), s.count - t, from(s.v, i), from(s.w, i), from(s.u, i), from(y, i));
-    }
-}
-
-static void sweep_matrix(Work work, Sweep *s) {
-    Size start = s->first * LANES, rest = s->count * LANES - start;
-    s->groups = MAX(1, MIN(GROUPS, rest / 96));
-    share(work, s->groups, sweep_group, s);
-    for (Size g = 1; g < s->groups; g++) add_to(rest, from(s->y, start), (Complex){1, 0}, at(s->others, g, start));
-}
-
 static void fill_tiles(Tile *tiles, Size count, Matrix h) {
     for (Size j = 0; j < count * LANES; j++) {
         Size corner = j / LANES * LANES, c = j - corner;
@@ -120,7 +90,6 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
     Size n = r->n, padded = ROUND_UP(n, LANES), count = padded / LANES;
     Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
     Row v = take_row(&work, padded), w = take_row(&work, padded), y = take_row(&work, padded);
-    Matrix others = take_matrix(&work, GROUPS, padded);
     fill_tiles(tiles, count, r->reflectors);
     clear(padded, v), clear(padded, w);
 
@@ -139,7 +108,11 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
         for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
         set(r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
 
-        sweep_matrix(work, &(Sweep){tiles, count, (j + 1) / LANES, j % 2, v, w, u, y, others});
+        Size first = (j + 1) / LANES;
+        for (Size step = first; step < count; step++) {
+            Size t = j % 2 ? step : first + count - 1 - step, i = t * LANES; /* To and fro, for the cache. */
+            sweep_panel(panel_of(tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
+        }
         Real half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
         add_to(padded - corner, from(y, corner), (Complex){-half, 0}, from(u, corner));
         Row spare = w;
@@ -266,7 +239,8 @@ static void blocks_task(Work work, void *job, Size index) {
     for (Size top = (b.mutual.rows - 1) / size * size; top >= 0; top -= size) {
         Matrix u = block_of(b.reduction, top), overlaps = block(room, 0, 0, u.rows, width);
         Matrix z = block(b.columns, top + b.reduction->band, left, u.columns, width);
-        multiply(work, overlaps, SET, conjugated(u), z);
+        clear(u.rows * room.down, room.first); /* SET would round a narrow task's last block differently. */
+        multiply(work, overlaps, ADD, conjugated(u), z);
         correct_overlaps(overlaps, block(b.mutual, top, 0, u.rows, u.rows));
         multiply(work, z, SUBTRACT, transposed(u), overlaps);
     }
