@@ -28,17 +28,17 @@ typedef struct {
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
-void share(Work work, Size count, Task *task, void *job); /* Tasks start in order, on any threads. */
+void share(Work work, Size count, Task *task, void *job);      /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void touch_pages(Work work, void *start, Size bytes); /* Or tasks would all wait for the same page faults. */
-void await(_Atomic Size *progress, Size least);           /* Of an earlier task, which shares nothing. */
+void await(_Atomic Size *progress, Size least);       /* Of an earlier task, which shares nothing. */
 bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one already. */
 void drop_core(void), set_slack(double slack_s); /* See native.py. */
 Times thread_times(void);
 
 INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;
-    work->next += ROUND_UP(count, 8); /* Whole cache lines. */
+    work->next += ROUND_UP(count, 8);    /* Whole cache lines. */
     if (work->next > work->end) abort(); /* The bound given to begin_work is wrong: our bug. */
     return start;
 }

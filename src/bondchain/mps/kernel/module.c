@@ -7,7 +7,7 @@
 
 #include "kernel.h"
 
-#define CLOCKS_PER_MISS 32                 /* A vain try in single precision costs about a third of a gate. */
+#define CLOCKS_PER_MISS 32     /* A vain try in single precision costs about a third of a gate. */
 #define LONGEST_STRETCH_S 0.01 /* Bonds may grow meanwhile, and large gates are better shared one by one. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
@@ -197,8 +197,8 @@ static Slot *run_gates(Slot *row, Size count, Order *order, Size *routes) {
             }
 
             double a = s->now.left, b = right->now.right, f = (fill(s->now) + fill(right->now)) / 2;
-            order->budget_s -=
-                order->cost_s[0] + a * b * (order->cost_s[1] * sqrt(f) + order->cost_s[2] * MIN(a, b) * f * f);
+            order->budget_s -= order->cost_s[0] +
+                               a * b * (order->cost_s[1] * sqrt(f) + order->cost_s[2] * MIN(a, b) * f * f);
             if (order->budget_s <= 0) return NULL;
             moved = true;
         }
@@ -245,7 +245,8 @@ static PyObject *advance(PyObject *module, PyObject *arguments) {
     Order *o = &b.order;
     if (!PyArg_ParseTuple(arguments, "O!O!n(ndip)d(ddd)n", &PyTuple_Type, &sites, &PyTuple_Type, &pages,
                           &o->until_layer, &o->settings.max_bond, &o->settings.cutoff, &o->settings.threads,
-                          &o->allows_single, &o->budget_s, o->cost_s, o->cost_s + 1, o->cost_s + 2, &b.stretch))
+                          &o->allows_single, &o->budget_s, o->cost_s, o->cost_s + 1, o->cost_s + 2,
+                          &b.stretch))
         return NULL;
     Size count = b.count = PyTuple_GET_SIZE(sites), read = 0;
     if (count != PyTuple_GET_SIZE(pages) || o->settings.max_bond < 1 || !zgesvd)

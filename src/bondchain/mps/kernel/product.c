@@ -6,9 +6,10 @@
 #include "kernel.h"
 
 #define DEPTH 128
-#define PREFETCH_FROM 65536 /* Entries. A smaller factor is in the cache already. */
+#define PREFETCH_FROM 65536            /* Entries. A smaller factor is in the cache already. */
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
-#define STACK (LANES / 8) /* How many tiles' rows are packed together, so that whole cache lines are read. */
+#define STACK (LANES / 8) /* How many tiles' rows are packed together, so that whole cache lines are read.   \
+                           */
 #define PANEL_ROWS (STACK * TILE_ROWS)
 #define TILE_COLUMNS (2 * WIDTH)
 #define TASK_ROWS 384
@@ -69,7 +70,7 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
 }
 
 #define PUT(i, j, z)                                                                                         \
-    put(out + (j) / width * 3 * plane + (i)*width + (j) % width, plane, z, weights ? weights[i] : 1, m.sign)
+    put(out + (j) / width * 3 * plane + (i) * width + (j) % width, plane, z, weights ? weights[i] : 1, m.sign)
 
 /* Cut `m` into panels of `width` columns, a power of two, each laid out as [plane][row][column]. */
 INLINE void pack(Real *out, Matrix m, size_t width, Size plane, const double *weights) {
@@ -221,7 +222,8 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
     Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), task_rows = c.rows;
     if (c.rows * c.columns * a.columns < SHARED_FROM) work.may_share = false;
     if (work.may_share) task_rows = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
-    share(work, DIVIDE_UP(c.rows, task_rows) * across, product_task, &(Product){c, a, b, how, weights, task_rows});
+    share(work, DIVIDE_UP(c.rows, task_rows) * across, product_task,
+          &(Product){c, a, b, how, weights, task_rows});
 }
 
 void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }

@@ -6,7 +6,8 @@
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
-#define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Lifts the squares of small entries clear of a float's underflow. */
+#define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Lifts the squares of small entries clear of a float's underflow.   \
+                                        */
 #define LEAST_SQUARE (IS_SINGLE ? 1e-20 : 1e-200)
 #define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
 

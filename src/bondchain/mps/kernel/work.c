@@ -222,7 +222,9 @@ Size piece_size(Work work, Size total, Size least, Size most) {
 }
 
 static void touch_task(Work work, void *start, Size page) { ((char *)start)[page * HUGE_PAGE_BYTES] = 0; }
-void touch_pages(Work work, void *start, Size bytes) { share(work, bytes / HUGE_PAGE_BYTES, touch_task, start); }
+void touch_pages(Work work, void *start, Size bytes) {
+    share(work, bytes / HUGE_PAGE_BYTES, touch_task, start);
+}
 
 void await(_Atomic Size *progress, Size least) {
     if (*progress >= least) return;
