@@ -90,7 +90,7 @@ def run(
         start_state: Start from a folder that `save_state` wrote.
         save_state: Write the final state to this new folder.
         nodes: Node processes on this host. By default enough for the cores, or none if the circuit is tiny.
-        threads: Worker threads in each of them. By default one if `nodes` is given, or else up to eight.
+        threads: Worker threads in each of them. By default one if `nodes` is given, or else one for each core.
         dir: Keep the run in this folder on this host. The same call then resumes it.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
             none of `nodes`, `threads` and `dir` is.

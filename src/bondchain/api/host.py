@@ -16,15 +16,13 @@ from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime import keys, local
 
 NODES_START_S = 10.0
-MOST_THREADS = 8  # Threads share sites for free, but they also share one interpreter for deciding.
-THREADS_FROM_BOND = 48  # Below it, several nodes with threads spend their time waiting for that interpreter.
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 
 
 @dataclass(frozen=True)
 class Host:
-    nodes: int | None = None  # None: as many as fill the cores.
-    threads: int | None = None  # None: one if `nodes` is given, or else up to MOST_THREADS.
+    nodes: int | None = None  # None: one for each machine, or as many as fill the cores with `threads`.
+    threads: int | None = None  # None: one if `nodes` is given, or else one for each core.
     machines: int = 1
     grace_s: float = 10.0
     folder: Path | None = None  # None: a temporary one.
@@ -36,22 +34,19 @@ class Host:
         if not math.isfinite(self.grace_s):
             raise BadInput("times must be finite.", "give a number of seconds.")
 
-    def shape(self, cores: int, max_bond: int) -> tuple[int, int]:
+    def shape(self, cores: int) -> tuple[int, int]:
         """How many nodes to start, and with how many threads each."""
         if self.nodes:
             return self.nodes, self.threads or 1
         if self.threads:
             return max(self.machines, cores // self.threads), self.threads
-        nodes = max(self.machines, math.ceil(cores / MOST_THREADS))
-        if nodes > 1 and max_bond < THREADS_FROM_BOND:
-            return max(self.machines, cores), 1
-        return nodes, math.ceil(cores / nodes)
+        return self.machines, math.ceil(cores / self.machines)
 
 
 class HostCluster:
-    def __init__(self, host: Host, max_bond: int) -> None:
+    def __init__(self, host: Host) -> None:
         self._host = host
-        self._node_count, self._threads = host.shape(local.usable_cores(), max_bond)
+        self._node_count, self._threads = host.shape(local.usable_cores())
 
     def __enter__(self) -> Self:
         host = self._host
