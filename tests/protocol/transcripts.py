@@ -29,8 +29,9 @@ DEPTH = 8
 def play(script, folder):
     """Run the script's commands, and return it with what really happened on its => lines."""
     stage = _Stage(Disk(FileSystem(folder)))
-    with patch.multiple(
-        "bondchain.protocol.segment", advance=stage.one_gate, SHORTEST_BATCH_S=0, LONGEST_BATCH_S=0
+    with (
+        patch("bondchain.protocol.segment.advance", stage.one_gate),
+        patch.multiple("bondchain.protocol.batches", SHORTEST_BATCH_S=0, LONGEST_BATCH_S=0, SHARED_BELOW_S=0),
     ):
         for line in script.split("\n"):
             if not line.strip().startswith("=>"):

@@ -16,6 +16,7 @@ from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Piece, Point, Reader, Step
 from bondchain.mps.site import Site
+from bondchain.protocol import batches
 from bondchain.protocol.effects import Host, Task
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.ledger import Plan
@@ -23,13 +24,6 @@ from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
 from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
 
-# Small gates run in batches, to spread the cost of deciding.
-SHORTEST_BATCH_S = 0.0006
-LONGEST_BATCH_S = 0.01
-# Where gates are so small that threads would queue for the interpreter, they share one long row instead.
-SHARED_ROWS_BELOW_S = 1e-5  # A gate's cost, divided by the threads.
-SHARED_BATCH_S = 0.1
-SHARED_ROW_LAYERS = 64  # Sites that are further ahead would only be carried along.
 # A gate that is this many steps behind the node's foremost holds up the run.
 CRITICAL_LAG = 3
 LEAST_SLACK_S = 0.05
@@ -67,6 +61,8 @@ class Segment:
         self._in_tasks: dict[int, Traveller] = {}
         self._parked: set[int] = set()  # Resting sites whose next gate is beyond the horizon.
         self._ready: list[tuple[int, int, int, int]] = []  # Heap: (clock, distance to a cut, layer, bond).
+        self._has_shared_row = False  # One is under way, and other small gates are deferred until it ends.
+        self._deferred: list[tuple[int, int, int, int]] = []
         self._front_clock = 0  # The highest clock at which a gate has begun here.
         self._gathering: dict[tuple[int, int, Step], list[Piece]] = {}
         self._ready_steps: deque[list[Piece]] = deque()
@@ -149,11 +145,17 @@ class Segment:
         if self._ready_steps:
             return self._reading_task(self._ready_steps.popleft(), threads)
         while self._ready:
-            clock, _, layer, bond = heapq.heappop(self._ready)
+            entry = clock, distance, layer, bond = heapq.heappop(self._ready)
             if self._copies and self._cut_gate_is_ready(layer, bond):
                 return self._cut_gate_task(layer, bond, threads)
             if self._waits_for(bond, layer, bond) and self._waits_for(bond + 1, layer, bond):
-                return self._gate_task(layer, bond, threads, self._is_urgent(clock, bond, layer))
+                tensors = self._resting[bond].site.tensor, self._resting[bond + 1].site.tensor
+                is_shared = distance > 0 and batches.is_too_small_for_threads(*tensors, threads)
+                if not (is_shared and self._has_shared_row):
+                    return self._gate_task(
+                        layer, bond, threads, self._is_urgent(clock, bond, layer), is_shared
+                    )
+                self._deferred.append(entry)
         return None
 
     def _place(self, traveller: Traveller) -> None:
@@ -295,28 +297,15 @@ class Segment:
             stops += [end for end in (suspect.start, suspect.stop) if end > layer]
         return min(stops)
 
-    def _gate_task(self, layer: int, bond: int, threads: int, is_urgent: bool) -> Task:
+    def _gate_task(self, layer: int, bond: int, threads: int, is_urgent: bool, is_shared: bool) -> Task:
         resting, until_layer = self._resting, self._next_stop(layer)
         left, right = resting[bond].site.tensor.shape[0], resting[bond + 1].site.tensor.shape[2]
         cost_s = pair_cost_s(resting[bond].site.tensor, resting[bond + 1].site.tensor)
-        is_alone = len(self._layout.ranges) == 1
-        is_shared = is_alone and threads > 1 and cost_s < threads * SHARED_ROWS_BELOW_S
-        if layer in self._suspect_layers:
-            budget_s, width = 0.0, 0  # One gate only, so that a failure here names it.
-        elif is_shared:
-            budget_s, width = threads * SHARED_BATCH_S, len(self._owned)
-        else:
-            budget_s = self._budget_s(bond, layer, cost_s * len(self._owned) / 2 / threads)
-            # A row of w sites can run about w * w / 4 gates before its ends need their other neighbours.
-            width = min(int((4 * budget_s / cost_s) ** 0.5), len(self._owned) // threads + 1)
-        first, last = self._row_around(
-            layer,
-            bond,
-            width,
-            largest=max(int(8 * left * right * resting[bond].site.tensor.fill), 512),
-            below=layer + SHARED_ROW_LAYERS if is_shared else until_layer,
-        )
-        stretch = min(max((last - first) // (2 * threads), 4), 32) if is_shared and last - first > 4 else 0
+        batch = self._batch(layer, bond, cost_s, threads, is_shared)
+        largest = max(int(8 * left * right * resting[bond].site.tensor.fill), 512)
+        first, last = self._row_around(layer, bond, batch, largest)
+        budget_s, stretch = batch.budget_s, batches.stretch_for(last - first, cost_s, threads) * is_shared
+        self._has_shared_row |= is_shared
         block = [resting.pop(index) for index in range(first, last + 1)]
         self._in_tasks.update(zip(range(first, last + 1), block, strict=True))
         sites = [traveller.site for traveller in block]
@@ -324,6 +313,8 @@ class Segment:
 
         def done(advanced: list[Site]) -> None:
             self._end_task()
+            if is_shared:
+                self._end_shared_row()
             self.modelled_s += _cost_of_advance_s(sites, advanced)
             for traveller, site in zip(block, advanced, strict=True):
                 del self._in_tasks[site.index]
@@ -332,6 +323,7 @@ class Segment:
 
         # The batch ends when its time is up. Allow for a core that is several times as fast as the model.
         layer_count = int(8 * budget_s / cost_s / len(block))
+        new_bytes = sum(site.tensor.nbytes for site in sites) if stretch else 0
         self.running_tasks += 1
         return Task(
             "gates",
@@ -340,26 +332,35 @@ class Segment:
             self._fail,
             cost_s,
             0.0 if is_urgent else max(cost_s, LEAST_SLACK_S),
-            memory_bytes=workspace_bytes(left, right, truncation.cutoff),
+            memory_bytes=workspace_bytes(left, right, truncation.cutoff) + new_bytes,
             spot=Spot(self._run, "gates", first, last, layer, min(layer + layer_count, until_layer - 1)),
         )
 
-    def _budget_s(self, bond: int, layer: int, layer_s: float) -> float:
-        """A neighbour's site waits for any task that is under way when it comes, and then for its own."""
-        if len(self._layout.ranges) == 1:
-            return LONGEST_BATCH_S
-        if self._distance_to_cut(bond, layer) == 0:
-            return SHORTEST_BATCH_S
-        return min(max(layer_s, SHORTEST_BATCH_S), LONGEST_BATCH_S)
+    def _batch(self, layer: int, bond: int, cost_s: float, threads: int, is_shared: bool) -> batches.Batch:
+        is_alone, site_count = len(self._layout.ranges) == 1, len(self._owned)
+        if layer in self._suspect_layers:
+            return batches.ONE_GATE  # So that a failure here names it.
+        if is_shared:
+            return batches.shared_batch(site_count, threads, is_alone)
+        is_at_cut = self._distance_to_cut(bond, layer) == 0
+        return batches.own_batch(cost_s, site_count // threads, is_alone, is_at_cut)
 
-    def _row_around(self, layer: int, bond: int, width: int, largest: int, below: int) -> tuple[int, int]:
+    def _end_shared_row(self) -> None:
+        self._ready += self._deferred
+        heapq.heapify(self._ready)
+        self._has_shared_row, self._deferred = False, []
+
+    def _row_around(self, layer: int, bond: int, batch: batches.Batch, largest: int) -> tuple[int, int]:
         """The ends of a row of resting sites that are about as cheap as this gate, and bound for its stop."""
         until_layer = self._next_stop(layer)
-        below = min(below, until_layer)
+        clock = max(self._resting[index].site.clock for index in (bond, bond + 1))
+        width, ahead_clock = batch.width, clock + batch.depth
 
         def may_join(index: int) -> bool:
             other = self._resting.get(index)
-            if other is None or other.layer >= below or other.site.tensor.data.size > largest:
+            if other is None or other.layer >= until_layer or other.site.tensor.data.size > largest:
+                return False
+            if other.site.clock >= ahead_clock:
                 return False
             return other.layer >= layer or self._next_stop(other.layer) == until_layer
 

@@ -8,7 +8,7 @@
 #include "kernel.h"
 
 #define CLOCKS_PER_MISS 32     /* A vain try in single precision costs about a third of a gate. */
-#define LONGEST_STRETCH_S 0.01 /* Bonds may grow meanwhile, and large gates are better shared one by one. */
+#define LONGEST_STRETCH_S 0.01 /* Beyond, bonds have grown, and gates are better shared one by one. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 enum { TENSOR, SCHMIDT, LAYERS, BONDS, SLOTS, MATRICES, ARRAY_COUNT };
@@ -210,6 +210,7 @@ typedef struct {
     Slot *row, *_Atomic failed;
     Size count, stretch, offset;
     Order order;
+    _Atomic bool has_run_out;
     _Atomic Size spent_ns, routes[OUT_OF_MEMORY + 1];
 } Batch;
 
@@ -220,6 +221,7 @@ static void stretch_task(Work work, void *job, Size index) {
     Order order = b->order;
     Slot *failed = run_gates(b->row + start, stop - start, &order, routes);
     if (failed) b->failed = failed;
+    if (order.budget_s <= 0) b->has_run_out = true;
     b->spent_ns += (Size)(1e9 * (b->order.budget_s - order.budget_s));
     for (int route = 0; route <= OUT_OF_MEMORY; route++)
         if (routes[route]) b->routes[route] += routes[route];
@@ -228,10 +230,10 @@ static void stretch_task(Work work, void *job, Size index) {
 /* Cores share a long row of small gates by stretches, each of which runs until its ends need their other
  * neighbours. The next round's stretches lie across those ends. */
 static void run_by_stretches(Batch *b) {
-    Size budget_ns = 1e9 * b->order.budget_s;
+    Size budget_ns = 1 + 1e9 * b->order.budget_s;
     bool may_share = b->order.settings.threads > 1;
     b->order.budget_s = MIN(b->order.budget_s, LONGEST_STRETCH_S), b->order.settings.threads = 1;
-    for (int vain_rounds = 0; vain_rounds < 2 && b->spent_ns <= budget_ns && !b->failed;) {
+    for (int vain_rounds = 0; vain_rounds < 2 && b->spent_ns < budget_ns && !b->has_run_out && !b->failed;) {
         Size before_ns = b->spent_ns;
         b->offset = b->offset ? 0 : b->stretch / 2;
         share((Work){.may_share = may_share}, DIVIDE_UP(b->count + b->offset, b->stretch), stretch_task, b);
