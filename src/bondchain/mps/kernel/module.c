@@ -221,7 +221,7 @@ static void stretch_task(Work work, void *job, Size index) {
     Order order = b->order;
     Slot *failed = run_gates(b->row + start, stop - start, &order, routes);
     if (failed) b->failed = failed;
-    if (order.budget_s <= 0) b->has_run_out = true;
+    if (order.budget_s < 0) b->has_run_out = true;
     b->spent_ns += (Size)(1e9 * (b->order.budget_s - order.budget_s));
     for (int route = 0; route <= OUT_OF_MEMORY; route++)
         if (routes[route]) b->routes[route] += routes[route];
