@@ -88,6 +88,10 @@ be under way at once, so there the sweep would set the pace.
 
 ## What it gains, and what it costs
 
+On 32 quiet cores in the default shape, three times in turn with release 0.1: for `lab` with 1,500 qubits and 11 layers at
+bond 256, the time from the last gate to the answer fell from 19.5 to 23.3 s to **1.9 to 2.2 s**, and the whole job from
+35 to 38 s to 16 to 19 s. `hopping` with 30 layers at that size took 2.5 s of 22 s, in one run.
+
 Whole jobs on 4 cores of a busy host, in turn with release 0.1. They are single runs, and differ by tens of percent.
 
 | | 0.1 | Now |
