@@ -171,7 +171,7 @@ def expanding_cloud(n: int, rng: Random) -> Steps:
     return trotter(cloud, 32, bricks(n), turn(XX=(angle := rng.uniform(0.3, 0.5)), YY=angle))
 
 
-# The families that are held out.
+# The families of the first test. The present rule was tuned on these too.
 
 
 def fine_chaotic_ising(n: int, rng: Random) -> Steps:
@@ -242,6 +242,71 @@ def kitaev_chain(n: int, rng: Random) -> Steps:
     return trotter(neel(n), 24, bricks(n), turn(XX=0.4, YY=rng.uniform(0.05, 0.25)), field)
 
 
+# The families that are held out.
+
+
+def fine_xyz_in_a_field(n: int, rng: Random) -> Steps:
+    step, start = 0.03, on_each(range(n), turn(Y=rng.uniform(0.5, 1.3)))
+    field = on_each(range(n), turn(X=step * rng.uniform(0.5, 1.0), Z=0.4 * step))
+    return trotter(start + neel(n), 200, bricks(n), turn(XX=0.3 * step, YY=-0.5 * step, ZZ=step), field)
+
+
+def fine_random_field_ising(n: int, rng: Random) -> Steps:
+    fields = [((qubit,), turn(X=0.07, Z=rng.uniform(-0.05, 0.05))) for qubit in range(n)]
+    return trotter(random_filling(n, rng), 160, bricks(n), turn(ZZ=0.07), fields)
+
+
+def fine_xy_chain(n: int, rng: Random) -> Steps:
+    field = on_each(range(n), turn(Z=rng.uniform(0.01, 0.04)))
+    return trotter([], 200, bricks(n), turn(XX=0.05, YY=rng.uniform(-0.03, -0.01)), field)
+
+
+def xxz_from_singlets(n: int, rng: Random) -> Steps:
+    singlets = [((left, left + 1), turn(XY=-math.pi / 2)) for left in range(0, n - 1, 2)]
+    return trotter(neel(n) + singlets, 24, bricks(n), turn(XX=0.3, YY=0.3, ZZ=rng.uniform(-0.2, 0.15)))
+
+
+def one_random_gate(n: int, rng: Random) -> Steps:
+    """The same gate on every bond and at every step."""
+    terms = {left + right: rng.normal(0, 0.2) for left in "IXYZ" for right in "XYZ"}
+    return trotter([], 24, bricks(n), turn(**terms))
+
+
+def random_parity(n: int, rng: Random) -> Steps:
+    terms = ["XX", "YY", "ZZ", "XY", "ZI", "IZ"]
+    return random_bricks(n, neel(n), 12, lambda: turn(**{term: rng.normal(0, 0.45) for term in terms}))
+
+
+def long_range_ising(n: int, rng: Random) -> Steps:
+    coupling, field = rng.uniform(0.25, 0.35), on_each(range(n), turn(Z=0.3))
+    pairs = [((a, a + gap), turn(XX=coupling / gap**1.5)) for gap in (1, 2, 3) for a in range(n - gap)]
+    return evolve([], 24, lambda: pairs + field)
+
+
+def heisenberg_triangles(n: int, rng: Random, width: int = 4) -> Steps:
+    diagonals = [(qubit, qubit + width + 1) for qubit in range(n - width) if (qubit + 1) % width]
+    angle = rng.uniform(0.07, 0.11)
+    return trotter(random_filling(n, rng), 8, grid(n, width) + diagonals, turn(XX=angle, YY=angle, ZZ=angle))
+
+
+def kicked_cylinder(n: int, rng: Random, width: int = 4) -> Steps:
+    seams = [(first, first + width - 1) for first in range(0, n, width)]
+    kicks = on_each(range(n), turn(X=rng.uniform(0.3, 0.5), Z=0.2))
+    return trotter([], 8, grid(n, width) + seams, turn(ZZ=rng.uniform(0.3, 0.6)), kicks)
+
+
+def random_hopping(n: int, rng: Random) -> Steps:
+    angles = rng.uniform(0.3, 0.6, n)
+    hops = [((a, b), turn(XX=angles[a], YY=angles[a])) for a, b in bricks(n)]
+    return evolve(neel(n), 12, lambda: hops)
+
+
+def staggered_hopping(n: int, rng: Random) -> Steps:
+    mass = rng.uniform(0.1, 0.3)
+    fields = [((qubit,), turn(Z=mass * (-1) ** qubit)) for qubit in range(n)]
+    return trotter(random_filling(n, rng), 16, bricks(n), turn(XX=0.5, YY=0.5), fields)
+
+
 def eagle(n: int, rng: Random) -> Steps:
     """The kicked Ising experiment of Kim et al., Nature 618, 500 (2023), with five kicks of π/4."""
     return trotter([], 5, heavy_hex(), turn(ZZ=-math.pi / 2), on_each(range(n), turn(X=math.pi / 4)))
@@ -267,10 +332,20 @@ TUNING = {
     },
     "long_xx_chain": Family(xx_chain, 40, "fermions", doubling(64, 512), seeds=1, points=5),
     "kicked_ising_cutoff": Family(kicked_ising, 20, "vector", doubling(16, 256), seeds=2, cutoff=1e-6),
+    **{
+        f"{build.__name__}_cutoff_{cutoff:.0e}": Family(build, 16, "vector", [64, 128], cutoff=cutoff)
+        for build, cutoff in [
+            (kicked_ising, 1e-4),
+            (kicked_ising, 1e-5),
+            (heisenberg, 1e-5),
+            (weak_random, 1e-5),
+            (fine_heisenberg, 1e-7),
+            (ising_grid, 1e-10),
+        ]
+    },
     "xx_chain_cutoff": Family(xx_chain, 60, "fermions", doubling(16, 128), seeds=2, cutoff=1e-8),
 }
-HELD_OUT = {
-    "eagle": Family(eagle, 127, "published", doubling(16, 512), seeds=1, points=1),
+FIRST_TEST = {
     "hopping_cap_1024": Family(quasiperiodic_hopping, 36, "fermions", doubling(128, 1024), seeds=1, points=4),
     "hopping_1000_qubits": Family(dimerised_hopping, 1000, "fermions", doubling(8, 128), seeds=1, points=4),
     "kitaev_chain": Family(kitaev_chain, 80, "fermions", doubling(8, 128)),
@@ -282,4 +357,18 @@ HELD_OUT = {
     "qaoa_graph": Family(qaoa_graph, 20, "vector", doubling(8, 256), points=4),
     "xyz_spiral_cutoff": Family(xyz_spiral, 22, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
 }
-SETS = {"tuning": TUNING, "held-out": HELD_OUT}
+HELD_OUT = {
+    "eagle": Family(eagle, 127, "published", doubling(16, 512), seeds=1, points=1),
+    "staggered_hopping_cap_1024": Family(staggered_hopping, 36, "fermions", doubling(128, 1024), 1, 4),
+    "random_hopping_1000_qubits": Family(random_hopping, 1000, "fermions", doubling(8, 256), 1, 4),
+    "fine_xy_chain": Family(fine_xy_chain, 64, "fermions", doubling(8, 128)),
+    **{
+        build.__name__: Family(build, 20, "vector", doubling(8, 256))
+        for build in (
+            *(fine_xyz_in_a_field, fine_random_field_ising, xxz_from_singlets, one_random_gate),
+            *(random_parity, long_range_ising, heisenberg_triangles, kicked_cylinder),
+        )
+    },
+    "random_parity_cutoff": Family(random_parity, 20, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
+}
+SETS = {"tuning": TUNING | FIRST_TEST, "held-out": HELD_OUT}

@@ -8,7 +8,7 @@ from scipy.optimize import minimize
 from benchmarks.calibration.scoring import Cases
 from bondchain.mps.error_bars import Constants, widths
 
-QUANTILE = 0.97  # Of all families together. The worst of them is to stay above 0.95.
+QUANTILE = 0.975  # Of all families together. The worst of them is to stay above 0.95.
 SAMPLES = {"local": 1500, "string": 400, "table": 400, "sum": 300}  # From each family.
 OTHER_RATIOS = 0.25  # How much ladders count whose caps do not double.
 SHARPNESS = 5.0  # The quantile's loss has a kink, which is rounded off over 1/5 of a factor e.

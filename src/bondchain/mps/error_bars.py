@@ -28,6 +28,8 @@ LOST_WEIGHT = 0.45  # Cutting one Bell pair discards 0.5, and can turn a 1 into 
 LOST_SHARE = 0.1  # Of a sum's coefficients. If more are on terms near such a loss, the sum gets no bar.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 MOST_FRACTION = 0.9  # Of the smaller cap's error that the larger is taken to have. It keeps bars finite.
+COMMON_LOCALITY = 0.4  # That of two or three qubits.
+REPEATED_CUTS_EXPONENT = 0.2  # It would be 0 if all cuts were unrelated, and 0.5 if their amplitudes added.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 FAR_ENOUGH = 0.75  # A cap that is closer to the larger one than this share of it says little about its error.
 
@@ -36,16 +38,18 @@ AnyResult = TypeVar("AnyResult", bound=Result)
 
 @dataclass(frozen=True)
 class Constants:
-    """What `python -m benchmarks.calibration fit` finds, rounded."""
+    """From `benchmarks.calibration fit`, rounded. The last two were fitted apart from the rest."""
 
     step: float = 0.9
-    probe: float = 0.45
-    probe_limit: float = 7.0
-    saturation: float = 4.0
-    exponent: float = 0.34
-    local_exponent: float = 0.52
-    fading: float = 2.0
-    cutoff: float = 0.17
+    probe: float = 0.48
+    probe_limit: float = 6.0
+    saturation: float = 2.7
+    exponent: float = 0.31
+    local_exponent: float = 0.64
+    many_cuts: float = 15.0
+    fading: float = 2.1
+    cutoff: float = 0.1
+    cutoff_exponent: float = 0.43
 
 
 @dataclass(frozen=True)
@@ -58,7 +62,8 @@ class Evidence:
     locality: Array  # 1 over the number of qubits that it spans.
     weight: Array  # What the larger cap discarded nearby,
     smaller_weight: Array  # and what the smaller did.
-    cutoff_amplitude: Array  # The most amplitude that the cutoff can have taken nearby.
+    cutoff_weight: Array  # How much of the larger cap's may be due to the cutoff.
+    cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
     scale: Array  # The sum of its coefficients' sizes: 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms near more than LOST_WEIGHT.
 
@@ -72,15 +77,19 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     # Values are bounded, so a cap that is far off has a smaller error than its discarded weight suggests.
     ratio *= 1 + constants.saturation * seen.probe / (seen.scale + ROUNDING**2)
     # Truncation spoils long strings first: their error goes as the discarded amplitude, or more slowly still.
-    # One qubit feels it only later, and nearly as the weight, which is the amplitude squared.
-    exponent = constants.exponent + constants.local_exponent * seen.locality
+    # One qubit feels it only later, and nearly as the weight, which is the amplitude squared. But where
+    # the weight went in many small cuts, as in fine Trotter steps, short and long strings behave alike.
+    alike = seen.cut_count / (seen.cut_count + constants.many_cuts)
+    locality = (1 - alike) * seen.locality + alike * COMMON_LOCALITY
+    exponent = constants.exponent + constants.local_exponent * locality
     fraction = np.minimum(ratio**exponent, MOST_FRACTION)
     # If each further step is that fraction of the last, what is left is a geometric series.
     steps_to_come = step * fraction / (1 - fraction)
 
     fading = constants.fading * seen.weight * seen.size  # Both caps lose a share of the value itself.
-    cutoff = constants.cutoff * seen.cutoff_amplitude * seen.scale  # No cap changes what the cutoff takes.
-    cutoff /= 1 + 3 * seen.locality  # One qubit feels a quarter of it.
+    # No cap changes what the cutoff takes, so the step cannot show it. One qubit feels half as much.
+    cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent * seen.scale
+    cutoff *= np.maximum(seen.cut_count, 1) ** REPEATED_CUTS_EXPONENT / (1 + seen.locality)
     return np.asarray(np.sqrt(steps_to_come**2 + fading**2 + cutoff**2) + seen.lost + ROUNDING * seen.scale)
 
 
@@ -243,7 +252,7 @@ class _Chain:
         )
         amplitudes = unpack(larger.discarded_amplitudes)
         self.squared_amplitude = _Nearby(amplitudes**2)
-        self.most_by_cutoff = 2 * larger.layer * math.sqrt(cutoff)  # If it took all it may, at every layer.
+        self.most_by_cutoff = larger.layer * cutoff  # If it took all that it may, once in every layer.
 
         self.pair_steps = np.zeros((len(amplitudes) + 1, len(PAIR_LETTERS)))  # By the pair's left qubit.
         moved = unpack(larger.pair_paulis) - unpack(smaller.pair_paulis)
@@ -293,15 +302,17 @@ class _Terms:
 
     def evidence(self, chain: _Chain, smaller: Array, larger: Array) -> Evidence:
         first, last, step = self._first, self._last, np.abs(larger - smaller)
-        amplitude = np.minimum(np.sqrt(chain.squared_amplitude.of(first, last)), chain.most_by_cutoff)
+        weight = self._mean(chain.weight.of(first, last))
+        squared_amplitude = self._mean(chain.squared_amplitude.of(first, last))
         return Evidence(
             step=step,
             probe=self._probe(chain),
             size=np.abs(larger - self._constants) + step,
             locality=self._mean(1 / (last - first + 1)),
-            weight=self._mean(chain.weight.of(first, last)),
+            weight=weight,
             smaller_weight=self._mean(chain.smaller_weight.of(first, last)),
-            cutoff_amplitude=self._mean(amplitude),
+            cutoff_weight=np.minimum(weight, chain.most_by_cutoff),
+            cut_count=squared_amplitude / (weight + ROUNDING**2),  # n cuts of ε give n²ε over nε.
             scale=self.scale,
             lost=self.lost(chain.weight),
         )
