@@ -1,346 +1,380 @@
 #!/usr/bin/env python3
-"""A discrete-event model of a cluster, to compare balancing policies on more machines than one has.
+"""The real balancer and the nodes' real rules in modelled time, on more machines than one has.
 
-    balance_model.py --circuits hotspot,lab --nodes 96 --policies forecast,greedy,diffusion,fixed --leads 256
+    balance_model.py [CASE ...] [--seeds 0 1] [--fixed] [--spread 0] [--jobs 4]
 
-It runs the real balancer and the nodes' rules on modelled time, and prints the efficiency for each case: the
-mean over seeds, and each seed's. Nodes have one core, and differ in speed by up to 1.5 times.
+Each node is a real `Segment`. Only what lies below it is imagined: a gate does no arithmetic but takes
+the time of mps/cost.py, cores help one another's gates, the wire has a cost, and machines' speeds wander.
+For each case it prints the seconds of gates, the share of the cores' capacity that was used, the number of
+layouts, and how many times the average site changed its owner.
 """
 
 import argparse
 import heapq
 import io
 import itertools
+import math
 import random
 import statistics
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
+from functools import cache
+from types import SimpleNamespace
 
 import numpy as np
 import workloads
 
-from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.cost import HELPER_WORTH, LEAST_SHARED_S, pair_cost_s, site_bytes
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
-from bondchain.protocol.balancer import Balancer, Chain, Move, Worker
-from bondchain.protocol.layout import Layout, Range
+from bondchain.protocol import segment
+from bondchain.protocol.balancer import Balancer, Worker
+from bondchain.protocol.dispatch import SHORTEST_REPORT_S
+from bondchain.protocol.effects import Clock, Host, Task
+from bondchain.protocol.layout import Layout
+from bondchain.protocol.ledger import Plan
+from bondchain.protocol.messages import Traveller
+from bondchain.protocol.progress import Progress
+from bondchain.protocol.speeds import Stopwatch
 
 MIB = 2**20
-REPORT_S, COMMIT_S = 0.05, 0.015
-CAPS = {"hotspot": 256, "regions": 256}  # The rest run at 64.
+TICK_S, COMMIT_S, TASK_S = 0.04, 0.015, 1e-4
+PARCEL_CPU_S, CPU_S_PER_MIB, LATENCY_S, WIRE_S_PER_MIB = 1e-4, 4e-4, 3e-4, 1.5e-3
 
 
 @dataclass(frozen=True)
 class Case:
-    circuit: str
-    qubits: int
+    workload: str
     layers: int
+    max_bond: int
     nodes: int
-    policy: str
-    lead: int  # How many layers a site may be ahead of the slowest.
-    seed: int
-    spread: float = 1.5
-    order: str = "clock"  # Which gate goes first: lowest "layer", lowest "clock", or most gates "left".
-    slow: float = 1.0  # One node is this many times slower.
-    error: float = 0.0  # The cost model is wrong by this power of the cost.
+    threads: int
+    fill: float = 1.0
+    growth: float = 4.0  # The most that one gate multiplies its bond by.
+    first_bond: int = 1
+    spread: float = 0.12  # The standard deviation of the logarithm of a machine's speed,
+    drift_s: float = 20.0  # which it forgets in this time.
+    drained_at_s: float = math.inf  # Then the middle machine is taken away.
+    qubits: int = 1500
+    balance: bool = True
+    seed: int = 0
 
 
-@dataclass
-class Trace:
-    """A circuit's gates in order, with the bond that each leaves and the time that it takes."""
-
-    gates: list[tuple[int, int, int, float]]  # Layer, bond, dimension, seconds.
-    steps: list[list[int]]  # For each site, its gates.
-    critical_path_s: float
-    program: Program
-
-
-def true_s(case: Case, modelled_s: float) -> float:
-    return modelled_s * (modelled_s / 1e-3) ** case.error
-
-
-def trace(case: Case) -> Trace:
-    """Scrambling gates grow a bond as far as they can, their inverses undo that, and weak ones do nothing."""
-    count, cap = case.qubits, CAPS.get(case.circuit, 64)
-    bonds, before = [1] * (count + 1), [[] for _ in range(count)]
-    depths, paths_s = [0] * count, [0.0] * count
-    gates, steps = [], [[] for _ in range(count)]
-    for name, at in workloads.POOLED[case.circuit](count, case.layers, random.Random(case.seed)):
-        left, old, right = bonds[at : at + 3]
-        if name[0] == "s":
-            before[at].append(old)
-            bonds[at + 1] = min(cap, 2 * left, 2 * right, 4 * old)
-        elif name[0] == "i":
-            bonds[at + 1] = before[at].pop()
-        layer, cost_s = max(depths[at : at + 2]), gate_cost_s(left, right)
-        depths[at] = depths[at + 1] = layer + 1
-        paths_s[at] = paths_s[at + 1] = max(paths_s[at : at + 2]) + true_s(case, cost_s)
-        steps[at].append(len(gates))
-        steps[at + 1].append(len(gates))
-        gates.append((layer, at, bonds[at + 1], cost_s))
-    layers, where = np.array([gate[:2] for gate in gates]).T
-    write_program(file := io.BytesIO(), count, layers, where, np.zeros_like(layers), np.eye(4)[None])
-    return Trace(gates, steps, max(paths_s), Program(file))
+CASES = {
+    "lab-96x8": Case("lab", 70, 1024, 96, 8, spread=0.25),
+    "jump-96x8": Case("jump", 54, 1024, 96, 8),
+    "hopping-96x8": Case("lab", 44, 1024, 96, 8, fill=0.22, growth=1.55),
+    "echo-96x8": Case("lab", 160, 1024, 96, 8, fill=0.22, first_bond=1024, spread=0.25, drained_at_s=15),
+    "hotspot-96": Case("hotspot", 400, 256, 96, 1),
+    "hotspot-32": Case("hotspot", 400, 256, 32, 1),
+    "windows-32": Case("windows", 400, 256, 32, 1),
+    "regions-32": Case("regions", 400, 256, 32, 1),
+    "front-32": Case("front", 500, 128, 32, 1, fill=0.25),
+    "lab-32": Case("lab", 400, 64, 32, 1),
+    "idle-32": Case("idle", 1200, 64, 32, 1),
+    "staircase-32": Case("staircase", 400, 64, 32, 1),
+}
 
 
-class Reactive:
-    """The rivals. Both balance the present cost of one layer, and know nothing of the gates ahead."""
+@dataclass(frozen=True)
+class Tensor:
+    """What the protocol asks of a tensor."""
 
-    def __init__(self, policy: str, site_count: int) -> None:
-        self.policy, self.site_count, self.moved_s = policy, site_count, 0.0
-        self.cuts: list[int] = []
-
-    def propose(self, now_s: float, chain: Chain, workers: list[Worker], _: Layout | None) -> Move | None:
-        costs_s = gate_cost_s(chain.bonds[:-2], chain.bonds[2:])
-        total_s = np.concatenate([[0], np.cumsum(costs_s), [costs_s.sum()]])
-        speeds = np.array([(worker.modelled_s + 0.01) / (worker.busy_s + 0.01) for worker in workers])
-        if not self.cuts:
-            cuts = [self.site_count * k // len(workers) for k in range(len(workers) + 1)]
-        elif self.policy == "diffusion":
-            cuts = self.diffuse(total_s, speeds)
-        else:
-            cuts = self.pack(total_s, speeds)
-            old_s, new_s = ((np.diff(total_s[at]) / speeds).max() for at in (self.cuts, cuts))
-            if now_s < self.moved_s + 0.3 or old_s < 1.15 * new_s:
-                return None
-        if cuts == self.cuts:
-            return None
-        self.cuts, self.moved_s = cuts, now_s
-        ranges = map(Range, (worker.name for worker in workers), cuts, cuts[1:])
-        return Move(Layout(tuple(part for part in ranges if part.start < part.stop)), self.policy)
-
-    def diffuse(self, total_s: np.ndarray, speeds: np.ndarray) -> list[int]:
-        """Each pair of neighbours evens out its load, if that gains them 3%."""
-        cuts = self.cuts.copy()
-        for k in [*range(1, len(speeds), 2), *range(2, len(speeds), 2)]:
-            start, stop = cuts[k - 1], cuts[k + 1]
-            inner_s = total_s[start + 1 : stop]
-            times_s = np.maximum(
-                (inner_s - total_s[start]) / speeds[k - 1], (total_s[stop] - inner_s) / speeds[k]
-            )
-            if times_s.min() < 0.97 * times_s[cuts[k] - start - 1]:
-                cuts[k] = start + 1 + int(times_s.argmin())
-        return cuts
-
-    def pack(self, total_s: np.ndarray, speeds: np.ndarray) -> list[int]:
-        """The textbook's answer: the least bottleneck, with each node filled up to it in turn."""
-
-        def fill(limit_s: float) -> list[int]:
-            cuts = [0]
-            for speed in speeds:
-                cuts.append(int(np.searchsorted(total_s, total_s[cuts[-1]] + limit_s * speed, "right")) - 1)
-            return cuts
-
-        low_s, high_s = 0.0, 2 * total_s[-1] / speeds.max()
-        for _ in range(18):
-            middle_s = (low_s + high_s) / 2
-            low_s, high_s = (low_s, middle_s) if fill(middle_s)[-1] == self.site_count else (middle_s, high_s)
-        return fill(high_s)
+    shape: tuple[int, int, int]
+    fill: float
+    nbytes: float
+    data: SimpleNamespace
 
 
-@dataclass
-class Node:
-    speed: float
-    ready: list[tuple[int, int, int]] = field(default_factory=list)  # Layer, distance to a cut, gate.
-    held: set[int] = field(default_factory=set)
-    sites: range = range(0)
-    parked: list[int] = field(default_factory=list)
-    busy: bool = False
-    debt_s: float = 0.0  # CPU time spent on transfers, which delays the next gate.
+@cache
+def tensor_of(left: int, right: int, fill: float) -> Tensor:
+    size_bytes = site_bytes(left, right, fill)
+    return Tensor((left, 2, right), fill, size_bytes, SimpleNamespace(size=size_bytes / 16, itemsize=16))
+
+
+@dataclass(slots=True)
+class Site:
+    index: int
+    tensor: Tensor
+    clock: int = 0
+    cpu_s: float = 0.0
+
+
+class Circuit:
+    """Stands for the program. Scrambling gates grow a bond, inverses undo that, weak ones do nothing."""
+
+    def __init__(self, case: Case) -> None:
+        count, self.case = case.qubits, case
+        bonds, earlier = [1, *[case.first_bond] * (count - 1), 1], [[] for _ in range(count)]
+        self.first_sites = [Site(at, tensor_of(*bonds[at : at + 2], case.fill)) for at in range(count)]
+        self.steps: list[list[tuple[int, int, int]]] = [[] for _ in range(count)]  # Layer, bond, new size.
+        depths, places = [0] * count, []
+        gates = workloads.POOLED.get(case.workload, workloads.lab)(
+            count, case.layers, random.Random(case.seed)
+        )
+        for name, at in gates:
+            left, old, right = bonds[at : at + 3]
+            layer = max(depths[at : at + 2])
+            if case.workload == "front":
+                behind_front = 0.45 * layer - abs(at - 0.4 * count)
+                bonds[at + 1] = int(1.2 ** min(max(behind_front, 0), math.log(case.max_bond + 0.5, 1.2)))
+            elif name[0] == "s":
+                earlier[at].append(old)
+                bonds[at + 1] = min(case.max_bond, 2 * left, 2 * right, math.ceil(case.growth * old))
+            elif name[0] == "i":
+                bonds[at + 1] = earlier[at].pop()
+            depths[at] = depths[at + 1] = layer + 1
+            places.append((layer, at))
+            for site in (at, at + 1):
+                self.steps[site].append((layer, at, bonds[at + 1]))
+        layers, where = np.array(places).T
+        write_program(file := io.BytesIO(), count, layers, where, np.zeros_like(layers), np.eye(4)[None])
+        self.program = Program(file)
+        self.site_count, self.depth = count, self.program.depth
+        for site, steps in enumerate(self.steps):
+            steps.append((self.depth, site, 0))
+
+    def next_step(self, site: Site) -> tuple[int, int]:
+        return self.steps[site.index][site.clock][:2]
+
+
+def advance(
+    circuit: Circuit, sites: Sequence[Site], until_layer: int, _: Truncation, budget_s: float, __: int
+) -> list[Site]:
+    """Stands for `mps.gate.advance`: the lowest layers first, until the budget is spent."""
+    sites, spent_s, steps, fill = list(sites), 0.0, circuit.steps, circuit.case.fill
+    while not spent_s or spent_s < budget_s:
+        nexts = [steps[site.index][site.clock] for site in sites]
+        ready = [k for k in range(len(sites) - 1) if nexts[k] == nexts[k + 1] and nexts[k][0] < until_layer]
+        if not ready:
+            break
+        lowest = min(nexts[k][0] for k in ready)
+        for k in ready:
+            if nexts[k][0] == lowest and (not spent_s or spent_s < budget_s):
+                left, right, size = sites[k], sites[k + 1], nexts[k][2]
+                cost_s = pair_cost_s(left.tensor, right.tensor)
+                sites[k] = Site(
+                    left.index, tensor_of(left.tensor.shape[0], size, fill), left.clock + 1, left.cpu_s
+                )
+                tensor = tensor_of(size, right.tensor.shape[2], fill)
+                sites[k + 1] = Site(right.index, tensor, right.clock + 1, right.cpu_s + cost_s)
+                spent_s += cost_s
+    return sites
+
+
+@dataclass(slots=True)
+class Running:
+    task: Task
+    result: list[Site]
+    left_s: float  # Of one typical core.
+    began_s: float
+    most_cores: float
+    cores: float = 1.0
+    cpu_s: float = 0.0
+
+    @property
+    def pace(self) -> float:
+        return 1 + HELPER_WORTH * (self.cores - 1)
+
+
+@dataclass(eq=False)
+class Machine:
+    name: str
+    log_speed: float
+    segment: "segment.Segment | None" = None
+    running: list[Running] = field(default_factory=list)
+    updated_s: float = 0.0
+    serial: int = 0  # Of the only finishing event that still counts.
+    debt_s: float = 0.0  # Core time spent on the wire, which delays the next task.
+    idle_since_s: float = 0.0
     wire_free_s: float = 0.0
-    modelled_s: float = 0.0
-    busy_s: float = 0.0
+    stopwatch: Stopwatch = field(default_factory=Stopwatch)
 
 
 class Cluster:
     def __init__(self, case: Case) -> None:
-        self.case, self.trace, self.rng = case, trace(case), random.Random(case.seed)
-        speeds = np.array([self.rng.uniform(1, case.spread) for _ in range(case.nodes)])
-        self.nodes = [Node(speed) for speed in (speeds / speeds.mean()).tolist()]
-        self.nodes[case.nodes // 3].speed /= case.slow
-        program = self.trace.program
-        truncation = Truncation(CAPS.get(case.circuit, 64))
-        self.policy: Balancer | Reactive = (
-            Balancer(program, truncation, case.policy == "forecast")
-            if case.policy in ("forecast", "fixed")
-            else Reactive(case.policy, case.qubits)
-        )
-        self.clocks, self.bonds = [0] * case.qubits, [1] * (case.qubits + 1)
-        self.layers = [
-            self.trace.gates[steps[0]][0] if steps else program.depth for steps in self.trace.steps
-        ]
-        self.horizon, self.gates_left = case.lead, len(self.trace.gates)
+        self.case, self.circuit, self.rng = case, Circuit(case), random.Random(case.seed)
+        self.speed_rng = random.Random(case.seed)
+        names = [f"n{k}" for k in range(case.nodes)]
+        self.machines = {name: Machine(name, self.speed_rng.gauss(0, case.spread)) for name in names}
+        self.balancer = Balancer(self.circuit.program, Truncation(case.max_bond), case.balance)
+        self.progress = Progress(case.qubits, 0, (), 0.0)
+        self.progress.fills[:] = case.fill
+        self.layers = [steps[0][0] for steps in self.circuit.steps]
+        self.bonds = [site.tensor.shape[0] for site in self.circuit.first_sites] + [1]
+        self.site_cpu_s = [0.0] * case.qubits
         self.events: list[tuple[float, int, Callable[..., None], tuple[object, ...]]] = []
         self.now_s, self.order = 0.0, itertools.count()
+        self.unfinished = sum(layer < self.circuit.depth for layer in self.layers)
         self.layout: Layout | None = None
-        self.owners: list[Node] = []
-        self.moves, self.thinking_s = 0, 0.0
+        self.layouts = self.moved_sites = 0
+        self.work_s = self.capacity_s = 0.0
 
-    def run(self) -> tuple[float, int, float]:
-        """The efficiency, the number of moves, and the balancer's real time for one call."""
-        self.adopt(self.policy.propose(0, *self.report(), None).layout)
-        for site in range(self.case.qubits):
-            self.place(self.owners[site], site)
+    def run(self) -> tuple[float, float, int, float]:
         self.coordinate(*self.report())
-        while self.gates_left:
+        self.wander()
+        while self.unfinished:
             self.now_s, _, action, arguments = heapq.heappop(self.events)
             action(*arguments)
-        work_s = sum(true_s(self.case, gate[3]) for gate in self.trace.gates) / sum(
-            node.speed for node in self.nodes
-        )
-        efficiency = max(work_s, self.trace.critical_path_s) / self.now_s
-        return efficiency, self.moves, self.thinking_s * REPORT_S / self.now_s
+        return self.now_s, self.work_s / self.capacity_s, self.layouts, self.moved_sites / self.case.qubits
 
     def after(self, delay_s: float, action: Callable[..., None], *arguments: object) -> None:
         heapq.heappush(self.events, (self.now_s + delay_s, next(self.order), action, arguments))
 
-    def report(self) -> tuple[Chain, list[Worker]]:
-        workers = [Worker(f"n{k}", "m", 1, 2**32, n.modelled_s, n.busy_s) for k, n in enumerate(self.nodes)]
-        return Chain(np.array(self.layers), np.array(self.bonds), self.horizon), workers
+    def wander(self, step_s: float = 0.05) -> None:
+        keep = math.exp(-step_s / self.case.drift_s)
+        for machine in self.machines.values():
+            push = self.speed_rng.gauss(0, self.case.spread * math.sqrt(1 - keep**2))
+            machine.log_speed = keep * machine.log_speed + push
+            self.capacity_s += step_s * self.case.threads * math.exp(machine.log_speed)
+        self.after(step_s, self.wander)
 
-    def coordinate(self, chain: Chain, workers: list[Worker]) -> None:
-        """Act on reports that are one period old."""
-        self.after(REPORT_S, self.coordinate, *self.report())
-        wanted = int(chain.layers.min()) + self.case.lead
-        if wanted - self.horizon >= self.case.lead // 8:
-            self.horizon = wanted
-        began_s = time.thread_time()
-        move = self.policy.propose(
-            self.now_s, Chain(chain.layers, chain.bonds, self.horizon), workers, self.layout
-        )
-        self.thinking_s += time.thread_time() - began_s
-        if move:
-            self.moves += 1
+    def report(self) -> tuple[list[int], list[int], list[Worker]]:
+        case = self.case
+        workers = [
+            Worker(name, name, case.threads, case.threads * 2**32, machine.stopwatch.timings)
+            for name, machine in self.machines.items()
+        ]
+        if self.now_s >= case.drained_at_s:
+            del workers[case.nodes // 2]
+        return self.layers.copy(), self.bonds.copy(), workers
+
+    def coordinate(self, layers: list[int], bonds: list[int], workers: list[Worker]) -> None:
+        """A tick of the leader, on reports that are half a period old."""
+        self.after(TICK_S - SHORTEST_REPORT_S / 2, self.listen)
+        progress = self.progress
+        progress.layers[:], progress.bonds[:] = layers, bonds
+        progress.absorb({}, self.now_s)
+        horizon = progress.horizon
+        progress.advance_horizon(None, [self.circuit.depth], self.case.nodes, 512)
+        if move := self.balancer.propose(self.now_s, progress.chain(), workers, self.layout):
+            self.count(move.layout)
             self.after(COMMIT_S, self.adopt, move.layout)
-        for node in self.nodes:
-            parked, node.parked = node.parked, []
-            for site in parked:
-                self.place(node, site)
-            self.work(node)
+        if progress.horizon > horizon:
+            self.after(COMMIT_S, self.raise_horizon, progress.horizon)
+
+    def listen(self) -> None:
+        self.after(SHORTEST_REPORT_S / 2, self.coordinate, *self.report())
+
+    def count(self, layout: Layout) -> None:
+        if old := self.layout:
+            self.moved_sites += sum(old.owner(site) != layout.owner(site) for site in range(self.case.qubits))
+        self.layout, self.layouts = layout, self.layouts + 1
 
     def adopt(self, layout: Layout) -> None:
-        self.layout = layout
-        self.owners = [self.nodes[int(name[1:])] for name, sites in layout.by_node.items() for _ in sites]
-        for k, node in enumerate(self.nodes):
-            node.sites = layout.by_node.get(f"n{k}", range(0))
-            held, node.held, node.ready, node.parked = node.held, set(), [], []
-            for site in sorted(held, key=self.layers.__getitem__):
-                self.place(node, site)
-            self.work(node)
+        plan = Plan(1, 1, 0, 0, 0, 1, layout, {})
+        for machine in self.machines.values():
+            if machine.segment:
+                machine.segment.adopt(plan)
+                self.work(machine)
+            else:
+                self.load(machine, plan)
 
-    def place(self, node: Node, site: int) -> None:
-        steps, clock = self.trace.steps[site], self.clocks[site]
-        if clock == len(steps):
+    def load(self, machine: Machine, plan: Plan) -> None:
+        host = Host(Clock(), print, lambda: None, print)
+        reader = SimpleNamespace(layers=[])
+
+        def send(peer: str, parcel: Traveller) -> None:
+            self.send(machine, self.machines[peer], parcel)
+
+        machine.segment = segment.Segment(
+            "run", machine.name, self.circuit, reader, Truncation(1), plan, host, send, print
+        )
+        for index in plan.layout.by_node.get(machine.name, ()):
+            machine.segment.receive(Traveller(self.circuit.first_sites[index]))
+
+    def raise_horizon(self, horizon: int) -> None:
+        for machine in self.machines.values():
+            machine.segment.raise_horizon(horizon)
+            self.work(machine)
+
+    def send(self, sender: Machine, receiver: Machine, parcel: Traveller) -> None:
+        size_mib = parcel.site.tensor.nbytes / MIB
+        cpu_s = PARCEL_CPU_S + CPU_S_PER_MIB * size_mib
+        sender.debt_s += cpu_s
+        sender.wire_free_s = max(sender.wire_free_s, self.now_s) + PARCEL_CPU_S + WIRE_S_PER_MIB * size_mib
+        self.after(sender.wire_free_s - self.now_s + LATENCY_S, self.arrive, receiver, parcel, cpu_s)
+
+    def arrive(self, machine: Machine, parcel: Traveller, cpu_s: float) -> None:
+        machine.debt_s += cpu_s
+        machine.segment.receive(parcel)
+        self.work(machine)
+
+    def work(self, machine: Machine) -> None:
+        """Start what can start, share out the cores, and foresee the next task's end."""
+        threads, running = self.case.threads, machine.running
+        if len(running) == threads:
             return
-        gate = steps[clock]
-        layer, bond, _, _ = self.trace.gates[gate]
-        if self.owners[bond] is not node:
-            size_mib = 32 * self.bonds[site] * self.bonds[site + 1] / MIB
-            cpu_s = 1.5e-4 + 2e-3 * size_mib
-            node.debt_s += cpu_s
-            node.wire_free_s = max(node.wire_free_s, self.now_s + cpu_s) + 4e-3 * size_mib
-            self.after(
-                node.wire_free_s - self.now_s + 1e-3 + cpu_s, self.arrive, self.owners[bond], site, cpu_s
+        self.catch_up(machine)
+        if machine.idle_since_s < self.now_s:  # A core that had nothing to do has paid.
+            machine.debt_s = max(0.0, machine.debt_s - (self.now_s - machine.idle_since_s))
+        while len(running) < threads and (task := machine.segment.next_task(threads)):
+            result = task.work(None)
+            cost_s = sum(site.cpu_s - self.site_cpu_s[site.index] for site in result)
+            self.work_s += cost_s
+            left_s = cost_s * self.rng.uniform(0.9, 1.1) + TASK_S + machine.debt_s
+            machine.debt_s = 0.0
+            running.append(
+                Running(task, result, left_s, self.now_s, max(1, (task.cost_s / LEAST_SHARED_S) ** 0.5))
             )
+        spare = threads - len(running)
+        machine.idle_since_s = self.now_s if spare else math.inf
+        for k, each in enumerate(sorted(running, key=lambda each: each.most_cores)):
+            each.cores = min(each.most_cores, 1 + spare / (len(running) - k))
+            spare -= each.cores - 1
+        machine.serial += 1
+        if running:
+            first = min(running, key=lambda each: each.left_s / each.pace)
+            wait_s = max(0.0, first.left_s) / first.pace / math.exp(machine.log_speed)
+            self.after(wait_s, self.finish, machine, machine.serial, first)
+
+    def catch_up(self, machine: Machine) -> None:
+        elapsed_s, machine.updated_s = self.now_s - machine.updated_s, self.now_s
+        for each in machine.running:
+            each.left_s -= elapsed_s * each.pace * math.exp(machine.log_speed)
+            each.cpu_s += elapsed_s * (each.pace + each.cores) / 2  # Half of what helping wastes is spinning.
+
+    def finish(self, machine: Machine, serial: int, ended: Running) -> None:
+        if serial != machine.serial:
             return
-        node.held.add(site)
-        other = 2 * bond + 1 - site
-        if other in node.held and self.trace.steps[other][self.clocks[other]] == gate:
-            rank = layer
-            if self.case.order == "clock":
-                rank = max(clock, self.clocks[other])
-            elif self.case.order == "left":
-                rank = min(clock - len(steps), self.clocks[other] - len(self.trace.steps[other]))
-            if layer >= self.horizon:
-                node.parked.append(site)
-                return
-            heapq.heappush(node.ready, (rank, min(bond - node.sites.start, node.sites.stop - 1 - bond), gate))
-
-    def arrive(self, node: Node, site: int, cpu_s: float) -> None:
-        if node.busy:
-            node.debt_s += cpu_s
-        self.place(node, site)
-        self.work(node)
-
-    def work(self, node: Node) -> None:
-        if node.busy or not node.ready:
-            node.debt_s *= node.busy
-            return
-        gate = heapq.heappop(node.ready)[2]
-        _, bond, _, cost_s = self.trace.gates[gate]
-        node.held -= {bond, bond + 1}
-        took_s = true_s(self.case, cost_s) / node.speed * self.rng.uniform(0.9, 1.1)
-        self.after(took_s + node.debt_s, self.finish, node, gate, took_s)
-        node.busy, node.debt_s = True, 0.0
-
-    def finish(self, node: Node, gate: int, took_s: float) -> None:
-        _, bond, self.bonds[self.trace.gates[gate][1] + 1], cost_s = self.trace.gates[gate]
-        node.busy, node.modelled_s, node.busy_s = False, node.modelled_s + cost_s, node.busy_s + took_s
-        self.gates_left -= 1
-        for site in (bond, bond + 1):
-            steps = self.trace.steps[site]
-            clock = self.clocks[site] = self.clocks[site] + 1
-            self.layers[site] = (
-                self.trace.gates[steps[clock]][0] if clock < len(steps) else self.trace.program.depth
-            )
-        self.place(node, bond)
-        self.place(node, bond + 1)
-        self.work(node)
+        self.catch_up(machine)
+        machine.running.remove(ended)
+        before_s = machine.segment.modelled_s
+        for site in ended.result:
+            layer = self.circuit.next_step(site)[0]
+            self.unfinished -= self.layers[site.index] < layer == self.circuit.depth
+            self.layers[site.index], self.bonds[site.index] = layer, site.tensor.shape[0]
+            self.site_cpu_s[site.index] = site.cpu_s
+        ended.task.done(ended.result)
+        modelled_s = machine.segment.modelled_s - before_s
+        machine.stopwatch.add(ended.task.cost_s, modelled_s, self.now_s - ended.began_s, ended.cpu_s)
+        self.work(machine)
 
 
-def simulate(case: Case) -> tuple[float, int, float]:
+def simulate(case: Case) -> tuple[float, float, int, float]:
+    segment.advance = advance
     return Cluster(case).run()
 
 
 def main() -> None:
-    def each(kind: type) -> Callable[[str], list]:
-        return lambda text: [kind(word) for word in text.split(",")]
-
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--circuits", type=each(str), default=list(workloads.POOLED))
-    parser.add_argument("--nodes", type=each(int), default=[32, 96])
-    parser.add_argument("--policies", type=each(str), default=["forecast"])
-    parser.add_argument("--leads", type=each(int), default=[384])
-    parser.add_argument("--qubits", type=int, default=1500)
-    parser.add_argument("--layers", type=int, default=400)
-    parser.add_argument("--seeds", type=each(int), default=[0, 1, 2])
-    parser.add_argument("--spread", type=float, default=1.5, help="the fastest node over the slowest")
-    parser.add_argument("--slow", type=float, default=1.0, help="make one node this many times slower")
-    parser.add_argument("--error", type=float, default=0.0, help="power by which the cost model is wrong")
-    parser.add_argument("--order", choices=["left", "clock", "layer"], default="clock")
+    parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
+    parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1])
+    parser.add_argument("--fixed", action="store_true", help="even cuts that never move")
+    parser.add_argument("--spread", type=float, help="of the machines' speeds; 0 makes them equal")
     parser.add_argument("--jobs", type=int, default=4)
     args = parser.parse_args()
-    rows = list(itertools.product(args.circuits, args.nodes, args.policies, args.leads))
-    cases = [
-        Case(
-            circuit,
-            args.qubits,
-            args.layers,
-            nodes,
-            policy,
-            lead,
-            seed,
-            args.spread,
-            args.order,
-            args.slow,
-            args.error,
-        )
-        for circuit, nodes, policy, lead in rows
-        for seed in args.seeds
-    ]
-    print("circuit    nodes  policy      lead  efficiency  moves  ms a call")
+    changes = {"balance": not args.fixed} | ({} if args.spread is None else {"spread": args.spread})
+    cases = [replace(CASES[name], seed=seed, **changes) for name in args.cases for seed in args.seeds]
+    print("case           seconds  used  layouts  moved  each seed's seconds")
     with ProcessPoolExecutor(args.jobs) as pool:
         results = pool.map(simulate, cases)
-        for circuit, nodes, policy, lead in rows:
-            efficiencies, moves, call_s = zip(*itertools.islice(results, len(args.seeds)), strict=True)
-            print(
-                f"{circuit:10} {nodes:5}  {policy:10} {lead:5}  {statistics.mean(efficiencies):10.1%}"
-                f"  {statistics.mean(moves):5.0f}  {1e3 * statistics.mean(call_s):9.2f}  ",
-                *(f"{efficiency:.0%}" for efficiency in efficiencies),
-                flush=True,
-            )
+        for name in args.cases:
+            columns = list(zip(*itertools.islice(results, len(args.seeds)), strict=True))
+            time_s, used, layouts, moved = map(statistics.mean, columns)
+            each = " ".join(f"{time_s:.2f}" for time_s in columns[0])
+            print(f"{name:14} {time_s:7.2f}  {used:4.0%}  {layouts:7.0f}  {moved:5.1f}  {each}", flush=True)
 
 
 if __name__ == "__main__":

@@ -28,6 +28,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [threads-or-nodes.md](threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |
 | [pool.md](pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [balancing.md](balancing.md) | The cuts follow a forecast |
+| [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
 | [small-runs.md](small-runs.md) | Small runs stay in the caller's process |
 

@@ -1,5 +1,7 @@
 # The cuts follow a forecast, not the cost of the last layer
 
+This is the study for release 0.1, with the model and the rivals of 5b088a6. [measured-balancing.md](measured-balancing.md) goes on from it.
+
 ## The problem
 When bonds in one region double, its gates cost seven times as much, and every other node soon waits for it. Moving
 a site is cheap, less than one of its gates, so the question is only where the cuts should be. The prototype
@@ -30,7 +32,7 @@ Efficiency on 32 / 96 nodes, running up to 384 layers ahead:
 | staircase | 32 / 26 | 26 / 16 | 42 / 34 | **78 / 46** |
 
 Diffusion needs hundreds of moves to bring nodes from the far end of the chain, and by then the hot spot has gone.
-Both reactive policies pay for bonds that have no gates to run. All four stay in the model, to be run again.
+Both reactive policies pay for bonds that have no gates to run.
 
 ## On real processes
 `benchmarks/balance.py` on 32 virtual cores of an AMD EPYC, 1,500 qubits, checkpoints and encryption on, one run each:

@@ -9,6 +9,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.protocol.balancer import Balancer, Chain, Worker
 from bondchain.protocol.layout import Layout, Range
+from bondchain.protocol.speeds import Stopwatch
 
 
 def brickwork(site_count: int, depth: int, active: slice = slice(None)) -> Program:
@@ -39,16 +40,16 @@ class Driver:
         self.balancer, self.workers = Balancer(program, Truncation(256), balance), workers
         self.now_s, self.reasons = 0.0, []
         self.layout: Layout | None = None
+        self.stopwatches = [Stopwatch() for _ in workers]
 
     def run(self, state: Chain, for_s: float = 2, speeds: Sequence[float] = (), noise: float = 0) -> dict:
         rng = np.random.default_rng(0)
         for _ in range(round(for_s / 0.05)):
             self.now_s += 0.05
             for k, speed in enumerate(speeds):
-                worker, done_s = self.workers[k], 0.05 * speed * (1 + noise * rng.normal())
-                self.workers[k] = replace(
-                    worker, modelled_s=worker.modelled_s + done_s, busy_s=worker.busy_s + 0.05
-                )
+                done_s = 0.05 * speed * (1 + noise * rng.normal())
+                self.stopwatches[k].add(1e-3, done_s, 0.05, 0.05)
+                self.workers[k] = replace(self.workers[k], timings=self.stopwatches[k].timings)
             if move := self.balancer.propose(self.now_s, state, self.workers, self.layout):
                 self.layout = move.layout
                 self.reasons.append(move.reason)
@@ -113,7 +114,7 @@ def test_nodes_join_and_leave(balance: bool) -> None:
     driver.workers = crew(5)
     assert len(driver.run(state)) == 5
     del driver.workers[2]
-    assert list(driver.run(state, for_s=0.05)) == ["n0", "n1", "n3", "n4"]
+    assert sorted(driver.run(state, for_s=0.05)) == ["n0", "n1", "n3", "n4"]
     assert driver.reasons[-1] == "moving off n2"
 
 
@@ -164,3 +165,51 @@ def test_the_last_reading_is_neither_gathered_nor_moved(layers_left: int) -> Non
     del driver.workers[3]
     sizes = driver.run(ending, for_s=20)
     assert len(sizes) == 7 and max(sizes.values()) < 60 and len(driver.reasons) == 2
+
+
+def moved_sites(old: Layout, new: Layout) -> int:
+    return sum(old.owner(site) != new.owner(site) for site in range(old.ranges[-1].stop))
+
+
+def test_a_hot_spot_gets_a_machine_for_each_gate_that_threads_can_shorten() -> None:
+    driver = Driver(brickwork(1500, 400), crew(96, threads=8, memory_bytes=2**35))
+    state = chain(1500, 64)
+    state.bonds[100:140] = 1024
+    driver.run(state)
+    assert len({driver.layout.owner(site) for site in range(100, 140)}) >= 38
+
+
+def test_a_new_hot_spot_does_not_push_every_node_along() -> None:
+    driver = Driver(brickwork(1500, 400), crew(32))
+    driver.run(chain(1500, 64))
+    before = driver.layout
+    driver.run(chain(1500, 64, hot=slice(1480, 1492)))
+    assert len({driver.layout.owner(site) for site in range(1480, 1492)}) >= 4
+    assert moved_sites(before, driver.layout) < 700
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_losing_a_node_leaves_most_sites_where_they_were(is_restart: bool) -> None:
+    driver, state = Driver(brickwork(1500, 400), crew(96, threads=8)), chain(1500, 512)
+    driver.run(state)
+    before = driver.layout
+    del driver.workers[40]
+    if is_restart:
+        driver.balancer.previous_layout, driver.layout = before, None
+    assert max(driver.run(state).values()) <= 18
+    assert moved_sites(before, driver.layout) < 280  # Even cuts afresh would move 375.
+
+
+def test_gates_in_single_precision_count_for_less() -> None:
+    state = replace(chain(400, 256), precision_costs=np.repeat([0.5, 1.0], 200))
+    assert Driver(brickwork(400, 400), crew(2)).run(state)["n0"] > 230
+
+
+def test_nodes_wait_where_a_front_is_heading() -> None:
+    driver = Driver(brickwork(1500, 400), crew(16))
+    for edge in range(100, 300, 5):
+        state = chain(1500, 1)
+        state.bonds[50:edge] = 256
+        driver.run(state, for_s=0.05)
+    assert driver.layout.owner(edge) != driver.layout.owner(edge + 100)
+    assert len(driver.layout.by_node[driver.layout.owner(edge)]) < 40

@@ -7,10 +7,15 @@ It is 1 with no symmetry, 0.5 with Z2, and about 0.22 with U(1). For a gate, tak
 
 from typing import TypeVar
 
+import numpy as np
+
 from bondchain.mps.tensor import Array, BlockTensor
 
 GRAM_RESOLUTION = 1e-14  # A lower cutoff can call for a true SVD. See kernel/split.c.
 COST_TERMS_S = (3e-6, 5e-8, 2.2e-9)  # Constant, square and cube. `benchmarks/kernel.py gates` checks them.
+SINGLE_PRECISION_COST = 0.55  # Of the same gate in double precision.
+LEAST_SHARED_S = 4e-3  # Other cores cannot shorten a gate that costs less.
+HELPER_WORTH = 0.72  # What each further core adds to a large gate's speed: eight make it six times as fast.
 
 T = TypeVar("T", float, Array)
 
@@ -28,7 +33,19 @@ def gate_cost_s(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
 
 def pair_cost_s(left: BlockTensor, right: BlockTensor) -> float:
     """The time of a gate on these two tensors."""
-    return gate_cost_s(left.shape[0], right.shape[2], (left.fill + right.fill) / 2)
+    cost_s = gate_cost_s(left.shape[0], right.shape[2], (left.fill + right.fill) / 2)
+    return cost_s * precision_cost(right)
+
+
+def precision_cost(tensor: BlockTensor) -> float:
+    """What a site's next gate costs beside one in double precision, if it goes as the last one did."""
+    return SINGLE_PRECISION_COST if tensor.data.itemsize < 16 else 1.0
+
+
+def speedup(cost_s: Array, threads: float) -> Array:
+    """How many times as fast a gate runs if it has a node of so many threads to itself."""
+    cores = np.clip(np.sqrt(cost_s / LEAST_SHARED_S), 1, threads)
+    return np.asarray(1 + HELPER_WORTH * (cores - 1))
 
 
 def workspace_bytes(left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLUTION) -> int:

@@ -261,6 +261,7 @@ class Conductor:
 
     def _end_attempt(self, draft: Draft, restart_reason: str) -> None:
         self._restart_reason = restart_reason
+        self.balancer.previous_layout = draft.run.plan.layout if draft.run.plan else None
         draft.update(plan=None)
 
     def _start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:

@@ -11,10 +11,13 @@ one after another, so a hot spot can use only so many cores:
           +-------------------------------> bond
 """
 
+from collections import deque
+from collections.abc import Callable
+
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.cost import gate_cost_s, site_bytes
+from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
 
@@ -22,6 +25,10 @@ MIB = 2**20
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.
 SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
+CATCH_UP = 0.02  # A bond's share of the cores grows by this for each layer that it lags,
+MOST_CATCH_UP = 0.3  # but by no more than this.
+FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
+HOT = 0.6  # A bond is hot if it is this share of the largest.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
 
@@ -32,6 +39,7 @@ class Chain(Struct, frozen=True):
     bonds: Array  # site_count + 1 dimensions: site i has bonds[i] on its left.
     horizon: int  # No gate runs at or above this layer for now.
     fills: Array | float = 1.0  # Of each site: see mps/cost.py.
+    precision_costs: Array | float = 1.0  # Likewise.
 
     @property
     def sizes_bytes(self) -> Array:
@@ -48,11 +56,13 @@ class Chain(Struct, frozen=True):
         largest = int(np.argmax(self.bonds[:-1] * self.bonds[1:]))
         typical = fills[largest] if self.bonds.max() > 2 else 1.0
         fills = np.where(bonds[:-1] * bonds[1:] > self.bonds[:-1] * self.bonds[1:], typical, fills)
-        return gate_cost_s(bonds[:-2], bonds[2:], (fills[:-1] + fills[1:]) / 2)
+        precision_costs = np.broadcast_to(self.precision_costs, len(self.layers))
+        double_s = gate_cost_s(bonds[:-2], bonds[2:], (fills[:-1] + fills[1:]) / 2)
+        return np.asarray(double_s * precision_costs[1:])
 
 
 class Forecast(Struct, frozen=True):
-    """Work for the near future. Times are in the seconds of `gate_cost_s`."""
+    """Work for the near future. Times are those of a typical core."""
 
     gates: Array  # For each bond; fractions too.
     work_s: Array  # For each bond.
@@ -62,17 +72,48 @@ class Forecast(Struct, frozen=True):
 
 def transfer_cpu_s(size_bytes: Array) -> Array:
     """What sending a site costs the sender, and again the receiver."""
-    return np.asarray(1.5e-4 + 2e-3 * size_bytes / MIB)
+    return np.asarray(1e-4 + 5e-4 * size_bytes / MIB)
 
 
 def round_trip_s(size_bytes: Array) -> Array:
     """A site's journey over a cut and back. On the low side: a node too many does little harm."""
-    return np.asarray(1e-3 + 8e-3 * size_bytes / MIB)
+    return np.asarray(1e-3 + 3e-3 * size_bytes / MIB)
+
+
+class Fronts:
+    """Expects the edge of a hot region to go on moving as it has.
+
+    Beyond the edge, one node holds hundreds of cheap sites. It would be swamped between two moves.
+    """
+
+    def __init__(self) -> None:
+        self._past: deque[tuple[float, Array]] = deque()  # Times, and the bonds then.
+
+    def expected_bonds(self, now_s: float, chain: Chain) -> Array:
+        past = self._past
+        past.append((now_s, chain.bonds.copy()))
+        while len(past) > 2 and past[1][0] <= now_s - FRONT_AHEAD_S:
+            past.popleft()
+        then_s, old_bonds = past[0]
+        stretch = FRONT_AHEAD_S / max(now_s - then_s, FRONT_AHEAD_S / 2)
+
+        bonds = chain.bonds.copy()
+        is_hot, was_hot = (_is_hot(each, int(bonds.max())) for each in (bonds, old_bonds))
+        edges = np.flatnonzero(np.diff(is_hot & ~was_hot, prepend=False, append=False))
+        for start, stop in edges.reshape(-1, 2).tolist():  # Each stretch that has just become hot.
+            from_left, from_right = was_hot[start - 1 : start].any(), was_hot[stop : stop + 1].any()
+            step = int(stretch * (stop - start))
+            ahead = slice(stop, stop + step) if from_left else slice(max(0, start - step), start)
+            if from_left != from_right:
+                bonds[ahead] = np.maximum(bonds[ahead], chain.bonds[start:stop].mean())
+        return bonds
 
 
 class Forecaster:
-    def __init__(self, program: Program, max_bond: int) -> None:
-        self._depth = program.depth
+    def __init__(self, program: Program, max_bond: int, real_s: Callable[[Array], Array]) -> None:
+        """`real_s` turns the modelled costs of gates into measured ones."""
+        self._depth, self._real_s = program.depth, real_s
+        self._fronts = Fronts()
         # All bonds' counts are laid end to end, so that one interpolation serves the whole chain.
         edges, counts = program.census()
         self._totals = counts[:, -1].astype(float)
@@ -84,13 +125,16 @@ class Forecaster:
         doublings = np.minimum(to_end, 2 * np.pad(self._totals, 1))  # A gate at most quadruples its bond.
         self._largest_bonds = np.minimum(max_bond, 2 ** np.minimum(doublings, 32))
 
-    def forecast(self, chain: Chain, cores: float) -> Forecast:
+    def forecast(self, now_s: float, chain: Chain, cores: float, threads: float) -> Forecast:
+        """For so many typical cores in all, on nodes of so many threads."""
         layers = np.maximum(chain.layers[:-1], chain.layers[1:])
         done = self._gates_below(layers)
-        cost_s, cycle_s = self._gate_times(chain, done)
-
         slowest = int(chain.layers.min())
         lead = max(chain.horizon - slowest, 8)
+        expected = np.minimum(self._fronts.expected_bonds(now_s, chain), self._largest_bonds)
+        bonds = np.maximum(chain.bonds, expected)
+        cost_s, cycle_s = self._gate_times(chain, bonds, done, threads)
+
         aim = np.maximum(layers, min(slowest + lead * (1 + BEYOND), self._depth))
         ahead = self._gates_below(aim) - done
         to_horizon_s = max(float(ahead @ cost_s) / cores, float((ahead * cycle_s).max()), 1e-9)
@@ -98,35 +142,52 @@ class Forecaster:
 
         most = np.minimum(ahead, span_s / cycle_s)
         soon = self._gates_below(layers + LOOKAHEAD * (aim - layers)) - done
+        soon *= _catching_up(layers, soon * cost_s)
         wanted = soon / LOOKAHEAD * (cost_s.max() / cost_s) ** SCOUTING
         share = _water_level(wanted * cost_s, most * cost_s, span_s * cores)
         gates = np.minimum(share * wanted, most)
         left_s = to_horizon_s * max(1.0, (self._depth - slowest) / lead)
         return Forecast(gates, gates * cost_s, span_s, left_s)
 
-    def parallelism(self, chain: Chain) -> tuple[float, float]:
+    def parallelism(self, chain: Chain, threads: float) -> tuple[float, float]:
         """The cores that would be busy if each unfinished bond ran flat out, and the work that is left."""
         done = self._gates_below(np.maximum(chain.layers[:-1], chain.layers[1:]))
-        cost_s, cycle_s = self._gate_times(chain, done)
+        cost_s, cycle_s = self._gate_times(chain, chain.bonds, done, threads)
         left = self._totals - done
         return float((cost_s / cycle_s) @ np.minimum(left, 1)), float(left @ cost_s)
 
-    def _gate_times(self, chain: Chain, done: Array) -> tuple[Array, Array]:
+    def _gate_times(self, chain: Chain, bonds: Array, done: Array, threads: float) -> tuple[Array, Array]:
         """For each bond, the cost of a gate, and the shortest time from one gate to the next."""
-        bonds = chain.bonds.astype(float)
+        bonds = bonds.astype(float)
         started = np.pad(done >= 1, 1)
         if done.sum() < np.count_nonzero(self._totals):  # Little is known, and bonds usually grow fast.
             bonds = np.maximum(bonds, self._largest_bonds)
         elif started.any():  # Bonds that a front has yet to reach will be like those behind it.
             typical = np.minimum(bonds[started].mean(), self._largest_bonds)
             bonds = np.where(started, bonds, np.maximum(bonds, typical))
-        cost_s = chain.gate_costs_s(bonds)
-        beside_s = np.pad(cost_s, 1)
+        cost_s = self._real_s(chain.gate_costs_s(bonds))
+        gate_s = cost_s / speedup(cost_s, threads)
+        beside_s = np.pad(gate_s, 1)
         trip_s = round_trip_s(site_bytes(bonds[:-1], bonds[1:], chain.fills)[1:])
-        return cost_s, cost_s + np.maximum(beside_s[:-2], beside_s[2:]) + trip_s
+        return cost_s, gate_s + np.maximum(beside_s[:-2], beside_s[2:]) + trip_s
 
     def _gates_below(self, layers: Array) -> Array:
         return np.asarray(np.interp(layers + self._layer_bases, self._layers, self._counts))
+
+
+def _is_hot(bonds: Array, largest: int) -> Array:
+    """For each site. Bonds often alternate between two sizes, so the larger of its two counts."""
+    return np.asarray(np.maximum(bonds[:-1], bonds[1:]) > HOT * largest)
+
+
+def _catching_up(layers: Array, work_s: Array) -> Array:
+    """How much more than its due each bond should get, for being behind where most of the work is.
+
+    This is the feedback that makes up for all that the plan gets wrong. It also shares a site's work between
+    two nodes: the one that holds it falls behind, and hands it over.
+    """
+    lag = np.average(layers, weights=work_s + 1e-12) - layers
+    return np.asarray(np.exp(np.clip(CATCH_UP * lag, -MOST_CATCH_UP, MOST_CATCH_UP)))
 
 
 def _water_level(wanted: Array, most: Array, supply: float) -> float:

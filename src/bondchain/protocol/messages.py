@@ -11,6 +11,7 @@ from bondchain.mps.site import Array, Site
 from bondchain.protocol.failures import Death, Failure
 from bondchain.protocol.files import Want
 from bondchain.protocol.ledger import Inputs, Plan, SavedPoint, Shard
+from bondchain.protocol.speeds import Timings
 
 Stamp = tuple[int, int]  # A leader's term and a serial within it. Later orders have greater stamps.
 
@@ -102,6 +103,7 @@ class RunReport(Struct, frozen=True, eq=False):
     discarded: Array  # For the same sites.
     pessimistic_logs: Array  # Their terms in the logarithm of the pessimistic fidelity.
     fills: Array  # The share of each one's entries that its blocks hold: see mps/cost.py.
+    precision_costs: Array  # Likewise: 1, or less for a site in single precision.
     finished_tasks: int
     busy: bool
     empty: bool  # Nothing of the run is here that is not also safe elsewhere.
@@ -123,8 +125,8 @@ class Report(Struct, frozen=True, eq=False, tag=True):
     echo: Stamp  # Of the newest orders that the node has had.
     runs: tuple[RunReport, ...]
     inventory: Inventory | None
-    modelled_s: float
-    busy_s: float
+    timings: Timings
+    busy_s: float  # The core time of all its gates.
     stuck: bool
     disk_errors: int
     disk_error: str

@@ -29,6 +29,7 @@ from bondchain.protocol.messages import (
     Stamp,
 )
 from bondchain.protocol.part import Part
+from bondchain.protocol.speeds import Stopwatch
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
@@ -64,7 +65,7 @@ class Node:
         self._running: dict[Job, _Running] = {}
         self._owners: dict[Job, Part] = {}
         self._turn = 0
-        self._modelled_s = self._busy_s = 0.0
+        self._stopwatch = Stopwatch()
         self._task_cpu_s = self._computed_at_s = 0.0
         self._disk_errors, self._disk_error = 0, ""
         self._report_serial, self._has_news = 0, False
@@ -126,11 +127,11 @@ class Node:
         elif job.spot and isinstance(done.result, Exception):
             self._job_failed(part, done, running)
         elif segment := part.segment:
-            before_s = segment.modelled_s
+            before_s, cpu_before_s = segment.modelled_s, segment.cpu_s
             self._guarded(part, done.deliver)
-            if segment.modelled_s > before_s:
-                self._modelled_s += segment.modelled_s - before_s
-                self._busy_s += done.took_s
+            if isinstance(job, Task) and segment.modelled_s > before_s:
+                cpu_s = min(segment.cpu_s - cpu_before_s, done.took_s * self.identity.threads)
+                self._stopwatch.add(job.cost_s, segment.modelled_s - before_s, done.took_s, cpu_s)
         elif job.label == "load":
             self._guarded(part, done.deliver)
             self._open_early()
@@ -273,8 +274,8 @@ class Node:
             self._stamp,
             tuple(part.report() for part in self.parts.values()),
             self._keeper.inventory() if self._keeper else None,
-            self._modelled_s,
-            self._busy_s,
+            self._stopwatch.timings,
+            self._stopwatch.busy_s,
             bool(self._stuck()),
             self._disk_errors,
             self._disk_error,

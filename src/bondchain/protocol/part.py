@@ -5,6 +5,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader, Request
@@ -133,6 +134,7 @@ class Part:
             discarded=np.array([traveller.site.discarded for traveller in travellers]),
             pessimistic_logs=np.array([pessimistic_log_of(traveller.site) for traveller in travellers]),
             fills=np.array([traveller.site.tensor.fill for traveller in travellers]),
+            precision_costs=np.array([precision_cost(traveller.site.tensor) for traveller in travellers]),
             finished_tasks=segment.finished_tasks if segment else 0,
             busy=segment is not None and segment.running_tasks + segment.ready_count > 0,
             empty=segment is not None and segment.empty and all(link.settled for link in links.values()),

@@ -6,7 +6,7 @@ Cuts are given as node_count + 1 positions from 0 to site_count; a node between 
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -79,25 +79,36 @@ class Partitioner:
         return stop
 
     def _spread(self, limit: float) -> list[int] | None:
-        """The probe leaves all the slack to the last nodes. Share it out, keeping within the limit.
+        """The probe leaves all the slack to the last nodes. Share it out, keeping within the limit."""
+        work, totals = self._work.tolist(), np.cumsum(self._speeds).tolist()
 
-        Going backwards, each node takes its fair part of what is left, or more if the probe shows that the
-        nodes before it could not manage the rest.
+        def fair_start(node: int, stop: int) -> int:
+            fair = work[stop] * (1 - self._nodes[node][0] / totals[node])
+            start = bisect_left(work, fair, 1, stop + 1) if stop else 0
+            return start - (start > 0 and fair - work[start - 1] < work[start] - fair)
+
+        return self._within(limit, fair_start)
+
+    def nearest(self, limit: float, wanted: Sequence[int]) -> list[int] | None:
+        """Cuts that keep every node within the limit, and leave the wanted ones only where they must."""
+        return self._within(limit, lambda node, _: wanted[node])
+
+    def _within(self, limit: float, wanted_start: Callable[[int, int], int]) -> list[int] | None:
+        """Going backwards, each node starts where it would like to, given where it stops.
+
+        It starts later if that is too much for it, and earlier if the probe shows that the nodes before it
+        could not manage the rest.
         """
         furthest = self._probe(limit)
-        assert furthest
-        work, totals = self._work.tolist(), np.cumsum(self._speeds).tolist()
+        if furthest is None:
+            return None
         cuts = furthest.copy()
         for node in range(len(self._nodes) - 1, 0, -1):
             stop, (speed, room) = cuts[node + 1], self._nodes[node]
-            fair = work[stop] * (1 - speed / totals[node])
-            start = bisect_left(work, fair, 1, stop + 1) if stop else 0
-            start -= start > 0 and fair - work[start - 1] < work[start] - fair
-            start = max(start, bisect_left(self._size_list, self._size_list[stop] - room))
-            while (
-                start < min(stop, furthest[node]) and self._stops[stop] - self._starts[start] > limit * speed
-            ):
+            latest = min(stop, furthest[node])
+            start = max(wanted_start(node, stop), bisect_left(self._size_list, self._size_list[stop] - room))
+            while start < latest and self._stops[stop] - self._starts[start] > limit * speed:
                 start += 1
-            cuts[node] = min(start, stop, furthest[node])
+            cuts[node] = min(start, latest)
         fits = self.times(cuts).max() <= limit * (1 + TOLERANCE) and self.fullness(cuts) <= 1
         return cuts if fits else furthest

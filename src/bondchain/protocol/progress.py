@@ -33,6 +33,7 @@ class Progress:
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.bonds = np.ones(site_count + 1, np.int64)
         self.fills = np.ones(site_count)
+        self.precision_costs = np.ones(site_count)
         self.discarded = np.zeros(site_count)
         self._pessimistic_logs = np.zeros(site_count)
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
@@ -69,7 +70,7 @@ class Progress:
         return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills).sum())
 
     def chain(self) -> Chain:
-        return Chain(self.layers, self.bonds, self.horizon, self.fills)
+        return Chain(self.layers, self.bonds, self.horizon, self.fills, self.precision_costs)
 
     def absorb(self, reports: dict[str, RunReport], now_s: float) -> None:
         """A site is in two reports if it moved between them; the higher clock is the later one."""
@@ -83,6 +84,7 @@ class Progress:
             sites, *columns = rows[order].T
             self.clocks[sites], self.reached[sites], self.layers[sites], self.bonds[sites] = columns
             self.fills[sites] = np.concatenate([report.fills for report in fresh])[order]
+            self.precision_costs[sites] = np.concatenate([each.precision_costs for each in fresh])[order]
             self.discarded[sites] = np.concatenate([report.discarded for report in fresh])[order]
             self._pessimistic_logs[sites] = np.concatenate([each.pessimistic_logs for each in fresh])[order]
             self.horizon = max(self.horizon, *(report.horizon for report in fresh))

@@ -35,7 +35,7 @@ class KnownNode:
 
     def as_worker(self) -> Worker:
         who, report = self.identity, self.report
-        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.modelled_s, report.busy_s)
+        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings)
 
 
 @dataclass(slots=True)

@@ -20,7 +20,8 @@ from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 
-from bondchain.protocol.balancer import STATE_SHARE, Worker
+from bondchain.protocol.options import STATE_SHARE
+from bondchain.protocol.speeds import Worker
 
 SEAT_THREADS = 0.5  # A small run spends much of its life starting and saving, so two keep one thread busy.
 OVERBOOKING = 2.0  # How far seats may exceed the threads before a run is suspended.

@@ -56,6 +56,7 @@ class Segment:
         self.points = Points(run, host)
         self.finished_tasks = self.running_tasks = 0
         self.modelled_s = 0.0  # What the finished gates should have cost.
+        self.cpu_s = 0.0  # What they did cost, on all the cores that helped.
         self.reading_done = 0.0  # The share of the last reading that was done here.
         self._resting: dict[int, Traveller] = {}
         self._in_tasks: dict[int, Traveller] = {}
@@ -318,6 +319,7 @@ class Segment:
             self.modelled_s += _cost_of_advance_s(sites, advanced)
             for traveller, site in zip(block, advanced, strict=True):
                 del self._in_tasks[site.index]
+                self.cpu_s += max(0.0, site.cpu_s - traveller.site.cpu_s)
                 traveller.site = site
                 self._place(traveller)
 

@@ -11,10 +11,10 @@ from collections.abc import Callable
 from itertools import islice
 
 from bondchain.mps.cost import gate_cost_s
-from bondchain.protocol.balancer import BUSY_ENOUGH, LEAST_WORK_S
 from bondchain.protocol.conductor import most_state_bytes
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
+from bondchain.protocol.options import BUSY_ENOUGH, LEAST_WORK_S
 from bondchain.protocol.scheduler import Claim, Isolation, queue_order
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
