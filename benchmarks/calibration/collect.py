@@ -12,7 +12,7 @@ from qiskit import QuantumCircuit
 from benchmarks.calibration.exact import ORACLES, add_gates
 from benchmarks.calibration.families import Family, Steps
 from bondchain.api.execution import Execution
-from bondchain.api.job import Job, rungs
+from bondchain.api.job import Job
 from bondchain.api.progress import Display
 from bondchain.mps.gate import Truncation
 from bondchain.mps.request import Request, observable_name, parse_observable, parse_table
@@ -72,8 +72,9 @@ def collect(name: str, family: Family, seed: int, path: Path) -> None:
     for gates in stretches:
         add_gates(circuit, gates)
         circuit.barrier()
-    job = Job(circuit, Truncation(max(family.caps), family.cutoff), request)
-    results = Execution(rungs(job, family.caps), Display(quiet=True)).in_this_process()
+    probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
+    jobs = [Job(circuit, Truncation(cap, family.cutoff), probed) for cap in sorted(family.caps)]
+    results = Execution(jobs, Display(quiet=True)).in_this_process()
     ladder = Ladder(name, list(results), *_exact_series(family, stretches, request))
     path.write_bytes(msgspec.msgpack.encode(ladder))
 

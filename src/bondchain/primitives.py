@@ -33,12 +33,13 @@ from qiskit.providers import JobStatus
 from bondchain.api.execution import Execution
 from bondchain.api.front import Place, bond_caps
 from bondchain.api.host import Host
-from bondchain.api.job import Job, rungs
+from bondchain.api.job import Job
 from bondchain.api.operators import observable_texts
 from bondchain.api.progress import Display
 from bondchain.api.record import Record
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Ladder, choose_ladder
 from bondchain.mps.request import SEED_BYTES, Request, check_truncation
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import classical_bits
@@ -56,6 +57,7 @@ class _Primitive:
         cutoff: float = 1e-14,
         precision: str = "auto",
         error_bars: bool = False,
+        tolerance: float | None = None,
         exact_readout: bool = False,
         nodes: int | None = None,
         threads: int | None = None,
@@ -64,25 +66,25 @@ class _Primitive:
         progress: bool = False,
     ) -> None:
         """The arguments are those of `bondchain.run`."""
-        self._caps, self._error_bars = bond_caps(max_bond), error_bars
-        self._truncation = Truncation(max(self._caps, default=0), float(cutoff), str(precision))
+        caps = bond_caps(max_bond)
+        self._ladder = choose_ladder(caps, error_bars, None if tolerance is None else float(tolerance))
+        self._truncation = Truncation(max(caps, default=0), float(cutoff), str(precision))
         check_truncation(self._truncation)
         self._exact_readout = bool(exact_readout)
         self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress
 
-    def _job(self, circuit: Any, request: Request) -> Job:
+    def _job(self, circuit: Any, request: Request, tolerance: float | None = None) -> Job:
         request = replace(request, exact_readout=self._exact_readout)
-        return Job(circuit, self._truncation, request, warn_of_layout=False)
+        ladder = Ladder((self._truncation.max_bond,), float(tolerance)) if tolerance else self._ladder
+        return Job(circuit, self._truncation, request, warn_of_layout=False, ladder=ladder)
 
     def _start(self, tasks: Sequence[Task]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)
-        ladders = [rungs(job, self._caps, self._error_bars) for jobs, _ in tasks for job in jobs]
-        execution = Execution([rung for ladder in ladders for rung in ladder], display)
+        execution = Execution([job for jobs, _ in tasks for job in jobs], display)
 
         def work() -> PrimitiveResult:
             with display:
-                finished = iter(self._place.run(execution, keep=False))  # A search would fill the quota.
-            records = [Record.of_rungs(list(islice(finished, len(ladder)))) for ladder in ladders]
+                records = self._place.run(execution, keep=False)  # A search would fill the quota.
             if doubtful := [record for record in records if record.warnings]:
                 worst = min(doubtful, key=lambda record: (not record.wiped_out, record.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
@@ -94,10 +96,13 @@ class _Primitive:
 
 
 class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
-    """Expectation values of the truncated state. They have no shot noise, whatever precision is asked for.
+    """Expectation values of the truncated state. They have no shot noise.
 
-    With `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN where a
-    value has not converged. A bar is meant to hold the exact value 95 times in 100. With one cap they are 0.
+    The `precision` of `run` or of a pub is a tolerance: the cap is raised, up to `max_bond`, until every
+    error bar is below it. The metadata then has `tolerance_met` and the `max_bond` that each run ended with.
+
+    With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
+    where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.
 
     A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
     like the parameter values.
@@ -123,10 +128,18 @@ class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
             values = np.reshape([record.observables[name] for record, name in pairs], pub.shape)
             bars = np.array([record.error_bars.get(name, 0.0) for record, name in pairs], float)
             data = DataBin(evs=values, stds=bars.reshape(pub.shape), shape=pub.shape)
-            return PubResult(data, _metadata(pub, records) | {"target_precision": pub.precision})
+            metadata = _metadata(pub, records) | {"target_precision": pub.precision}
+            if any(record.tolerance for record in records):
+                metadata["tolerance_met"] = np.reshape(
+                    [each.tolerance_met for each in records], circuits.shape
+                )
+                metadata["max_bond"] = np.reshape(
+                    [each.settings.max_bond for each in records], circuits.shape
+                )
+            return PubResult(data, metadata)
 
         requests = (Request(observables=tuple(own)) for own in wanted)
-        return [self._job(each, next(requests)) for each in circuits.flat], finish
+        return [self._job(each, next(requests), pub.precision) for each in circuits.flat], finish
 
 
 class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
@@ -140,7 +153,7 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
         self, max_bond: int, *, default_shots: int = 1024, seed: int | None = None, **settings: Any
     ) -> None:
         super().__init__(max_bond, **settings)
-        if self._error_bars or len(self._caps) > 1:
+        if self._ladder:
             raise BadInput("samples have no error bars.", "give one bond cap, or use the Estimator.")
         self.default_shots, self.seed = default_shots, seed
 

@@ -5,10 +5,11 @@ import os
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.api.execution import Execution
 from bondchain.api.host import Host
-from bondchain.api.job import Job, rungs
+from bondchain.api.job import Job
 from bondchain.api.progress import Display
 from bondchain.client import Client
 from bondchain.mps.gate import Truncation
@@ -47,7 +48,7 @@ def kill(victim: str, folder, client: Client) -> None:
 
 def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     circuit, folder = workload("lab", tmp_path, 24, STRIDE * (len(VICTIMS) + 1)), tmp_path / "run"
-    jobs = rungs(Job(circuit, Truncation(12), REQUEST), [6, 12])
+    jobs = [Job(circuit, Truncation(cap), replace(REQUEST, probes=True)) for cap in (6, 12)]
     expected = Execution(jobs, Display(quiet=True)).in_this_process()
     traps, victims, seen = Traps(tmp_path / "traps"), list(VICTIMS), []
     for setting in traps.launcher[1:]:

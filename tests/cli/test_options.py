@@ -65,6 +65,19 @@ def test_all_three_commands_give_the_same_error_bars(environment, tmp_path):
     assert f"± {bar:.1e}" in bondchain("result", *runs, "--wait", env=environment, check=True).stdout
 
 
+def test_all_three_commands_choose_the_same_caps_for_a_tolerance(environment, tmp_path):
+    circuit = workload("ising", tmp_path, 14, 30)
+    settings = "--max-bond", 100, "--tolerance", 1e-4, "--every-layers", 10, "--correlations", "ZZ 4-6"
+    expected = result_of("reference", circuit, tmp_path, *settings)
+    assert expected["tolerance_met"] and max(expected["error_bars"].values()) < 1e-4
+    assert len(expected["rungs"]) > 2 and expected["settings"]["max_bond"] < 100
+
+    assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)
+    (run,) = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.split()
+    assert answers(result_of("result", run, tmp_path, "--wait", env=environment)) == answers(expected)
+    assert "cap 32: largest bar" in bondchain("status", run, env=environment, check=True).stdout
+
+
 def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circuit, tmp_path):
     where = "--dir", tmp_path / "run", "--nodes", 2
     alone = result_of("run", circuit, tmp_path, "--max-bond", 4, *where)
@@ -73,6 +86,13 @@ def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circui
     assert longer["ladder"][0]["timing"]["gates_s"] == alone["timing"]["gates_s"]
     refused = bondchain("run", circuit, "--max-bond", "5,6,8", *where)
     assert refused.returncode == 2 and "other settings" in refused.stderr
+
+    denser = result_of("run", circuit, tmp_path, "--max-bond", "4,5,6,8", *where)
+    expected = result_of("reference", circuit, tmp_path, "--max-bond", "4,5,6,8")
+    digests = [[rung["state_digest"] for rung in each["ladder"]] for each in (denser, expected)]
+    assert digests[0] == digests[1] and denser["error_bars"] == expected["error_bars"]
+    assert denser["ladder"][2]["timing"]["gates_s"] == longer["ladder"][1]["timing"]["gates_s"]
+    assert denser["counts"]["restarts"] == 0 and bondchain("verify", *where[:2]).returncode == 0
 
 
 def test_a_saved_state_is_the_same_from_each_command_and_can_be_continued(circuit, environment, tmp_path):

@@ -11,6 +11,7 @@ import msgspec
 
 from bondchain.mps.point import Point
 from bondchain.mps.site import read_sites
+from bondchain.protocol.climbing import points_by_cap
 from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import classify
 from bondchain.protocol.files import content_of
@@ -108,6 +109,8 @@ class Observer:
             if run is not runs.get(name) or ledger.saved[name] is not saved.get(name):
                 before, saved_before = runs.get(name), saved.get(name, Saved())
                 self._check_phase(before, run, saved_before)
+                if run.spec.ladder:
+                    saved_before = self._check_rungs(before or run, run, saved_before)
                 self._check_saved(run, saved_before, ledger.saved[name], events[name])
                 if run.plan and (name, run.plan.version) not in self._plans:
                     self._check_plan(before, run)
@@ -117,6 +120,33 @@ class Observer:
         for name in runs.keys() - ledger.runs.keys():
             require(runs[name].phase != "active", "nothing saved is lost", f"{name} was erased while active")
             del self._ids[runs[name].spec.key]
+
+    def _workload_of(self, run):
+        return self.workloads[run.spec.key].at(run.max_bond)
+
+    def _check_rungs(self, before, run, saved_before):
+        """Returns what had been saved at the run's present cap. All that a new rung takes over is checked."""
+        saved, expected = self.ledger.saved[run.id], self.workloads[run.spec.key].result
+        had, has = points_by_cap(before, saved_before), points_by_cap(run, saved)
+        for cap, points in had.items():
+            lost = [point.file for point in points if point not in has.get(cap, ())]
+            is_excused = not lost or self._is_gone(lost[0], saved_before.copies)
+            require(is_excused, "nothing saved is lost", f"a point at cap {cap} was given up")
+        require(all(file in saved.copies for file in saved.point_files), "two copies", "of a rung's points")
+        rungs = run.climb.rungs if run.climb else ()
+        is_on_course = set(rungs) <= set(expected.rungs)
+        require(is_on_course, "right answer", f"{rungs} are not among the reference's {expected.rungs}")
+        if run.phase == "done":
+            ending = rungs, run.climb.tolerance_met, run.max_bond
+            wanted = expected.rungs, expected.tolerance_met, expected.settings.max_bond
+            require(ending == wanted, "right answer", f"the ladder ended with {ending}")
+            for rung in rungs:
+                has_points = has[rung.max_bond] and has[rung.max_bond][-1].layer >= rung.layer
+                require(has_points, "right answer", f"a point at cap {rung.max_bond} is missing")
+        if before.max_bond == run.max_bond:
+            return saved_before
+        self._world.tally["rungs begun from a shared checkpoint" if saved.manifests else "other rungs"] += 1
+        return Saved(copies=saved_before.copies)
 
     def _check_phase(self, before, run, saved_before):
         require(self._ids.setdefault(run.spec.key, run.id) == run.id, "one run for each key", run.id)
@@ -131,14 +161,14 @@ class Observer:
             unsaved = set(run.input_names) - self.ledger.saved[run.id].copies.keys()
             require(not unsaved, "two copies", f"{run.id} was confirmed without {unsaved}")
         if run.phase == "done":
-            saved, workload = self.ledger.saved[run.id], self.workloads[run.spec.key]
+            saved, workload = self.ledger.saved[run.id], self._workload_of(run)
             require(len(saved.points) == len(workload.points), "right answer", "a point is missing")
             if run.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
                 kept = [manifest.gate_index for manifest in saved.manifests]
                 require(kept == [workload.gate_count], "right answer", f"the kept state is at {kept}")
 
     def _check_saved(self, run, before, saved, events):
-        workload = self.workloads[run.spec.key]
+        workload = self._workload_of(run)
         for name, machines in saved.copies.items():
             if machines != before.copies.get(name):
                 self._check_copies(name, machines)
@@ -190,7 +220,7 @@ class Observer:
             )
 
     def _check_plan(self, before, run):
-        plan, workload, saved = run.plan, self.workloads[run.spec.key], self.ledger.saved[run.id]
+        plan, workload, saved = run.plan, self._workload_of(run), self.ledger.saved[run.id]
         self._plans[run.id, plan.version] = plan
         if plan.mark and plan.mark.from_retained and plan.mark.serial > before.mark:
             self._world.tally["checkpoints named at a layer of retained values"] += 1

@@ -115,9 +115,9 @@ class Researcher:
         work = self._workload
         start = tuple(Shard(write(".npz", data), sites) for sites, data in work.start_shards)
         program, request = write(".program", work.program_bytes), write(".request", work.request_bytes)
-        inputs = Inputs(program, request, work.truncation, start)
+        inputs = Inputs(program, request, work.truncation, start, probes=work.ladder is not None)
         sizes = work.site_count, work.gate_count
-        return Spec(self._owner, self._key, self._key, inputs, *sizes, self._tuning, self._keep_state)
+        return Spec(self._owner, self._key, self._key, inputs, *sizes, self._tuning, self._keep_state, ladder=work.ladder)
 
     def _await_result(self):
         while True:

@@ -18,6 +18,7 @@ from tests.simulation.faults import GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
 from tests.simulation.people import Researcher
 from tests.simulation.workloads import (
+    draw_ladder_workload,
     draw_single_precision_workload,
     draw_symmetric_workload,
     draw_workload,
@@ -54,6 +55,7 @@ SHORT_STRETCHES = {
     "environment.SMALLEST_SECTORS": 1,
 }
 SINGLE_PRECISION_FROM = 10**12  # From here on, the bonds are also wide enough for single precision.
+LADDERS_FROM = 10**15  # From here on, every run has a tolerance or several caps.
 
 
 def node_count_of(seed):
@@ -69,6 +71,7 @@ def simulate(seed, trace=None):
     draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
     draw = draw_workload_for_stretches if seed >= STRETCHES_FROM else draw
     draw = draw_single_precision_workload if seed >= SINGLE_PRECISION_FROM else draw
+    draw = draw_ladder_workload if seed >= LADDERS_FROM else draw
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
     shape.rack_count = (0, 0, 1, 2, 2, 3, 4)[seed % 7]

@@ -10,9 +10,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Ladder
 from bondchain.mps.point import site_digest
 from bondchain.mps.program import Program, write_program
-from bondchain.mps.reference import run_reference
+from bondchain.mps.reference import climb_reference, run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import Site, write_sites, zero_site
 from tests.mps.symmetries import KINDS, symmetric_matrix
@@ -41,6 +42,8 @@ SHAPES = [brickwork] * 7 + [_staircase] * 4 + [_idle_stretches] * 4 + [_empty]
 
 
 class Workload:
+    ladder = None
+
     def __init__(
         self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=(), symmetry=None
     ):
@@ -85,12 +88,30 @@ class Workload:
             self.digests, self._gate_indices = whole.digests, whole._gate_indices
         self.points = [untimed(point) for point in self.points]
 
+    def at(self, cap):
+        return self
+
     def has_bits_of(self, site):
         digests = self.digests[site.index]
         return site.clock < len(digests) and site_digest(site) == digests[site.clock]
 
     def clock_at(self, index, gate_index):
         return bisect_left(self._gate_indices[index], gate_index)
+
+
+class LadderWorkload:
+    """The yardstick for each of its rungs is a run at that cap alone, which shares nothing with any other."""
+
+    def __init__(self, ladder, qubit_count, places, request, seed=0):
+        probed = replace(request, probes=True)
+        self.at = cache(lambda cap: Workload(qubit_count, places, probed, cap, seed))
+        first = self.at(ladder.first_cap)
+        self.ladder, self.truncation, self.start_shards = ladder, first.truncation, []
+        self.program_bytes, self.request_bytes = first.program_bytes, msgspec.msgpack.encode(request)
+        self.site_count, self.gate_count = first.site_count, first.gate_count
+        program = Program(io.BytesIO(self.program_bytes))
+        self.result, _ = climb_reference(program, Truncation(ladder.max_bond), request, ladder)
+        self.points = self.at(self.result.settings.max_bond).points
 
 
 def untimed(point):
@@ -155,6 +176,21 @@ def draw_single_precision_workload(number):
     workload = Workload(qubit_count, places, request, max_bond, number, symmetry=symmetry)
     assert workload.points[-1].single_precision_gates > 0
     return workload
+
+
+@cache
+def draw_ladder_workload(number):
+    """In some, only one bond has gates at first, so that the rungs have many layers to share."""
+    random = Random(f"ladder {number}")
+    qubit_count, calm = random.choice([4, 6, 8, 10, 12]), random.choice([0, 10, 20])
+    places = brickwork(qubit_count, calm + random.randint(6, 26))
+    places = [(layer, bond) for layer, bond in places if layer >= calm or bond == 2]
+    request = Request(random.choice([(), ("Z0",)]), every_layers=random.choice([None, None, 5, 13]))
+    if random.random() < 0.3:
+        ladder = Ladder(random.choice([(2, 4), (2, 3, 4), (4, 8, 16)]))
+    else:
+        ladder = Ladder((random.choice([4, 12, 48, 64]),), random.choice([0.3, 0.03, 1e-6, 1e-13]))
+    return LadderWorkload(ladder, qubit_count, places, request, number)
 
 
 def _program(qubit_count, places, seed, symmetry):

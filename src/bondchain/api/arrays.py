@@ -72,6 +72,7 @@ class Result:
     errors: Floats  # The error bars of `values`. NaN if there was only one cap, or it has not converged.
     error_bars: dict[str, float | None]  # By name. Empty if there was only one cap; None if not converged.
     not_converged_from: dict[str, int]  # For each observable whose bar is None, the layer where it lost it.
+    tolerance_met: bool | None  # Every bar is below the tolerance. None if none was given.
     correlations: dict[str, Floats]  # <P_i Q_j> over the table's qubits, with no means taken away.
     correlation_error_bars: dict[str, Floats]  # NaN where not converged.
     entropies: Floats  # In bits.
@@ -102,6 +103,7 @@ class Result:
             observables=record.observables,
             errors=np.array([record.error_bars.get(key) for key in keys], float),
             error_bars=record.error_bars,
+            tolerance_met=record.tolerance_met,
             not_converged_from=record.not_converged_from,
             correlations={key: np.array(table.values) for key, table in record.correlations.items()},
             correlation_error_bars=_arrays(record.correlation_error_bars),

@@ -10,20 +10,22 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from bondchain.api.host import RESULT_FILE, Host, HostCluster
-from bondchain.api.job import Compiled, Job, compile_jobs, rung_key, seeded
+from bondchain.api.job import Compiled, Job, compile_jobs, seeded
 from bondchain.api.progress import Display
 from bondchain.api.record import Origin, Record, library_versions, write_json
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.ladder import Climb
 from bondchain.mps.point import Point
 from bondchain.mps.program import Program
-from bondchain.mps.reference import own_arithmetic, run_reference
+from bondchain.mps.reference import climb_reference, own_arithmetic, run_reference
 from bondchain.mps.result import Result, assemble
 from bondchain.mps.site import Site
 from bondchain.mps.state import load_state, save_state
@@ -40,6 +42,11 @@ RUNS_AT_ONCE = 32  # Of a sweep. More would only wait in the queue.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 
 OnPoints = Callable[[Result], None]
+
+
+def is_at_largest_cap(status: Status) -> bool:
+    """Only then is the series so far sure to be that of the result."""
+    return status.ladder is None or status.max_bond == status.ladder.max_bond
 
 
 class _TooSlow(Exception):
@@ -62,7 +69,10 @@ class _Pace:
 
 
 class Execution:
-    """Some jobs, to be run once. `on_points` gets the result so far whenever a job's series has grown."""
+    """Some jobs, to be run once. `on_points` gets the result so far whenever a job's series has grown.
+
+    Of a ladder, it gets only the series of the cap that gives the result.
+    """
 
     def __init__(
         self,
@@ -116,7 +126,7 @@ class Execution:
         if host.folder:
             with suppress(OSError):  # It is only a copy: the same command would make it again.
                 (host.folder / RESULT_FILE).touch(0o600)
-                write_json(Record.of_rungs(records), host.folder / RESULT_FILE)
+                write_json(records[-1], host.folder / RESULT_FILE)
         return records
 
     def on_server(self, client: Client, keep: bool = True) -> list[Record]:
@@ -155,11 +165,12 @@ class Execution:
         """Give up once the gates that are left would take longer than `patience_s`."""
         job, compiled, points = self._jobs[at], self._compiled[at], list[Point]()
         gate_count = compiled.header.gate_count if until is None else until
-        pace, shown_s = _Pace(), time.monotonic()
+        pace, shown_s, applied = _Pace(), time.monotonic(), 0
 
         def on_gate(done: int, sites: Sequence[Site]) -> None:
-            nonlocal shown_s
-            if (gate_count - done) * pace.gate_s(done) > patience_s:
+            nonlocal shown_s, applied
+            applied += 1  # In all rungs.
+            if (gate_count - done) * pace.gate_s(applied) > patience_s:
                 raise _TooSlow
             if time.monotonic() - shown_s > SHOW_EVERY_S:
                 self._check_cancelled()
@@ -167,7 +178,8 @@ class Execution:
                 before, others = self._gates_apart_from([at])
                 error = sum(site.discarded for site in sites)
                 self._display.update(before + done, others + gate_count, bond, error)
-                self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
+                if not job.ladder:
+                    self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
 
         def on_point(point: Point) -> None:
             points.append(point)
@@ -175,17 +187,20 @@ class Execution:
                 at, lambda: assemble(compiled.header, job.truncation, job.request, points, own_arithmetic())
             )
 
+        def on_ladder_point(climb: Climb, so_far: Callable[[], Result]) -> None:
+            self._display.tell_of_climb("", job.ladder, climb)
+            if climb.next_cap == job.truncation.max_bond:
+                self._tell_points(at, so_far)
+
         self._check_cancelled()
         start = load_state(job.start_state, compiled.header) if job.start_state else None
+        if job.ladder:
+            run = partial(climb_reference, ladder=job.ladder, on_point=on_ladder_point)
+        else:
+            run = partial(run_reference, on_point=on_point)
         with compiled.path.open("rb") as file:
-            result, sites = run_reference(
-                Program(file),
-                job.truncation,
-                job.request,
-                start=start,
-                until=until,
-                on_gate=on_gate,
-                on_point=on_point,
+            result, sites = run(
+                Program(file), job.truncation, job.request, start=start, until=until, on_gate=on_gate
             )
         if job.save_state:
             save_state(job.save_state, sites)
@@ -218,21 +233,15 @@ class Execution:
     def _submit(self, at: int, client: Client, key: str) -> str:
         job = self._jobs[at]
         submission = Submission(
-            rung_key(key, at),
+            f"{key}-{at + 1}" if at else key,
             job.name,
             job.truncation,
             job.request,
             self._tuning,
             keep_state=bool(job.save_state),
+            ladder=job.ladder,
         )
-        try:
-            self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
-        except BadInput:
-            if at or not job.request.probes:
-                raise
-            # A folder's lone run may be the foot of a ladder now. It read no probes, but need not run again.
-            submission = replace(submission, request=replace(job.request, probes=False))
-            self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
+        self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
         return self._run_ids[at]
 
     def _follow(self, at: int, client: Client, status: Status) -> None:
@@ -245,7 +254,7 @@ class Execution:
             if folder := self._jobs[at].save_state:
                 client.save_state(status.run, folder)
             self._finish(at, result, timeline)
-        elif status.point_count > self._points_told[at]:
+        elif status.point_count > self._points_told[at] and is_at_largest_cap(status):
             self._tell_points(at, lambda: client.result(status.run, partial=True))
 
     def _finish(self, at: int, result: Result, timeline: Sequence[Frame] = ()) -> None:
@@ -261,7 +270,8 @@ class Execution:
         if not (self._on_points and self._jobs[at].request.wants_series) or began_s < self._points_due_s[at]:
             return
         result = fetch()
-        if result.series and len(result.series.layers) > self._points_told[at]:
+        is_of_last_rung = self._records[at] or result.settings.max_bond == self._jobs[at].truncation.max_bond
+        if is_of_last_rung and result.series and len(result.series.layers) > self._points_told[at]:
             self._points_told[at] = len(result.series.layers)
             self._on_points(result)
         self._points_due_s[at] = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE

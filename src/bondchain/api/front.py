@@ -3,7 +3,7 @@
 import operator
 import os
 import warnings
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -11,13 +11,14 @@ from typing import TYPE_CHECKING, Any
 from bondchain.api.arrays import Result, Series
 from bondchain.api.execution import Execution
 from bondchain.api.host import Host
-from bondchain.api.job import Job, rungs
+from bondchain.api.job import Job
 from bondchain.api.operators import observable_texts
 from bondchain.api.progress import Display
 from bondchain.api.record import Record
 from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import choose_ladder
 from bondchain.mps.request import Request
 
 if TYPE_CHECKING:
@@ -36,6 +37,7 @@ def run(
     cutoff: float = 1e-14,
     precision: str = "auto",
     error_bars: bool = False,
+    tolerance: float | None = None,
     correlations: str | Iterable[str] = (),
     entropies: bool = False,
     spectra: int | Iterable[int] = (),
@@ -71,6 +73,8 @@ def run(
         precision: With "auto", gates use single precision where the cap discards far more than that blurs.
             With "double", none does.
         error_bars: Also run half the cap, for `Result.error_bars`. See docs/accuracy.md.
+        tolerance: Raise the cap, up to `max_bond`, until every error bar is below this. See
+            `Result.tolerance_met`.
         correlations: Two-point tables: "ZZ" for all qubits, or "XY 0-9 20 30" for some.
         entropies: Read the entanglement entropy of every bond.
         spectra: Bonds whose Schmidt values are wanted.
@@ -120,12 +124,12 @@ def run(
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
     caps = bond_caps(max_bond)
     truncation = Truncation(max(caps, default=0), float(cutoff), str(precision))
-    jobs = rungs(Job(source, truncation, request, _path(start_state), _path(save_state)), caps, error_bars)
+    ladder = choose_ladder(caps, error_bars, None if tolerance is None else float(tolerance))
+    job = Job(source, truncation, request, _path(start_state), _path(save_state), ladder=ladder)
     place = Place.choose(Host(nodes, threads, folder=_path(dir)), server, token)
 
     with Display(quiet=not progress) as display:
-        execution = Execution(jobs, display, on_points=on_series and _forward(on_series, caps))
-        record = Record.of_rungs(place.run(execution))
+        (record,) = place.run(Execution([job], display, on_points=_forward(on_series) if on_series else None))
     for warning in record.warnings:
         warnings.warn(warning, stacklevel=2)
     return Result.of(record)
@@ -167,10 +171,9 @@ def whole_number(what: str, value: Any) -> int:
         raise BadInput(f"{what} cannot be {value!r}.", "give a whole number.") from None
 
 
-def _forward(on_series: Callable[[Series], object], caps: Sequence[int]) -> Callable[[Any], None]:
+def _forward(on_series: Callable[[Series], object]) -> Callable[[Any], None]:
     def on_points(result: Any) -> None:
-        if result.settings.max_bond == max(caps):
-            on_series(Series.of(result))
+        on_series(Series.of(result))
 
     return on_points
 

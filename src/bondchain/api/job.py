@@ -11,8 +11,8 @@ from msgspec import structs
 from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
 from bondchain.errors import BadInput
-from bondchain.mps.error_bars import FAR_ENOUGH
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Ladder
 from bondchain.mps.program import Header, Program
 from bondchain.mps.readout import Reader
 from bondchain.mps.request import Request, check_truncation
@@ -34,9 +34,12 @@ class Job:
     start_state: Path | None = None
     save_state: Path | None = None
     warn_of_layout: bool = True  # Qiskit's primitives expect operators on a transpiled circuit's own qubits.
+    ladder: Ladder | None = None  # Its largest cap is the truncation's.
 
     def __post_init__(self) -> None:
         check_truncation(self.truncation)
+        if self.ladder:
+            self.ladder.check(self.truncation, self.request)
         if self.request.start_bits and self.start_state:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if self.save_state:
@@ -55,35 +58,9 @@ class Job:
         return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
 
-def rungs(job: Job, caps: Sequence[int], error_bars: bool = False) -> list[Job]:
-    """The job at each bond cap, smallest first. Only the largest saves its state.
-
-    Every ladder reads probes, and so gives error bars. `error_bars` adds half the cap, where that is needed.
-    """
-    if error_bars and min(caps) > FAR_ENOUGH * max(caps):
-        if max(caps) == 1:
-            raise BadInput("error bars need a second run at half the bond cap.", "give a cap of 2 or more.")
-        caps = [max(caps) // 2, *caps]
-    if len(set(caps)) > 1:
-        job = replace(job, request=structs.replace(job.request, probes=True))
-    return [
-        replace(
-            job,
-            truncation=structs.replace(job.truncation, max_bond=cap),
-            save_state=job.save_state if cap == max(caps) else None,
-        )
-        for cap in sorted(set(caps))
-    ]
-
-
 def seeded(jobs: Sequence[Job], identity: str) -> list[Job]:
-    """Those that want samples and name no seed all get the same one, as the rungs of a ladder must."""
+    """Those that want samples and name no seed get one that follows from the identity."""
     return [replace(job, request=job.request.seeded(identity)) for job in jobs]
-
-
-def rung_key(key: str, at: int) -> str:
-    """A job's key does not depend on how many follow it, so a ladder can be extended later."""
-    return f"{key}-{at + 1}" if at else key
 
 
 @dataclass(frozen=True)
@@ -96,7 +73,7 @@ class Compiled:
 def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
     """One program for each job. Jobs that differ only in their truncation share theirs."""
     known: dict[object, Compiled] = {}
-    keys = [(id(job.circuit), job.request, job.start_state) for job in jobs]
+    keys = [(id(job.circuit), job.request, job.start_state, bool(job.ladder)) for job in jobs]
     for key, job in zip(keys, jobs, strict=True):
         if key not in known:
             known[key] = _compile(job, scratch / f"{len(known)}.program")
@@ -119,7 +96,7 @@ def _compile(job: Job, path: Path) -> Compiled:
     compile_s = time.monotonic() - began_s
 
     with path.open("rb") as file:
-        Reader(Program(file), job.request)
+        Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
     if job.start_state:
         for _ in stream_state(job.start_state, header):
             pass

@@ -15,7 +15,9 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
+from bondchain.api.tables import describe_climb
 from bondchain.mps.fidelity import is_doubtful
+from bondchain.mps.ladder import Climb, Ladder
 from bondchain.protocol.status import Status
 
 DRAW_EVERY_S = 0.1
@@ -35,7 +37,8 @@ class Display:
         self._samples: deque[tuple[float, int]] = deque()
         self._drawn_s = -math.inf
         self._said: set[str] = set()
-        self._attempts: dict[str, int] = {}
+        self._restarts: dict[str, int] = {}
+        self._climbs: dict[str, list[str]] = {}
         self._warned = False
 
     def __enter__(self) -> Self:
@@ -61,10 +64,11 @@ class Display:
         is_moving = any(status.state == "running" for status in statuses)
         for status in statuses:
             is_held = status.state == "paused" or (status.state == "queued" and not is_moving)
-            if is_held and (status.attempt or time.time() - status.submitted_at > 3):
+            if is_held and ((status.attempt and not status.ladder) or time.time() - status.submitted_at > 3):
                 news.add(f"{status.state}: {status.reason}")
-            if status.attempt > self._attempts.get(status.run, 1):
-                self._attempts[status.run] = status.attempt
+            self.tell_of_climb(status.run, status.ladder, status.climb)
+            if status.restart_count > self._restarts.get(status.run, 0):
+                self._restarts[status.run] = status.restart_count
                 self.say(f"resumed from gate {status.saved_gate_index or 0:,}", "yellow")
         for line in sorted(news - self._said):
             self.say(line, "yellow")
@@ -73,6 +77,7 @@ class Display:
         main = max(statuses, key=lambda status: status.max_bond)
         node_count = len({node for status in statuses for node in status.nodes})
         note = f"{node_count} node{'s' * (node_count != 1)}" if node_count else main.state
+        note += f", cap {main.max_bond}" if main.ladder else ""
         if len(statuses) > 1:
             note += f", {len(statuses)} runs"
         elif main.saved_gate_index is not None:
@@ -84,8 +89,17 @@ class Display:
         is_alone = len(statuses) == 1 and not others[1]  # The leader's time left is that of one run.
         outlook = describe_phase(main) if is_alone else None
         self.update(done, total, main.largest_bond, main.truncation_error, note, picture, outlook)
-        if done < total:
+        if done < total and not main.ladder:
             self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
+
+    def tell_of_climb(self, run: str, ladder: Ladder | None, climb: Climb | None) -> None:
+        """The answer so far and the likely cost of going on, whenever a rung has ended."""
+        if ladder and ladder.tolerance and climb:
+            lines = describe_climb(climb)
+            for line in lines:
+                if line not in self._climbs.get(run, ()):
+                    self.say(line)
+            self._climbs[run] = lines
 
     def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
         """Once, and while there is still time to be saved by starting again."""

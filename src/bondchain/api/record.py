@@ -32,12 +32,13 @@ def library_versions() -> dict[str, str]:
 
 class Record(Result, frozen=True, kw_only=True):
     origin: Origin = Origin()
-    ladder: "tuple[Record, ...]" = ()  # With several bond caps, one for each. The rest is then the largest's.
+    ladder: "tuple[Record, ...]" = ()
     timeline: tuple[Frame, ...] = ()
 
     @classmethod
     def of(cls, result: Result, origin: Origin, timeline: Sequence[Frame] = ()) -> "Record":
-        return cls(**asdict(result), origin=origin, timeline=tuple(timeline))
+        ladder = tuple(cls.of(rung, origin) for rung in result.ladder)
+        return cls(**asdict(replace(result, ladder=ladder)), origin=origin, timeline=tuple(timeline))
 
     @classmethod
     def fetch(cls, client: Client, run: str, result: Result) -> "Record":
@@ -45,7 +46,7 @@ class Record(Result, frozen=True, kw_only=True):
 
     @classmethod
     def of_rungs(cls, rungs: Sequence["Record"]) -> "Record":
-        """The largest cap's record, with its error bars, and all the caps in its ladder."""
+        """Separate runs side by side: the largest cap's record, with all of them in its ladder."""
         if len(rungs) == 1:
             return replace(rungs[0], probes=[])
         if len({(rung.program_digest, replace(rung.settings.request, probes=False)) for rung in rungs}) > 1:

@@ -6,7 +6,8 @@ from textwrap import shorten
 
 from bondchain.api.record import Record
 from bondchain.mps.fidelity import format_fidelity
-from bondchain.mps.result import Bar, Result, Series
+from bondchain.mps.ladder import Climb, describe_outlook
+from bondchain.mps.result import Bar, Result, Rung, Series
 
 NAME_WIDTH = 24
 SERIES_COLUMNS = 5
@@ -24,9 +25,31 @@ def describe(result: Result, most_rows: int | None = None) -> str:
             f"{name:<{NAME_WIDTH}} {value: z.12f}  {bar_text(result, name)}".rstrip()
             for name, value in result.observables.items()
         ]
+    if result.tolerance_met is not None:
+        verdict = "met" if result.tolerance_met else "not met"
+        foot.append(f"The tolerance of {result.tolerance:g} is {verdict}, at cap {result.settings.max_bond}.")
     sections += _extras(result)
     blocks = [_cut(lines, most_rows) for lines in sections] + [head + _cut(rows, most_rows) + foot]
     return "\n\n".join("\n".join(lines) for lines in blocks)
+
+
+def describe_climb(climb: Climb) -> list[str]:
+    """A line for each rung that has ended, and one for what is to come."""
+    lines = list(map(_describe_rung, climb.rungs))
+    if climb.next_cap:
+        lines.append(f"trying cap {climb.next_cap}. {describe_outlook(climb)}".rstrip(". "))
+    return lines
+
+
+def _describe_rung(rung: Rung) -> str:
+    if rung.given_up:
+        return f"cap {rung.max_bond}: given up at layer {rung.layer:,}"
+    if rung.worst is None:
+        return f"cap {rung.max_bond}: done"
+    name, value, bar = rung.worst
+    least_sure = f"{name} = {value:.8g}" + ("" if bar is None else f" ± {bar:.1e}")
+    largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
+    return f"cap {rung.max_bond}: {largest}; {least_sure}"
 
 
 def bar_text(result: Result, name: str) -> str:

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from typer import Argument, Exit, Option
 
 from bondchain.api.progress import describe_phase
+from bondchain.api.tables import describe_climb
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.fidelity import format_fidelity
@@ -159,7 +160,8 @@ def _show(found: Status) -> None:
         "nodes": " ".join(found.nodes),
         "unreachable": " ".join(found.unreachable),
     }
-    for name, text in [*lines.items(), *(("warning", warning) for warning in found.warnings)]:
+    rungs = [("ladder", line) for line in describe_climb(found.climb)] if found.climb else []
+    for name, text in [*lines.items(), *rungs, *(("warning", warning) for warning in found.warnings)]:
         if text:
             print(f"{name:<17} {text}")
     if others := [process for process in found.processes if process.role != "node"]:

@@ -10,12 +10,13 @@ from typing import Annotated, Any
 
 from typer import Argument, Option
 
-from bondchain.api.job import Job, rungs
+from bondchain.api.job import Job
 from bondchain.api.progress import Display
 from bondchain.api.record import write_json
 from bondchain.api.tables import describe, series_table
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import choose_ladder
 from bondchain.mps.request import Request
 from bondchain.mps.result import Result
 from bondchain.protocol.ledger import MAX_UNSAVED_S, Tuning
@@ -30,7 +31,7 @@ _when = functools.partial(Option, rich_help_panel="Where to start, and when to r
 speed = functools.partial(Option, rich_help_panel="What changes only the speed")
 
 
-def make_jobs(
+def make_job(
     circuit: Annotated[Path, Argument(help="OpenQASM 2, OpenQASM 3 or QPY.", show_default=False)],
     max_bond: Annotated[
         str,
@@ -51,6 +52,12 @@ def make_jobs(
     error_bars: Annotated[
         bool, Option("--error-bars", help="Also run half the cap, for an error bar on each observable.")
     ] = False,
+    tolerance: Annotated[
+        float | None,
+        Option(
+            help="Raise the cap, up to --max-bond, until every error bar is below this.", show_default=False
+        ),
+    ] = None,
     observe: Annotated[
         list[str] | None,
         _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
@@ -85,7 +92,7 @@ def make_jobs(
     stop_below_fidelity: Annotated[
         float | None, _when(help="End the run once the pessimistic fidelity is seen below this.")
     ] = None,
-) -> list[Job]:
+) -> Job:
     try:
         caps = [int(word) for word in max_bond.split(",")]
     except ValueError:
@@ -106,9 +113,8 @@ def make_jobs(
         start_bits=start_bits,
         exact_readout=exact_readout,
     )
-    return rungs(
-        Job(circuit, Truncation(max(caps), cutoff, precision), request, start_state), caps, error_bars
-    )
+    ladder = choose_ladder(caps, error_bars, tolerance)
+    return Job(circuit, Truncation(max(caps), cutoff, precision), request, start_state, ladder=ladder)
 
 
 def make_tuning(
@@ -129,8 +135,8 @@ def make_tuning(
 
 
 def shared(command: Callable[..., None]) -> Callable[..., None]:
-    """Give a command the options of `make_jobs` and `make_tuning`, in place of its `jobs` and `tuning`."""
-    makers: dict[str, Callable[..., object]] = {"jobs": make_jobs, "tuning": make_tuning}
+    """Give a command the options of `make_job` and `make_tuning`, in place of its `job` and `tuning`."""
+    makers: dict[str, Callable[..., object]] = {"job": make_job, "tuning": make_tuning}
     own = inspect.signature(command).parameters
     groups = {name: inspect.signature(makers[name]).parameters for name in own if name in makers}
     parameters = [each for name in own for each in groups.get(name, {name: own[name]}).values()]
@@ -153,14 +159,13 @@ def _lines(path: Path | None) -> list[str]:
     return [line for line in lines if line and not line.startswith("#")]
 
 
-def point_printer(display: Display, max_bond: int | None = None) -> Callable[[Result], None]:
-    """Prints each point of a series once, as it arrives. Of a ladder, only those of one cap."""
+def point_printer(display: Display) -> Callable[[Result], None]:
+    """Prints each point of a series once, as it arrives."""
     printed = 0
 
     def print_points(so_far: Result) -> None:
         nonlocal printed
-        has_points = so_far.series and so_far.series.layers
-        if so_far.series and has_points and max_bond in (None, so_far.settings.max_bond):
+        if so_far.series and so_far.series.layers:
             lines = series_table(so_far.series)
             for line in lines[printed:]:
                 display.say(line, "dim")

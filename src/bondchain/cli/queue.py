@@ -9,8 +9,8 @@ from typing import Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from bondchain.api.execution import POINTS_TIME_SHARE
-from bondchain.api.job import Job, rung_key, seeded
+from bondchain.api.execution import POINTS_TIME_SHARE, is_at_largest_cap
+from bondchain.api.job import Job
 from bondchain.api.progress import Display
 from bondchain.api.record import Record, check_writable
 from bondchain.cli import options
@@ -29,7 +29,7 @@ Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.", show_def
 
 @options.shared
 def submit(
-    jobs: list[Job],
+    job: Job,
     tuning: Tuning,
     name: Annotated[str | None, Option(help="What to call the run. Default: the file's name.")] = None,
     key: Annotated[str | None, Option(help="Submitting again with the same key makes no second run.")] = None,
@@ -38,24 +38,15 @@ def submit(
     folder: Folder = None,
     config_file: ConfigFile = None,
 ) -> None:
-    """Queue a circuit, and print the run's id once the submission is durable: one id for each bond cap."""
+    """Queue a circuit, and print the run's id once the submission is durable."""
     key = secrets.token_hex(12) if key is None else key
-    jobs = seeded(jobs, key)
-    submissions = [
-        Submission(
-            key=rung_key(key, at),
-            name=name or job.name,
-            truncation=job.truncation,
-            request=job.request,
-            tuning=replace(tuning, priority=priority),
-            keep_state=keep_state and job is jobs[-1],
-        )
-        for at, job in enumerate(jobs)
-    ]
+    tuning = replace(tuning, priority=priority)
+    submission = Submission(
+        key, name or job.name, job.truncation, job.request, tuning, keep_state, job.ladder
+    )
     client = connect(folder, config_file)
     try:
-        for job, submission in zip(jobs, submissions, strict=True):
-            print(client.submit(Path(job.circuit), submission, job.start_state), flush=True)
+        print(client.submit(Path(job.circuit), submission, job.start_state), flush=True)
     except Unreachable as error:
         raise Unreachable(
             f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
@@ -69,10 +60,10 @@ def watch(run: Run, folder: Folder = None, config_file: ConfigFile = None) -> No
 
 
 def result(
-    runs: Annotated[list[str], Argument(help="A run's id, or all those of a ladder.", show_default=False)],
+    runs: Annotated[list[str], Argument(help="A run's id, or several to compare.", show_default=False)],
     wait: Annotated[bool, Option("--wait", help="Wait for the run to end, through any outage.")] = False,
     partial: Annotated[
-        bool, Option("--partial", help="The time series so far, of an unfinished run.")
+        bool, Option("--partial", help="The series or rungs so far, of an unfinished run.")
     ] = False,
     out: options.Out = None,
     save_state: options.SaveState = None,
@@ -166,9 +157,11 @@ def _follow(client: Client, run: str) -> Result:
         def show(status: Status) -> None:
             nonlocal point_count, due_s
             display.show(status)
-            if status.point_count > point_count and status.state == "running" and time.monotonic() >= due_s:
+            has_news = status.point_count > point_count and is_at_largest_cap(status)
+            if has_news and status.state == "running" and time.monotonic() >= due_s:
                 point_count, began_s = status.point_count, time.monotonic()
-                print_points(client.result(run, partial=True))
+                if (so_far := client.result(run, partial=True)).settings.max_bond == status.max_bond:
+                    print_points(so_far)
                 due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
 
         return client.wait(run, show, lambda error: print(f"still waiting: {error}", file=sys.stderr))

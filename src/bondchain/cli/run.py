@@ -11,14 +11,14 @@ from bondchain.api.execution import Execution
 from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.progress import Display
-from bondchain.api.record import Record, check_writable
+from bondchain.api.record import check_writable
 from bondchain.cli import options
 from bondchain.protocol.ledger import Tuning
 
 
 @options.shared
 def run(
-    jobs: list[Job],
+    job: Job,
     tuning: Tuning,
     out: options.Out = None,
     save_state: options.SaveState = None,
@@ -47,11 +47,9 @@ def run(
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it."""
     with Display() as display:
-        execution = _prepare(jobs, out, save_state, display, tuning)
+        execution = _prepare(job, out, save_state, display, tuning)
         try:
-            record = Record.of_rungs(
-                execution.on_this_host(Host(nodes, threads, machines, grace, folder, racks))
-            )
+            (record,) = execution.on_this_host(Host(nodes, threads, machines, grace, folder, racks))
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             display.say(f"Interrupted. {advice} from its last checkpoint.")
@@ -64,7 +62,7 @@ def run(
 
 @options.shared
 def reference(
-    jobs: list[Job],
+    job: Job,
     out: options.Out = None,
     save_state: options.SaveState = None,
     until: Annotated[
@@ -73,15 +71,13 @@ def reference(
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
     with Display() as display:
-        record = Record.of_rungs(_prepare(jobs, out, save_state, display).in_this_process(until))
+        (record,) = _prepare(job, out, save_state, display).in_this_process(until)
     options.show_result(record, out)
 
 
 def _prepare(
-    jobs: list[Job], out: Path | None, save_state: Path | None, display: Display, tuning: Tuning | None = None
+    job: Job, out: Path | None, save_state: Path | None, display: Display, tuning: Tuning | None = None
 ) -> Execution:
     if out:
         check_writable(out)
-    *smaller, largest = jobs
-    print_points = options.point_printer(display, largest.truncation.max_bond)
-    return Execution([*smaller, replace(largest, save_state=save_state)], display, tuning, print_points)
+    return Execution([replace(job, save_state=save_state)], display, tuning, options.point_printer(display))

@@ -19,7 +19,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.probes import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
-from bondchain.mps.request import PauliSum, Quantities, parse_observables, parse_table
+from bondchain.mps.request import PauliSum, Quantities, Request, parse_observables, parse_table
 from bondchain.mps.result import Bar, Result
 from bondchain.mps.site import Array
 
@@ -215,6 +215,22 @@ class Comparison:
         return withheld
 
 
+class Exposure:
+    """What one cap shows by itself: how much weight it has discarded near the values that are asked for."""
+
+    def __init__(self, request: Request, qubit_count: int) -> None:
+        self._terms = [_Terms.of_sums(list(parse_observables(request.observables, qubit_count).values()))]
+        self._terms += [
+            _Terms.of_table(parse_table(text, qubit_count).qubits) for text in request.correlations
+        ]
+
+    def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
+        """The most near any value, times its coefficients; and whether some value can no longer get a bar."""
+        nearby = _Nearby(np.array(discarded_weights, float))
+        weight = max(float(terms.weight(nearby).max()) for terms in self._terms)
+        return weight, any((terms.lost(nearby) > LOST_SHARE * terms.scale).any() for terms in self._terms)
+
+
 def _bars(seen: Evidence) -> Array:
     """NaN where there is none. They are rounded up to two digits, which is all that they are good for."""
     bars = widths(seen, Constants())
@@ -316,6 +332,9 @@ class _Terms:
             scale=self.scale,
             lost=self.lost(chain.weight),
         )
+
+    def weight(self, nearby: _Nearby) -> Array:
+        return self._total(np.abs(self._coefficients) * nearby.of(self._first, self._last))
 
     def lost(self, weight: _Nearby) -> Array:
         return self._total(np.abs(self._coefficients) * (weight.of(self._first, self._last) > LOST_WEIGHT))

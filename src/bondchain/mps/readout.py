@@ -30,7 +30,7 @@ from bondchain.mps.lanes import Setting
 from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Quantities, Request, parse_request, series_layers
-from bondchain.mps.site import Site
+from bondchain.mps.site import Site, same_from_cap
 from bondchain.mps.steps import (
     Cargo,
     Crossed,
@@ -368,6 +368,7 @@ class _Reading:
             discarded_amplitudes=tallies["discarded_amplitude"][inner_bonds],
             block_gates=[int(count) for count in tallies["block_gates"][inner_bonds]],
             single_precision_gates=int(total(tallies["single_precision_gates"])),
+            same_from_cap=same_from_cap(tallies["same_from_cap"]),
             last_block_layers=[int(layer) - 1 for layer in tallies["last_block_layer"][inner_bonds]],
             readout_mismatch=max(map(msgpack.decode, each(_Finding.MISMATCH, ends)), default=0.0),
             observables=observables,

@@ -4,7 +4,7 @@ Every run on a cluster must end with the bits that this gives.
 """
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache
 from itertools import islice
 
@@ -16,6 +16,7 @@ from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.frames import in_users_basis
 from bondchain.mps.gate import Truncation, apply_gate, single_threaded
+from bondchain.mps.ladder import Climb, Climber, Ladder, is_shared, join_rungs
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Point, Reader, read
@@ -24,6 +25,8 @@ from bondchain.mps.result import Result, Timing, assemble
 from bondchain.mps.site import Site, zero_site
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
+
+OnGate = Callable[[int, Sequence[Site]], None]
 
 own_arithmetic = cache(fingerprint)  # The self-test takes longer than a tiny run.
 
@@ -35,7 +38,7 @@ def run_reference(
     *,
     start: Sequence[Site] | None = None,
     until: int | None = None,
-    on_gate: Callable[[int, Sequence[Site]], None] | None = None,
+    on_gate: OnGate | None = None,
     on_point: Callable[[Point], None] | None = None,
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
@@ -43,41 +46,112 @@ def run_reference(
     With `until`, only the gates below that gate index run, and the final reading is made there.
     `on_gate` gets the number of gates done and the sites, still in their frames, after every gate.
     """
-    began_s, request, header = time.perf_counter(), request or Request(), program.header
-    check_truncation(truncation)
-    reader = Reader(program, request)
-    until = header.gate_count if until is None else until
-    if not 0 <= until <= header.gate_count:
-        raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {header.gate_count}.")
+    request = request or Request()
+    loop = _Loop(program, truncation, request, _first_sites(program, request, start), (), until)
+    for point in loop.read_points(on_gate):
+        if on_point:
+            on_point(point)
+    return loop.result(), loop.final_sites()
+
+
+def climb_reference(
+    program: Program,
+    truncation: Truncation,
+    request: Request,
+    ladder: Ladder,
+    *,
+    start: Sequence[Site] | None = None,
+    until: int | None = None,
+    on_gate: OnGate | None = None,
+    on_point: Callable[[Climb, Callable[[], Result]], None] | None = None,
+) -> tuple[Result, list[Site]]:
+    """The same for a ladder. `on_point` gets how far it has got, and a way to the rung's result so far."""
+    request = replace(request, probes=True)
+    climber = Climber(ladder, program.header, truncation, request)
+    first_sites = _first_sites(program, request, start)
+    shared_sites, shared_points = first_sites, list[Point]()  # As far as no cap has mattered.
+    points: dict[int, list[Point]] = {}
+    results: dict[int, Result] = {}
+    climb = climber.climb(points)
+    while cap := climb.next_cap:
+        if shared_points and not is_shared(shared_points[-1].same_from_cap, cap):
+            shared_sites, shared_points = first_sites, []
+        loop = _Loop(program, replace(truncation, max_bond=cap), request, shared_sites, shared_points, until)
+        points[cap] = loop.points
+        climb = climber.climb(points)
+        for point in loop.read_points(on_gate):
+            if point.same_from_cap is not None:
+                shared_sites, shared_points = list(loop.sites), list(loop.points)
+            climb = climber.climb(points)
+            if on_point:
+                on_point(climb, loop.result)
+            if climb.next_cap != cap:
+                break
+        results[cap] = loop.result()
+    whole = [results[rung.max_bond] for rung in climb.rungs if not rung.given_up]
+    return join_rungs(ladder, climb, whole), loop.final_sites()
+
+
+def _first_sites(program: Program, request: Request, start: Sequence[Site] | None) -> list[Site]:
     sites = list(start or (zero_site(index, request.start_bits) for index in range(program.site_count)))
     assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
+    return sites
 
-    gates, memory = program.stored_gates(), _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
-    points, gates_done, readout_s = [], 0, 0.0
-    with single_threaded():
-        for reading, whole_layers, gate_index in _stops(program, reader, until):
-            for layer, bond, matrix in islice(gates, gate_index - gates_done):
-                left, right = sites[bond], sites[bond + 1]
-                memory.before_gate(left, right)
-                sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
-                gates_done += 1
-                if on_gate:
-                    on_gate(gates_done, sites)
 
-            reading_began_s = time.perf_counter()
-            point = replace(read(reader, reading, sites), layer=whole_layers, gate_index=gate_index)
-            readout_s += time.perf_counter() - reading_began_s
-            points.append(point)
-            if on_point:
-                on_point(point)
-            if point.final:
-                break
+class _Loop:
+    """The run at one cap. `sites` are as they were at the last of `points`, or else at the start."""
 
-    for site in sites:
-        sites[site.index] = in_users_basis(site, program.frame(site.index, site.clock))
-    wall_s = time.perf_counter() - began_s
-    timing = Timing(wall_s=wall_s, readout_s=readout_s, gates_s=wall_s - readout_s)
-    return assemble(header, truncation, request, points, own_arithmetic(), timing), sites
+    def __init__(
+        self,
+        program: Program,
+        truncation: Truncation,
+        request: Request,
+        sites: Sequence[Site],
+        points: Sequence[Point],
+        until: int | None,
+    ) -> None:
+        self._began_s, self._readout_s, gate_count = time.perf_counter(), 0.0, program.header.gate_count
+        check_truncation(truncation)
+        self._program, self._truncation, self._reader = program, truncation, Reader(program, request)
+        self._until = gate_count if until is None else until
+        if not 0 <= self._until <= gate_count:
+            raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
+        self.sites, self.points = list(sites), list(points)
+
+    def read_points(self, on_gate: OnGate | None) -> Iterator[Point]:
+        sites, points, reader, truncation = self.sites, self.points, self._reader, self._truncation
+        gates_done = points[-1].gate_index if points else 0
+        gates = islice(self._program.stored_gates(), gates_done, None)
+        memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
+        for reading, whole_layers, gate_index in _stops(self._program, reader, self._until)[len(points) :]:
+            if points and points[-1].final:
+                return
+            with single_threaded():
+                for layer, bond, matrix in islice(gates, gate_index - gates_done):
+                    left, right = sites[bond], sites[bond + 1]
+                    memory.before_gate(left, right)
+                    sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
+                    gates_done += 1
+                    if on_gate:
+                        on_gate(gates_done, sites)
+
+                reading_began_s = time.perf_counter()
+                points.append(
+                    replace(read(reader, reading, sites), layer=whole_layers, gate_index=gate_index)
+                )
+                self._readout_s += time.perf_counter() - reading_began_s
+            yield points[-1]
+
+    def result(self) -> Result:
+        wall_s = time.perf_counter() - self._began_s
+        timing = Timing(wall_s=wall_s, readout_s=self._readout_s, gates_s=wall_s - self._readout_s)
+        header, request = self._program.header, self._reader.request
+        return assemble(header, self._truncation, request, self.points, own_arithmetic(), timing)
+
+    def final_sites(self) -> list[Site]:
+        for site in self.sites:
+            self.sites[site.index] = in_users_basis(site, self._program.frame(site.index, site.clock))
+        return self.sites
 
 
 def _stops(program: Program, reader: Reader, until: int) -> list[tuple[int, int, int]]:

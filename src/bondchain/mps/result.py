@@ -45,6 +45,17 @@ class Settings(Struct, frozen=True):
     precision: str = "double"  # Release 0.1 knew no other.
 
 
+class Rung(Struct, frozen=True):
+    """How the run at one bond cap of a ladder ended. Only a tolerance fills in more than the first two."""
+
+    max_bond: int
+    layer: int  # The last that it read.
+    given_up: bool = False  # It was too far from the tolerance to be worth finishing.
+    compared_with: int | None = None  # The cap that gave it error bars: its own, if that never mattered.
+    largest_bar: Bar = None  # Of every value at every point in time.
+    worst: tuple[str, float, Bar] | None = None  # The final value with the largest bar: name, value, bar.
+
+
 class Series(Struct, frozen=True):
     """Every list has one entry for each point in time."""
 
@@ -70,6 +81,8 @@ class Result(Struct, frozen=True, kw_only=True):
     error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
     correlation_error_bars: dict[str, list[list[Bar]]] = {}
     not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
+    tolerance: float | None = None
+    tolerance_met: bool | None = None  # Every bar is below it. None without one, and while the run goes on.
     truncation_error: float  # The sum over gates of the discarded share.
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
@@ -103,6 +116,8 @@ class Result(Struct, frozen=True, kw_only=True):
     settings: Settings
     timing: Timing
     counts: Counts
+    ladder: "tuple[Result, ...]" = ()  # With several bond caps, one for each. The rest is then the largest's.
+    rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
 
     @property
     def fidelity_estimate(self) -> float:

@@ -7,7 +7,7 @@ To add one, list it here and in kernel/module.c: shards, readings and saved stat
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import IO, Any
 
 import numpy as np
@@ -35,6 +35,15 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     last_block_layer: float = 0.0  # One more than the layer of the last of them.
     single_precision_gates: float = 0.0
     single_precision_misses: float = 0.0  # Vain tries. The kernel tries less often after them.
+    # Every bond cap from this one up would have given the bond's gates the same bits. Infinite once the run's
+    # own cap may have mattered. The rungs of a ladder share a state while this is finite in all its sites.
+    same_from_cap: float = 0.0
+
+
+def same_from_cap(tallies: Iterable[float]) -> int | None:
+    """That tally for several sites together. None if the cap has mattered."""
+    largest = max(tallies, default=0.0)
+    return int(largest) if math.isfinite(largest) else None
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:

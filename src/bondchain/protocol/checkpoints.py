@@ -24,6 +24,12 @@ LEAD_S = 0.3  # A mark is named this far ahead of the fastest site, to reach eve
 RETRY_AFTER_ERROR_S = 2.0
 
 
+def _worth_keeping(run: Run, manifests: tuple[Manifest, ...]) -> tuple[Manifest, ...]:
+    """The newest few; and in a ladder, the newest from which the next rung could start."""
+    shared = next((each for each in manifests if run.spec.ladder and each.same_from_cap is not None), None)
+    return tuple(each for at, each in enumerate(manifests) if at < KEPT_MANIFESTS or each is shared)
+
+
 class Checkpoints:
     def __init__(
         self, program: Program, readings: Sequence[int], roster: Roster, errands: Errands, run_ahead: RunAhead
@@ -204,7 +210,7 @@ class Checkpoints:
         manifest = Manifest(mark.serial, mark.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())
-        draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
+        draft.save(copies, manifests=_worth_keeping(draft.run, (manifest, *draft.saved.manifests)))
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
         draft.replan(mark=None)
 
@@ -219,6 +225,7 @@ class Checkpoints:
             attempt=draft.run.attempt,
             copy_count=roster.copy_count,
             computed_s=computed_s,
+            **({"shared": True} if draft.run.spec.ladder and manifest.same_from_cap is not None else {}),
             shards=list(map(describe, shards)),
         )
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from bondchain.mps.ladder import Ladder
 from bondchain.protocol.ledger import (
     UNFINISHED,
     Changes,
@@ -134,17 +135,35 @@ def _retune(draft: Draft, command: Retune) -> None:
 
 
 def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
-    """A new run; or the one with this owner and key, retuned, and revived if it had failed."""
+    """A new run; or the one with this owner and key, retuned or extended, and revived if it had failed."""
     if (run := ledger.find(spec.owner, spec.key)) is None:
         return Draft(Run(f"r{ledger.cluster.last_run + 1}", spec, wall_s), Saved(), wall_s)
     draft = Draft(run, ledger.saved[run.id], wall_s)
-    if (run.spec.inputs, run.spec.keep_state) != (spec.inputs, spec.keep_state):
+    if not _may_go_on_as(run.spec, spec):
         raise Refused(
             f"run {run.id} has the same key or folder, but another circuit or other settings.\n"
             "  To fix: repeat its command to go on with it, or give this run its own --dir or --key."
         )
+    if run.spec.ladder != spec.ladder and run.phase != "cancelled":
+        assert spec.ladder is not None
+        draft.update(spec=replace(run.spec, ladder=spec.ladder))
+        draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
+        if run.phase == "done":
+            draft.update(phase="active", ended_at=None)
     if run.phase == "failed":
         draft.update(phase="staging", reason="", ended_at=None)
-    if run.phase not in ("done", "cancelled") and run.spec.tuning != spec.tuning:
-        draft.update(spec=replace(run.spec, tuning=spec.tuning))
+    if draft.run.phase not in ("done", "cancelled") and run.spec.tuning != spec.tuning:
+        draft.update(spec=replace(draft.run.spec, tuning=spec.tuning))
     return draft
+
+
+def _may_go_on_as(old: Spec, new: Spec) -> bool:
+    """The same run may be asked for more: for further caps, or for a smaller tolerance or a larger limit."""
+    cap = new.inputs.truncation.max_bond
+    inputs = replace(old.inputs, truncation=replace(old.inputs.truncation, max_bond=cap))
+    if (replace(inputs, probes=new.inputs.probes), old.keep_state) != (new.inputs, new.keep_state):
+        return False
+    before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (old, new))
+    if before.tolerance is None or now.tolerance is None:
+        return before.tolerance == now.tolerance and set(before.caps) <= set(now.caps)
+    return now.tolerance <= before.tolerance and now.max_bond >= before.max_bond

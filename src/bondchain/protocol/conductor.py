@@ -75,7 +75,11 @@ class Conductor:
         self._checkpoints = Checkpoints(program, readings, roster, self.errands, self.run_ahead)
         self._trouble_since_s = 0.0
         self._restart_reason = "resumed"
-        self._suspending = False
+        self._suspending, self._is_last_rung = False, True
+        self.inputs, self.ladder = (
+            run.spec.inputs,
+            run.spec.ladder,
+        )  # With others, the run needs a new conductor.
         self._useful = -RECONSIDER_SIZE_S, 1  # When it was last asked how many threads would help, and that.
         self._attempt = run.attempt  # That `progress` is about.
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
@@ -163,14 +167,19 @@ class Conductor:
             progress.log_fidelity_pessimistic,
         )
 
-    def decide(self, draft: Draft, workers: list[Worker]) -> None:
+    def decide(self, draft: Draft, workers: list[Worker], is_last_rung: bool = True) -> None:
+        """A rung of a ladder that has been read waits, until it is known to be the last or is left."""
         self.errands.begin()
+        self._is_last_rung = is_last_rung
         self._granted = tuple(worker.name for worker in workers)
         workers = self._usable(draft.run, workers)
         trouble = self._steer(draft, draft.run.plan, workers) if draft.run.plan else None
         if draft.run.phase == "active" and draft.run.plan is None:
             self._suspending = False
-            if trouble is None:  # Else wait a tick: who is suspected may change who gets which nodes.
+            if draft.run.spec.ladder and draft.saved.is_read and not self._owes_final_state(draft):
+                if is_last_rung:
+                    self._finish(draft)
+            elif trouble is None:  # Else wait a tick: who is suspected may change who gets which nodes.
                 trouble = self._try_to_start(draft, workers)
         if draft.run.phase == "active":
             self._tell_of(draft, trouble)
@@ -201,13 +210,14 @@ class Conductor:
         lacks_machine = self._checkpoints.collect_points(draft, reports, progress)
         just_saved = self._checkpoints.collect(draft, reports, progress)
         must_save = self._owes_final_state(draft)
-        is_done = draft.saved.is_read and not must_save
+        is_done = draft.saved.is_read and not must_save and self._is_last_rung
         if just_saved or is_done:
             self.watch.forgive()
             self.timeline.add(self._frame(plan))
             draft.extra[timeline_key(draft.run.id)] = encode_frames(self.timeline.frames)
         if is_done:
             self._finish(draft)
+        if draft.saved.is_read and not must_save:
             return None
 
         trouble = self.watch.check(plan, reports, progress, excused=lacks_machine or must_save)
@@ -245,7 +255,7 @@ class Conductor:
         """The last point is saved, but the state that was to be kept is not yet."""
         saved, depth = draft.saved, self._program.depth
         is_due = draft.run.spec.keep_state and saved.is_read and saved.read_through == depth
-        return is_due and (not saved.manifests or saved.manifests[0].layer < depth)
+        return is_due and self._is_last_rung and (not saved.manifests or saved.manifests[0].layer < depth)
 
     def _finish(self, draft: Draft) -> None:
         self._tell_of(draft, None)

@@ -9,6 +9,7 @@
                ├── Scheduler                    which nodes each run may use
                ├── WaitingRuns                  those that have no nodes, and so no conductor
                ├── custody, Patrol              two copies of all that is saved
+               ├── Judge (one for each ladder that has nodes)
                └── Conductor (one for each run that has nodes) ── Watch, Progress, Checkpoints, Balancer
 
 A tick touches only the runs that are being confirmed, opened, conducted or repaired, and a few more.
@@ -22,11 +23,13 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
+from bondchain.mps.ladder import Climber
 from bondchain.mps.program import Program
 from bondchain.mps.readout import reading_layers
 from bondchain.mps.request import Request
 from bondchain.protocol import custody
 from bondchain.protocol.balancer import Worker
+from bondchain.protocol.climbing import Judge, follow
 from bondchain.protocol.commands import Command, NotLeader, Refused, Submit, carry_out, run_named_by
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.containment import Containment, check_readable
@@ -127,6 +130,7 @@ class Term:
     waiting: WaitingRuns = field(default_factory=WaitingRuns)
     opening: dict[str, Opening] = field(default_factory=dict)
     conductors: dict[str, Conductor] = field(default_factory=dict)
+    judges: dict[str, Judge] = field(default_factory=dict)  # Of the ladders among them.
     had_nodes_s: dict[str, float] = field(default_factory=dict)  # When each conductor last did.
     errands: dict[str, Errands] = field(default_factory=dict)  # Only of the runs on the last agenda.
     reviewed: dict[str, tuple[float, int]] = field(default_factory=dict)  # Likewise.
@@ -143,7 +147,8 @@ class Term:
         first = [each for run, each in self.errands.items() if run in awaited]
         last = [each for run, each in self.errands.items() if run not in awaited]
         wants = defaultdict(list)
-        for errands in [*first, *(each.errands for each in self.conductors.values()), *last]:
+        judging = (each.errands for each in self.judges.values())
+        for errands in [*first, *(each.errands for each in self.conductors.values()), *judging, *last]:
             for (machine, _), want in errands.wants.items():
                 wants[machine].append(want)
         return wants
@@ -214,7 +219,7 @@ class Coordinator:
 
     def _step_up(self, elected: Elected) -> None:
         ledger, timelines = elected.ledger, elected.timelines
-        containment = Containment(self.clock, lambda bug: self._effects.append(bug))
+        containment = Containment(self.clock, self._emit)
         dispatcher = Dispatcher(self._address, self.roster, containment)
         self.term = Term(elected.term, ledger, timelines, dispatcher, Patrol(self.roster), containment)
         self.roster.begin_term(elected.term)
@@ -249,7 +254,11 @@ class Coordinator:
                     table.pop(name, None)
                 term.timelines.pop(timeline_key(name), None)
                 term.old_since.pop(name, None)
+                term.judges.pop(name, None)
                 continue
+            conductor = term.conductors.get(name)
+            if conductor and (conductor.inputs, conductor.ladder) != (run.spec.inputs, run.spec.ladder):
+                self._close(term, name)
             term.unfinished[name] = None
             if run.phase == "staging":
                 term.staged.setdefault(name, ("", self.clock.now_s))
@@ -341,7 +350,10 @@ class Coordinator:
         elif not self._stage(term, draft):
             return erase(draft.run)
         if draft.run.phase == "active" and name in term.conductors:
-            term.conductors[name].decide(draft, workers)
+            climb = term.judges[name].verdict(draft.run, draft.saved) if name in term.judges else None
+            if not (climb and follow(draft, climb)):
+                is_last_rung = draft.run.spec.ladder is None or (climb is not None and climb.next_cap is None)
+                term.conductors[name].decide(draft, workers, is_last_rung)
             self._close_if_idle(term, draft, has_nodes=bool(workers))
         elif draft.run.phase == "active" and name in term.opening:
             self._open(term, draft.run)
@@ -463,6 +475,9 @@ class Coordinator:
                 with term.containment.guard(run.id):
                     readings = reading_layers(request, program.header)
                     term.conductors[run.id] = Conductor(now, saved, program, readings, frames, self.roster)
+                    if ladder := now.spec.ladder:
+                        policy = partial(Climber, ladder, program.header, now.spec.inputs.truncation, request)
+                        term.judges[run.id] = Judge(policy, self.roster, self._machine, self._emit)
 
         def failed(error: Exception) -> None:
             opening.next_try_s = self.clock.now_s + RETRY_OPEN_S
@@ -470,9 +485,13 @@ class Coordinator:
                 term.containment.note(run.id, error)
 
         opening.next_try_s = float("inf")
-        self._effects.append(
-            Job("open", partial(open_program, program_name=names[0], request_name=names[1]), done, failed)
+        work = partial(
+            open_program, program_name=names[0], request_name=names[1], probes=run.spec.inputs.probes
         )
+        self._emit(Job("open", work, done, failed))
+
+    def _emit(self, effect: Effect) -> None:
+        self._effects.append(effect)
 
     def _close_if_idle(self, term: Term, draft: Draft, has_nodes: bool) -> None:
         """Send a run back to wait. It keeps its conductor's claim, which is better than an estimate."""
@@ -489,6 +508,7 @@ class Coordinator:
     def _close(self, term: Term, name: str) -> Conductor:
         conductor = term.conductors.pop(name)
         term.had_nodes_s.pop(name, None)
+        term.judges.pop(name, None)
         term.timelines[timeline_key(name)] = encode_frames(conductor.timeline.frames)
         return conductor
 

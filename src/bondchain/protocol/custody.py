@@ -1,6 +1,7 @@
 """The leader's care of a run's files: two copies of each, repairs, losses, and what may be deleted."""
 
 from collections.abc import Iterable, Mapping
+from itertools import takewhile
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -198,6 +199,7 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
             "lost", layer=first_lost, reason="every copy of this reading is gone; it will be made again"
         )
         draft.update(plan=None)
+    _give_up_points_of_other_rungs(draft, lost)
     if run.phase == "done" and draft.saved != saved:
         draft.update(phase="active", ended_at=None)
 
@@ -208,6 +210,18 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
     needed = {"active": run.input_names, "done": run.program_and_request}.get(draft.run.phase, [])
     if not draft.saved.copies.keys() >= set(needed):
         draft.end("failed", "every copy of the submitted circuit is gone; submit it again to resume")
+
+
+def _give_up_points_of_other_rungs(draft: Draft, lost: set[str]) -> None:
+    """The ladder's policy will go back to such a rung."""
+    rungs = []
+    for rung in draft.saved.rungs:
+        points = tuple(takewhile(lambda point: point.file not in lost, rung.points))
+        rungs.append(replace(rung, points=points))
+        if points != rung.points:
+            reason = f"every copy of this reading at bond cap {rung.max_bond} is gone; it will be made again"
+            draft.record("lost", layer=rung.points[len(points)].layer, reason=reason)
+    draft.save(rungs=tuple(rungs))
 
 
 def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Climb, Ladder
 from bondchain.protocol.failures import Control, Suspicion
 from bondchain.protocol.files import content_of, input_name, size_of
 from bondchain.protocol.layout import Layout
@@ -28,6 +29,7 @@ Priority = Annotated[int, Meta(ge=-1000, le=1000)]
 class Shard(Struct, frozen=True):
     file: str
     sites: tuple[int, ...]
+    same_from_cap: int | None = None  # See Site. None if the cap has mattered.
 
 
 class Manifest(Struct, frozen=True):
@@ -39,6 +41,11 @@ class Manifest(Struct, frozen=True):
     shards: tuple[Shard, ...]
     computed_s: float = 0.0  # How long the run had computed when its slowest site got here,
     threads: int = 1  # and on how many threads it then ran. They say what losing this checkpoint costs.
+
+    @property
+    def same_from_cap(self) -> int | None:
+        caps = [shard.same_from_cap for shard in self.shards if shard.same_from_cap is not None]
+        return max(caps) if len(caps) == len(self.shards) else None
 
     def assert_whole(self, site_count: int) -> None:
         sites = sorted(site for shard in self.shards for site in shard.sites)
@@ -52,6 +59,7 @@ class Inputs(Struct, frozen=True):
     request: str
     truncation: Truncation
     start: tuple[Shard, ...] = ()  # A saved state to start from; |0...0> if there is none.
+    probes: bool = False  # Read them whatever the request says, as the rungs of a ladder do.
 
     def contents(self) -> list[str]:
         return [self.program, self.request, *(shard.file for shard in self.start)]
@@ -77,6 +85,9 @@ class Spec(Struct, frozen=True):
     tuning: Tuning = Tuning()
     keep_state: bool = False
     compile_s: float = 0.0
+    ladder: Ladder | None = (
+        None  # With one, the cap in `inputs` is that of the present rung: see climbing.py.
+    )
 
 
 class Member(Struct, frozen=True):
@@ -134,6 +145,9 @@ class Run(Struct, frozen=True):
     history_bytes: int = 0  # Of all the events that it has ever had.
     block_ends: tuple[int, ...] = ()  # The last event of each of the history's full blocks.
     suspicion: Suspicion = Suspicion()
+    climb: Climb | None = None  # The last verdict on its ladder.
+    earlier_attempts: int = 0  # Those of the rungs before this one,
+    earlier_restarts: int = 0  # and how many of them were not a rung's first.
     # Each of these is the last number given out.
     attempt: int = 0
     version: int = 0
@@ -145,6 +159,14 @@ class Run(Struct, frozen=True):
     @property
     def number(self) -> int:
         return int(self.id[1:])
+
+    @property
+    def max_bond(self) -> int:
+        return self.spec.inputs.truncation.max_bond
+
+    @property
+    def restart_count(self) -> int:
+        return self.earlier_restarts + max(0, self.attempt - self.earlier_attempts - 1)
 
     @property
     def input_names(self) -> list[str]:
@@ -160,6 +182,17 @@ class SavedPoint(Struct, frozen=True):
     layer: int
     file: str
     final: bool
+    same_from_cap: int | None = None
+
+
+class SavedRung(Struct, frozen=True):
+    """What is kept of a ladder's rung while the run is at another."""
+
+    max_bond: int
+    points: tuple[SavedPoint, ...]
+    probes: bool
+    gates_s: float
+    readout_s: float
 
 
 class Saved(Struct, frozen=True):
@@ -168,6 +201,13 @@ class Saved(Struct, frozen=True):
     manifests: tuple[Manifest, ...] = ()  # Newest first.
     points: tuple[SavedPoint, ...] = ()  # In order, with no gap.
     copies: dict[str, tuple[str, ...]] = {}  # The machines that hold each of their files, and each input.
+    rungs: tuple[SavedRung, ...] = ()
+
+    @property
+    def point_files(self) -> list[str]:
+        """Of all rungs."""
+        rungs = [self.points, *(rung.points for rung in self.rungs)]
+        return [point.file for points in rungs for point in points]
 
     @property
     def size_bytes(self) -> int:
@@ -308,7 +348,7 @@ class Draft:
         """Change what is saved, and forget the copies of files that are no longer part of it."""
         saved = replace(self.saved, **fields)
         known = {**saved.copies, **(copies or {})}
-        names = [*self.run.input_names, *files_of(saved.manifests), *(point.file for point in saved.points)]
+        names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
         self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
 
     def record(self, event: str, **fields: Any) -> None:

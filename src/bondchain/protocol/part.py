@@ -4,6 +4,7 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
@@ -21,16 +22,18 @@ from bondchain.protocol.segment import Segment
 RETRY_LOAD_S = 0.04  # The files are on their way.
 
 
-def open_program(files: Files, program_name: str, request_name: str) -> tuple[Program, Request]:
+def open_program(files: Files, program_name: str, request_name: str, probes: bool) -> tuple[Program, Request]:
     with files.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)
+    request = replace(request, probes=request.probes or probes)
     return Program(files.open(program_name)), request
 
 
 def _load(
     run: str, inputs: Inputs, shards: tuple[Shard, ...], wanted: range, layer: int, files: Files
 ) -> tuple[Program, Reader, list[Site]]:
-    program, request = open_program(files, work_name(run, inputs.program), work_name(run, inputs.request))
+    names = work_name(run, inputs.program), work_name(run, inputs.request)
+    program, request = open_program(files, *names, inputs.probes)
     reader = Reader(program, request)
     sites = [] if shards else [zero_site(index, reader.request.start_bits) for index in wanted]
     for shard in shards:

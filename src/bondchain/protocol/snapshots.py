@@ -6,7 +6,7 @@ from functools import partial
 import msgspec
 
 from bondchain.mps.readout import Point
-from bondchain.mps.site import Site, write_sites
+from bondchain.mps.site import Site, same_from_cap, write_sites
 from bondchain.protocol.effects import Host, Job
 from bondchain.protocol.files import Files, checkpoint_folder, size_of
 from bondchain.protocol.ledger import Mark, SavedPoint, Shard
@@ -59,9 +59,10 @@ class Snapshot:
         self._gathered, self._gathered_bytes = [], 0
         host, folder = self._host, checkpoint_folder(self._run, self.mark.serial)
         indices, began_s = tuple(site.index for site in sites), host.clock.now_s
+        from_cap = same_from_cap(site.same_from_cap for site in sites)
 
         def done(name: str) -> None:
-            self.shards.append(Shard(name, indices))
+            self.shards.append(Shard(name, indices, from_cap))
             self.write_s = max(self.write_s, host.clock.now_s - began_s)
             host.on_news()
 
@@ -115,7 +116,7 @@ class Points:
 
         def done(name: str) -> None:
             if layer in self._points:
-                self._written[layer] = SavedPoint(layer, name, point.final)
+                self._written[layer] = SavedPoint(layer, name, point.final, point.same_from_cap)
                 self._write_at_s[layer] = host.clock.now_s + REWRITE_S + size_of(name) / REWRITE_BYTES_PER_S
                 host.on_news()
 

@@ -7,6 +7,7 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.mps.ladder import Climb, Ladder
 from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
 from bondchain.protocol.ledger import MachineState, Run, Saved
@@ -65,6 +66,9 @@ class Status(Struct, frozen=True, kw_only=True):
     submitted_at: float
     started_at: float | None
     ended_at: float | None
+    restart_count: int = 0
+    ladder: Ladder | None = None  # With one, the gates, bonds, times and `max_bond` are the present rung's.
+    climb: Climb | None = None
 
 
 class NodeStatus(Struct, frozen=True):
@@ -147,6 +151,9 @@ def run_status(
         submitted_at=run.submitted_at,
         started_at=run.started_at,
         ended_at=run.ended_at,
+        restart_count=run.restart_count,
+        ladder=run.spec.ladder,
+        climb=run.climb,
     )
 
 
@@ -164,7 +171,7 @@ def _state(run: Run, roster: Roster, trouble: Trouble | None, stale: str) -> tup
         return "paused", "suspended on request; `bondchain resume` lets it go on"
     if run.suspicion.is_isolated:
         return "queued", "waiting for nodes of its own"
-    return "queued", "suspended to make room" if run.attempt else "waiting for nodes"
+    return "queued", "suspended to make room" if run.attempt > run.earlier_attempts else "waiting for nodes"
 
 
 def with_last_frame(status: Status, frames: Sequence[Frame]) -> Status:

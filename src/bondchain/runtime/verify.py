@@ -53,6 +53,7 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
     epoch, attempt = (0, 1) if is_whole else (None, None)
     standing: list[int | None] = [0 if is_whole else None]  # What a restart could load, newest last.
     computed_s = {0: 0.0}  # How long each checkpoint had taken to compute, by its gate index.
+    shared = None  # The checkpoint that a ladder keeps for its next rung, however old.
     for event in events:
         if "out_of_reach_s" in event:
             yield from _check_retirement(event, computed_s, standing)
@@ -73,8 +74,14 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
                 if event["gate_index"] < (standing[-1] or 0):
                     yield f"the checkpoint at gate {event['gate_index']} is older than the one before it"
                 standing = [*standing, event["gate_index"]]
+                shared = event["gate_index"] if event.get("shared") else shared
                 if len(standing) > KEPT_MANIFESTS:
-                    standing = [0, *standing[-KEPT_MANIFESTS:]]
+                    newest = standing[-KEPT_MANIFESTS:]
+                    standing = [0, *(each for each in standing[1:] if each == shared not in newest), *newest]
+            case "rung":
+                if event["gate_index"] and None not in standing and event["gate_index"] not in standing:
+                    yield f"the rung at cap {event['max_bond']} began at a gate that was not saved"
+                standing, shared = [0, event["gate_index"]], event["gate_index"]
             case "retired" if event["gate_index"] in standing[1:]:
                 del standing[standing.index(event["gate_index"], 1)]
             case "restart":
@@ -122,7 +129,7 @@ def _check_files(config: Config, read: records.Read, run: Run, saved: Saved, ver
     sound: dict[str, Path] = {}
     faults = []
     inputs = run.input_names if run.phase in ("active", "done") else []
-    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *(point.file for point in saved.points)]):
+    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
         if len(machines := set(saved.copies.get(name, ()))) < config.copy_count:
             verdict.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
         for machine in sorted(machines):

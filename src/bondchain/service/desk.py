@@ -16,10 +16,11 @@ from bondchain.mps.point import Point
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Request
 from bondchain.mps.result import Counts, Result, Timing, assemble
+from bondchain.protocol.climbing import ladder_result
 from bondchain.protocol.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.files import Want, run_of, size_of
-from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, Shard
+from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, SavedRung, Shard
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.status import (
     MachineStatus,
@@ -182,20 +183,25 @@ class Desk:
         program_name, request_name = run.program_and_request
         header = self._program_header(program_name)
         request = msgspec.msgpack.decode(self._load(request_name), type=Request)
-        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-            files = readers.map(self._load, [point.file for point in saved.points])
-            points = [msgspec.msgpack.decode(data, type=Point) for data in files]
         ended_at = run.ended_at or time.time()
-        gates_done_at = run.gates_done_at or ended_at
-        timing = Timing(
-            wall_s=run.spec.compile_s + ended_at - run.submitted_at,
-            compile_s=run.spec.compile_s,
-            gates_s=gates_done_at - (run.started_at or gates_done_at),
-            readout_s=ended_at - gates_done_at,
-        )
-        counts = Counts(run.checkpoint_count, max(0, run.attempt - 1), run.epoch)
-        truncation = run.spec.inputs.truncation
-        return assemble(header, truncation, request, points, run.arithmetic or "", timing, counts)
+        timing = Timing(run.spec.compile_s + ended_at - run.submitted_at, run.spec.compile_s)
+        counts = Counts(run.checkpoint_count, run.restart_count, run.epoch)
+
+        def result_of(rung: SavedRung) -> Result:
+            with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+                files = readers.map(self._load, [point.file for point in rung.points])
+                points = [msgspec.msgpack.decode(data, type=Point) for data in files]
+            return assemble(
+                header,
+                replace(run.spec.inputs.truncation, max_bond=rung.max_bond),
+                replace(request, probes=request.probes or rung.probes),
+                points,
+                run.arithmetic or "",
+                replace(timing, gates_s=rung.gates_s, readout_s=rung.readout_s),
+                counts,
+            )
+
+        return ladder_result(run, saved, ended_at, result_of)
 
     def state(self, caller: Caller, run_id: str) -> tuple[Shard, ...]:
         run, saved = self._record(caller, run_id)

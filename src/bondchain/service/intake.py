@@ -15,6 +15,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 from starlette.requests import Request
 
 from bondchain.circuit import options
@@ -151,16 +152,22 @@ class Intake:
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         raw = msgspec.msgpack.encode(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
+        truncation, ladder = submission.truncation, submission.ladder
+        if ladder:
+            truncation = replace(truncation, max_bond=ladder.first_cap)
         return Spec(
             owner=caller.user,
             key=submission.key,
             name=submission.name,
-            inputs=Inputs(content_of(program), content_of(request), submission.truncation, start),
+            inputs=Inputs(
+                content_of(program), content_of(request), truncation, start, probes=ladder is not None
+            ),
             site_count=header.site_count,
             gate_count=header.gate_count,
             tuning=submission.tuning,
             keep_state=submission.keep_state,
             compile_s=time.monotonic() - began_s,
+            ladder=ladder,
         )
 
     def _check_quota(self, user: str, key: str) -> None:
@@ -185,7 +192,8 @@ class Intake:
             name=submission.name,
             allow_includes=False,
         )
-        return compile_file(circuit, out, chosen, limits, submission.request)
+        request = replace(submission.request, probes=True) if submission.ladder else submission.request
+        return compile_file(circuit, out, chosen, limits, request)
 
     def _start_state(
         self, paths: list[Path], header: Header, folder: str, limits: options.Limits

@@ -76,6 +76,7 @@ class Event(Struct, frozen=True):
     reason: str = ""
     gate_index: int | None = None
     serial: int = 0
+    max_bond: int | None = None  # Of a ladder's rung.
 
 
 class Events(Struct, frozen=True):

@@ -7,6 +7,7 @@ from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Ladder
 from bondchain.mps.request import Request
 from bondchain.protocol.ledger import Tuning
 
@@ -23,9 +24,12 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     request: Request = Request()
     tuning: Tuning = Tuning()
     keep_state: bool = False
+    ladder: Ladder | None = None  # Its largest cap is the truncation's.
 
     def __post_init__(self) -> None:
         force_setattr(self, "request", self.request.seeded(self.key))
+        if self.ladder:
+            self.ladder.check(self.truncation, self.request)
         if self.keep_state:
             check_can_keep_state(self.request)
 

@@ -26,6 +26,7 @@ enum {
     LAST_BLOCK_LAYER,
     SINGLE_GATES,
     SINGLE_MISSES,
+    SAME_FROM_CAP,
     TALLY_COUNT
 };
 
@@ -154,6 +155,12 @@ static void tally_gate(double *left, double *right, Outcome out, Size layer, Tim
     left[PATH_S] = right[PATH_S] = MAX(left[PATH_S], right[PATH_S]) + (now.path_s - before.path_s);
 }
 
+/* A cap plays no part in a gate whose pair cannot have more Schmidt values than that. In any other it may
+ * change the bits, even if it cuts nothing, as only the weights up to the cap are computed one by one. */
+static void tally_cap(double *tallies, Size most_values, Size cap) {
+    tallies[SAME_FROM_CAP] = MAX(tallies[SAME_FROM_CAP], most_values <= cap ? most_values : INFINITY);
+}
+
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_next_gate(Slot *left, Slot *right, Order order) {
     const void *matrix = PyArray_GETPTR1(left->arrays[MATRICES], step_field(left, SLOTS));
@@ -184,6 +191,7 @@ static Slot *run_gates(Slot *row, Size count, Order *order, Size *routes) {
             Slot *next = MIN(right + 1, row + count - 1); /* Fetching a matrix would show in a tiny gate. */
             for (int i = 0; i < 4; i++)
                 __builtin_prefetch(PyArray_GETPTR2(next->arrays[MATRICES], step_field(next, SLOTS), i));
+            tally_cap(right->tallies, 2 * MIN(s->now.left, right->now.right), order->settings.max_bond);
             Outcome out = apply_next_gate(s, right, *order);
             routes[out.route]++;
             if (out.route >= NO_ROUTE_PASSED) return s;

@@ -43,6 +43,24 @@ function progressFigure(run) {
   return [title, [percent(share), meter(share, title)], gates];
 }
 
+/** The rungs that have ended, each with its least certain value, and what is likely to come. */
+function ladderCard({ ladder, climb }) {
+  if (!ladder?.tolerance || !climb) return null;
+  const rows = climb.rungs.map(({ max_bond: cap, given_up: isGivenUp, layer, largest_bar: bar, worst }) => {
+    if (isGivenUp) return [number(cap), muted(`given up at layer ${number(layer)}`), ""];
+    if (!worst) return [number(cap), muted("no smaller cap to compare with"), ""];
+    const value = foreign(`${worst[0]} = ${worst[1].toPrecision(6)}`);
+    return [number(cap), bar === null ? "not converged" : scientific(bar), value];
+  });
+  if (climb.next_cap) rows.push([number(climb.next_cap), muted("under way"), ""]);
+  const likely = climb.likely_cap && `may need cap ${number(climb.likely_cap)}`;
+  return card(
+    `Tolerance ${scientific(ladder.tolerance)}`,
+    muted(climb.tolerance_met ? "met" : (likely ?? "not met")),
+    table("Bond caps", { "Bond cap": "", "Largest error bar": "", "Least certain": "wide" }, rows),
+  );
+}
+
 export class RunPage {
   #path;
   #status;
@@ -142,6 +160,7 @@ export class RunPage {
         ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
         ["Checkpoints", number(run.checkpoint_count), saved(run)],
       ),
+      ladderCard(run),
       this.#observables.draw(),
       this.#frames.length
         ? this.#charts.draw()
@@ -156,7 +175,7 @@ export class RunPage {
 
   #time(state) {
     const run = this.#status;
-    const restarts = count(Math.max(0, run.attempt - 1), "restart");
+    const restarts = count(run.restart_count, "restart");
     const took = run.started_at && duration((run.ended_at ?? now()) - run.started_at);
     if (hasEnded(run)) return ["Took", took || "–", restarts];
     const note = took ? `${took} so far, ${restarts}` : "not started";
@@ -212,11 +231,13 @@ function describe(group) {
     const parts = [checkpoints && count(checkpoints, "checkpoint"), layouts && count(layouts, "new layout")];
     return parts.filter(Boolean).join(" and ");
   }
-  const [{ event, gate_index: gate }] = group;
+  const [{ event, gate_index: gate, max_bond: cap }] = group;
   const words = {
     checkpoint: `Checkpoint at gate ${number(gate)}`,
     restart: `Restarted from gate ${number(gate)}`,
     retired: `Retired the checkpoint at gate ${number(gate)}`,
+    rung: `Went on to bond cap ${number(cap)}, from gate ${number(gate)}`,
+    rung_ended: `Bond cap ${number(cap)} ended`,
     layout: "New layout",
     repaired: "Copies made again",
   };
