@@ -55,6 +55,22 @@ def test_estimates_broadcast_as_qiskits_do(place, request):
         assert not Client.from_environment(**where).runs(), "a sweep leaves nothing in its owner's quota"
 
 
+def test_the_precision_of_a_pub_is_a_tolerance():
+    circuit, rng = QuantumCircuit(14), np.random.default_rng(0)
+    for layer in range(20):
+        for left in range(layer % 2, 13, 2):
+            circuit.ry(rng.uniform(0, 3), left)
+            circuit.rzz(0.7, left, left + 1)
+    operator = SparsePauliOp.from_sparse_list([("ZZ", [6, 7], 1), ("X", [7], 0.5)], 14)
+    pubs = [(circuit, operator, None, 1e-5), (circuit, operator)]
+    fine, coarse = Estimator(max_bond=128).run(pubs, precision=0.05).result()
+    exact = Estimator(max_bond=128).run(pubs[1:]).result()[0].data.evs
+    for result, tolerance in (fine, 1e-5), (coarse, 0.05):
+        assert result.metadata["tolerance_met"] and 0 < result.data.stds < tolerance
+        assert abs(result.data.evs - exact) < tolerance
+    assert coarse.metadata["max_bond"] < fine.metadata["max_bond"]
+
+
 def test_samples_have_the_right_distribution_in_qiskits_order():
     circuit = brickwork(5, 4)
     probabilities = Statevector(circuit).probabilities()

@@ -74,7 +74,8 @@ def test_all_three_commands_choose_the_same_caps_for_a_tolerance(environment, tm
 
     assert answers(result_of("run", circuit, tmp_path, *settings, "--nodes", 2)) == answers(expected)
     (run,) = bondchain("submit", circuit, *settings, env=environment, check=True).stdout.split()
-    assert answers(result_of("result", run, tmp_path, "--wait", env=environment)) == answers(expected)
+    bondchain("result", run, "--wait", "--out", tmp_path / "out.json", env=environment, check=True)
+    assert answers(json.loads((tmp_path / "out.json").read_text())) == answers(expected)
     assert "cap 32: largest bar" in bondchain("status", run, env=environment, check=True).stdout
 
 

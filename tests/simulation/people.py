@@ -117,7 +117,16 @@ class Researcher:
         program, request = write(".program", work.program_bytes), write(".request", work.request_bytes)
         inputs = Inputs(program, request, work.truncation, start, probes=work.ladder is not None)
         sizes = work.site_count, work.gate_count
-        return Spec(self._owner, self._key, self._key, inputs, *sizes, self._tuning, self._keep_state, ladder=work.ladder)
+        return Spec(
+            self._owner,
+            self._key,
+            self._key,
+            inputs,
+            *sizes,
+            self._tuning,
+            self._keep_state,
+            ladder=work.ladder,
+        )
 
     def _await_result(self):
         while True:

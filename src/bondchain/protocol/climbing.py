@@ -15,12 +15,15 @@ from msgspec.structs import replace
 from bondchain.mps.ladder import Climb, Climber, climb_given_caps, is_shared, join_rungs
 from bondchain.mps.point import Point
 from bondchain.mps.result import Result
+from bondchain.protocol.balancer import Worker
+from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.custody import Errands
 from bondchain.protocol.effects import Job
 from bondchain.protocol.failures import Suspicion
 from bondchain.protocol.files import Files, content_of, work_name
 from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
 from bondchain.protocol.roster import Roster
+from bondchain.protocol.watch import Trouble
 
 RETRY_READ_S = 0.5
 JUDGING_TIME_SHARE = 0.1  # Of the leader's time. A long series has points faster than they need judging.
@@ -65,13 +68,20 @@ class Judge:
     ) -> None:
         self._climber = cache(policy)  # Making it parses the request, which is no work for the leader's loop.
         self._machine, self._emit, self._clock = machine, emit, roster.clock
-        self.errands = Errands(roster)
+        self._roster, self.errands = roster, Errands(roster)
+        self._trouble: Trouble | None = None  # Why there can be no verdict now.
         self._read: dict[str, Point] = {}  # By file. Only the job touches this and the climber.
         self._verdict: tuple[ByCap, Climb] | None = None  # And the points that it is about.
         self._is_asking, self._not_before_s = False, 0.0
         self._error: Exception | None = None
 
-    def verdict(self, run: Run, saved: Saved) -> Climb | None:
+    def conduct(self, conductor: Conductor, draft: Draft, workers: list[Worker]) -> None:
+        """Go on to another rung, or else let the conductor see to this one."""
+        climb = self._latest_verdict(draft.run, draft.saved)
+        if not (climb and _follow(draft, climb)):
+            conductor.decide(draft, workers, climb is not None and climb.next_cap is None, self._trouble)
+
+    def _latest_verdict(self, run: Run, saved: Saved) -> Climb | None:
         """None until one is known that still holds."""
         assert run.spec.ladder is not None
         points = points_by_cap(run, saved)
@@ -81,6 +91,7 @@ class Judge:
         if self._error:
             raise self._error
         self.errands.begin()
+        self._trouble = None
         is_due = saved.is_read or self._clock.now_s >= self._not_before_s
         if is_due and not self._is_asking and (self._verdict is None or self._verdict[0] != points):
             self._ask(run, points)
@@ -95,6 +106,8 @@ class Judge:
         files = {point.file for own in points.values() for point in own}
         copies = {file: work_name(run.id, content_of(file)) for file in sorted(files - self._read.keys())}
         lacking = [copy for copy in copies.values() if not self.errands.bring(copy, self._machine)]
+        if any(not self._roster.places(copy) for copy in lacking):
+            self._trouble = Trouble("the next bond cap depends on readings whose machines are out of reach")
         if not lacking:
             self._is_asking = True
             done = partial(self._done, points, self._clock.now_s)
@@ -116,7 +129,7 @@ class Judge:
             self._error = error
 
 
-def follow(draft: Draft, climb: Climb) -> bool:
+def _follow(draft: Draft, climb: Climb) -> bool:
     """Take note of a verdict, and move to the rung that it asks for. Say whether that is another one."""
     if climb != draft.run.climb:
         for rung in climb.rungs:
@@ -149,6 +162,9 @@ def _change_rung(draft: Draft, cap: int) -> None:
     inputs = replace(inputs, truncation=replace(inputs.truncation, max_bond=cap), probes=probes)
     draft.update(spec=replace(run.spec, inputs=inputs), plan=None, reason="", suspicion=Suspicion())
     draft.update(started_at=None, gates_done_at=None, computed_s=0.0)
+    if earlier and points and points[-1].final:  # It keeps its times.
+        gates_done_at = draft.wall_s - earlier.readout_s
+        draft.update(started_at=gates_done_at - earlier.gates_s, gates_done_at=gates_done_at)
     draft.update(earlier_restarts=run.restart_count, earlier_attempts=run.attempt)
     draft.save(rungs=tuple(rungs[each] for each in sorted(rungs)), points=points, manifests=manifests[:1])
     draft.record("rung", max_bond=cap, gate_index=manifests[0].gate_index if manifests else 0)

@@ -146,7 +146,7 @@ def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
         )
     if run.spec.ladder != spec.ladder and run.phase != "cancelled":
         assert spec.ladder is not None
-        draft.update(spec=replace(run.spec, ladder=spec.ladder))
+        draft.update(spec=replace(run.spec, ladder=spec.ladder), climb=None)
         draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
         if run.phase == "done":
             draft.update(phase="active", ended_at=None)

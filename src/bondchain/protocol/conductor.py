@@ -167,7 +167,13 @@ class Conductor:
             progress.log_fidelity_pessimistic,
         )
 
-    def decide(self, draft: Draft, workers: list[Worker], is_last_rung: bool = True) -> None:
+    def decide(
+        self,
+        draft: Draft,
+        workers: list[Worker],
+        is_last_rung: bool = True,
+        no_verdict: Trouble | None = None,
+    ) -> None:
         """A rung of a ladder that has been read waits, until it is known to be the last or is left."""
         self.errands.begin()
         self._is_last_rung = is_last_rung
@@ -182,7 +188,7 @@ class Conductor:
             elif trouble is None:  # Else wait a tick: who is suspected may change who gets which nodes.
                 trouble = self._try_to_start(draft, workers)
         if draft.run.phase == "active":
-            self._tell_of(draft, trouble)
+            self._tell_of(draft, trouble or (no_verdict if draft.saved.is_read else None))
 
     def _usable(self, run: Run, workers: list[Worker]) -> list[Worker]:
         if not self._roster.isolated:

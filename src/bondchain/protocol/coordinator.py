@@ -29,7 +29,7 @@ from bondchain.mps.readout import reading_layers
 from bondchain.mps.request import Request
 from bondchain.protocol import custody
 from bondchain.protocol.balancer import Worker
-from bondchain.protocol.climbing import Judge, follow
+from bondchain.protocol.climbing import Judge
 from bondchain.protocol.commands import Command, NotLeader, Refused, Submit, carry_out, run_named_by
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.containment import Containment, check_readable
@@ -350,10 +350,10 @@ class Coordinator:
         elif not self._stage(term, draft):
             return erase(draft.run)
         if draft.run.phase == "active" and name in term.conductors:
-            climb = term.judges[name].verdict(draft.run, draft.saved) if name in term.judges else None
-            if not (climb and follow(draft, climb)):
-                is_last_rung = draft.run.spec.ladder is None or (climb is not None and climb.next_cap is None)
-                term.conductors[name].decide(draft, workers, is_last_rung)
+            if judge := term.judges.get(name):
+                judge.conduct(term.conductors[name], draft, workers)
+            else:
+                term.conductors[name].decide(draft, workers)
             self._close_if_idle(term, draft, has_nodes=bool(workers))
         elif draft.run.phase == "active" and name in term.opening:
             self._open(term, draft.run)
