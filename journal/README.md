@@ -53,6 +53,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [fair-shares.md](fair-shares.md) | Seats first, then shares, then nodes |
 | [busy-queue.md](busy-queue.md) | What a busy queue showed |
+| [tolerance.md](tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
 | [api-on-starlette.md](api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](hostile-clients.md) | What one client can take from the others |

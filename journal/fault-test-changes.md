@@ -25,3 +25,5 @@ as strict as before. New faults and new tests need no entry.
 | `Cluster.crashes` | It passes over the traceback that a node logs for a task that a trap made raise, and no other | That node has not crashed | Not yet |
 | "garbage on every port" | The nodes' second port gets the same raw garbage and ZeroMQ strangers as before. The same nonsense from a holder of the key now goes over streams, to each service, with an oversized frame; a bad file name must still get an empty answer. A caller with another cluster's key is new | [That port no longer speaks ZeroMQ](exchange.md) | Not yet |
 | The simulator's seeds from 100,000,000 on | They read in stretches of two sites, with seams that guess at any bond. Lower seeds draw what they drew, but a reading has fewer steps, so their stories differ | [Stretches](stretches.md) are new, and no simulated chain is long enough for them | Not yet |
+| The simulator's observer | It takes the reference at the run's present cap. When a ladder changes its cap, checkpoints may go, points must move to the old rung, and all that the new rung takes over is checked against a run at that cap alone. Nothing changes for a run with one cap, and only seeds from 10¹⁵ on have ladders | [Ladders are one run now](tolerance.md) | Not yet |
+| "no point is missing or doubled" (`tests/api/test_execution.py`) | It builds its two runs itself, where it called `rungs`. They are the same two runs | That function is gone | Not yet |

@@ -57,10 +57,10 @@ def test_estimates_broadcast_as_qiskits_do(place, request):
 
 def test_the_precision_of_a_pub_is_a_tolerance():
     circuit, rng = QuantumCircuit(14), np.random.default_rng(0)
-    for layer in range(20):
+    for layer in range(30):
         for left in range(layer % 2, 13, 2):
             circuit.ry(rng.uniform(0, 3), left)
-            circuit.rzz(0.7, left, left + 1)
+            circuit.rzz(1.1, left, left + 1)
     operator = SparsePauliOp.from_sparse_list([("ZZ", [6, 7], 1), ("X", [7], 0.5)], 14)
     pubs = [(circuit, operator, None, 1e-5), (circuit, operator)]
     fine, coarse = Estimator(max_bond=128).run(pubs, precision=0.05).result()

@@ -1,0 +1,1 @@
+# A ladder as one run, and how a tolerance chooses its caps
