@@ -14,7 +14,7 @@ import warnings
 from collections import Counter
 from multiprocessing.connection import Connection, wait
 
-from bondchain.circuit import _loops
+from bondchain.circuit import loops
 from tests.fuzz.targets import TARGETS
 
 FAILED = "FAILED"
@@ -76,7 +76,7 @@ def main() -> None:
         for name in names:
             print(name, TARGETS[name](args.seed))
         return
-    print(f"Fuzzing for {args.minutes:g} minutes, with {_loops.__file__}", flush=True)
+    print(f"Fuzzing for {args.minutes:g} minutes, with {loops.__file__}", flush=True)
     tally = fuzz(names, 60 * args.minutes, args.processes)
     for name, outcomes in tally.items():
         print(f"{name:17}", ", ".join(f"{count:,} {outcome}" for outcome, count in outcomes.most_common()))

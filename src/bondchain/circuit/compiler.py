@@ -9,7 +9,7 @@ from typing import IO, TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit import _loops
+from bondchain.circuit import loops
 from bondchain.circuit.cuts import cut_every
 from bondchain.circuit.operations import NONE, Operations, first_equal, fuse, join
 from bondchain.circuit.options import Options, partial_path
@@ -68,13 +68,13 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
 
     site_count = max(2, qubit_count)
     if options.every_layers is not None:
-        operations = cut_every(options.every_layers, operations, site_count)
+        operations = cut_every(options.every_layers, operations)
     operations = fuse(operations, site_count)
     operations, swap_count = route(operations, site_count)
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
     rows = operations.rows
-    layers = np.frombuffer(_loops.earliest_layers(rows, site_count), np.int32)
+    layers = loops.earliest_layers(rows, site_count)
     is_gate = rows[:, 0] != NONE
     bonds, numbers = rows[:, 0][is_gate], first_equal(operations.matrices)[rows[:, 2][is_gate]]
     barrier_layers = tuple(layers[~is_gate].tolist())

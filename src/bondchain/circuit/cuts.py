@@ -13,14 +13,13 @@ import math
 
 import numpy as np
 
-from bondchain.circuit import _loops
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.request import MAX_POINTS
 from bondchain.mps.site import Array
 
 
-def cut_every(layer_count: int, operations: Operations, qubit_count: int) -> Operations:
+def cut_every(layer_count: int, operations: Operations) -> Operations:
     """Put a barrier after every `layer_count` layers, but none after the last layer.
 
     One-qubit gates between two layers may end one step of a periodic circuit or begin the next. The end of
@@ -29,7 +28,7 @@ def cut_every(layer_count: int, operations: Operations, qubit_count: int) -> Ope
     """
     if not 0 < layer_count < 2**63:
         raise Refusal(f"cannot read every {layer_count} layers.", "choose a number of 1 or more.")
-    ends = np.frombuffer(_loops.layer_ends(operations.rows, qubit_count), np.int64)
+    ends = _layer_ends(operations.rows)
     if len(ends) <= layer_count:
         return operations
     if len(ends) > layer_count * (MAX_POINTS - 1):
@@ -42,6 +41,21 @@ def cut_every(layer_count: int, operations: Operations, qubit_count: int) -> Ope
     if len(closing):
         cuts = cuts + len(closing) * np.array([_comes_at(cut, closing, operations) for cut in cuts])
     return Operations(np.insert(operations.rows, cuts, (NONE, NONE, 0), axis=0), operations.matrices)
+
+
+def _layer_ends(rows: Array) -> Array:
+    """For each layer, the index of the row after its last two-qubit gate."""
+    places = np.flatnonzero(rows[:, 1] != NONE)
+    starts: list[int] = []  # Which of those gates begin a new layer.
+    partners: dict[int, int] = {}  # The pairs of the present one.
+    for number, (first, second) in enumerate(zip(rows[places, 0].data, rows[places, 1].data, strict=True)):
+        if first in partners or second in partners:
+            if partners.get(first) == second:
+                continue
+            starts.append(number)
+            partners.clear()
+        partners[first], partners[second] = second, first
+    return np.append(places[np.array(starts, int) - 1], places[-1:]) + 1
 
 
 def _comes_at(start: int, wanted: Array, operations: Operations) -> bool:

@@ -4,18 +4,19 @@ Nothing here loops over gates in Python: a reader gathers all the calls of one g
 rows, `weave` puts the rows of all gates back in circuit order, and `fuse` multiplies them together.
 """
 
+import os
 from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec import Struct
 
-from bondchain.circuit import _loops
+from bondchain.circuit import loops
 from bondchain.circuit.options import Options
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
 
-NONE = -1  # A one-qubit gate has no second qubit, and a barrier has neither.
+NONE = loops.NONE  # A one-qubit gate has no second qubit, and a barrier has neither.
 BATCH = 2**18  # Calls gathered at a time. It decides the order of products, so changing it changes digests.
 
 
@@ -117,11 +118,7 @@ def fuse(operations: Operations, qubit_count: int) -> Operations:
 
     Nothing crosses a barrier. A one-qubit gate is left only where its qubit has no other gate.
     """
-    rows, products = _loops.fuse(np.ascontiguousarray(operations.rows), operations.matrices, qubit_count)
-    matrices = operations.matrices
-    if products:
-        matrices = np.concatenate([matrices, np.frombuffer(products, complex).reshape(-1, 4, 4)])
-    return Operations(np.frombuffer(rows, np.int32).reshape(-1, 3), matrices)
+    return Operations(*loops.fuse(operations.rows, operations.matrices, qubit_count))
 
 
 def shrink(batch: Operations, qubit_count: int, options: Options) -> Operations:
@@ -142,7 +139,44 @@ def tidy(operations: Operations) -> Operations:
 
 def first_equal(records: Array) -> Array:
     """For each record, the index of the first one with the same bytes."""
-    return np.frombuffer(_loops.first_equal(np.ascontiguousarray(records), len(records)), np.int32)
+    if len(records) == 0:
+        return np.empty(0, np.int32)
+    words = np.ascontiguousarray(records).reshape(len(records), -1).view(np.uint32)
+    firsts = np.arange(len(words), dtype=np.int32)
+    unsettled = firsts.copy()
+    # Sort by a hash, and take each record to equal the first with its hash. Those that do not go round again.
+    while len(unsettled):
+        some = words if len(unsettled) == len(words) else words[unsettled]
+        guesses = unsettled[_first_with_same_hash(some)]
+        repeats = np.flatnonzero(guesses != unsettled)
+        firsts[unsettled] = guesses
+        unsettled = _differing(words, unsettled[repeats], guesses[repeats])
+    return firsts
+
+
+def _first_with_same_hash(words: Array) -> Array:
+    # They are drawn anew, so that no file can be made to collide. What first_equal returns does not vary.
+    factors = np.frombuffer(os.urandom(8 * words.shape[1]), np.uint64)
+    hashes = np.einsum("rw,w->r", words, factors, dtype=np.uint64)
+    # With the index in the low bits, one plain sort does for a stable argsort, at a tenth of its time.
+    index_bits = len(words).bit_length()
+    keys = np.sort(hashes >> index_bits << index_bits | np.arange(len(words), dtype=np.uint64))
+    order, hashes = (keys & 2**index_bits - 1).astype(np.intp), keys >> index_bits
+    starts = np.flatnonzero(np.append(True, hashes[1:] != hashes[:-1]))
+    firsts = np.empty(len(order), np.intp)
+    firsts[order] = np.repeat(order[starts], np.diff(starts, append=len(order)))
+    return firsts
+
+
+def _differing(words: Array, these: Array, those: Array) -> Array:
+    """Which of `these` records differ from `those`. It compares few enough at a time to stay in the cache."""
+    found, step = [these[:0]], 2**16 // words.shape[1] + 1
+    for start in range(0, len(these), step):
+        some, others = these[start : start + step], those[start : start + step]
+        differs = words.take(some, axis=0) != words.take(others, axis=0)
+        if differs.any():
+            found.append(some[differs.any(axis=1)])
+    return np.concatenate(found)
 
 
 def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.circuit import _loops, library, refusals
+from bondchain.circuit import library, loops, refusals
 from bondchain.circuit.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
 from bondchain.circuit.operations import (
     BARRIER,
@@ -83,9 +83,8 @@ class _Step(NamedTuple):
 def read_plain(text: bytes, version: int, options: Options) -> Parsed:
     reader, pieces, offset, row_count = _Reader(text, version, options), [NOTHING], 0, 0
     while offset < len(text):
-        shapes, table, numbers, offset = _loops.scan(text, offset, BATCH)
-        statements = np.frombuffer(table, np.int64).reshape(-1, 4)
-        batch = reader.read(list(shapes), statements, np.frombuffer(numbers))
+        shapes, statements, numbers, offset = loops.scan(text, offset, BATCH)
+        batch = reader.read(shapes, statements, numbers)
         pieces.append(shrink(batch, reader.qubit_count, options))
         refusals.check_gate_count(row_count := row_count + len(batch.rows))
     return reader.qubit_count, pieces, reader.wiring()
