@@ -24,6 +24,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | Speed on many cores | |
 |---|---|
 | [transport.md](transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
+| [exchange.md](exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [batches-and-memory.md](batches-and-memory.md) | Batches of small gates, and where a node's memory went |
 | [threads-or-nodes.md](threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |
 | [pool.md](pool.md) | One pool of cores for all gates of a node, and what the clocks mean |

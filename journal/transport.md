@@ -1,5 +1,7 @@
 # The transport: ZeroMQ with CURVE, and reliability only where it is needed
 
+Sites and files have since moved to [streams of their own](exchange.md). Orders and reports still travel as described here.
+
 ## The problem
 Each cut hands a site over and back every second layer. At bond 64 with 16 sites a node that is one send and one
 receive of 128 KiB for every eight gates, so the wire's CPU time comes straight out of the efficiency. Traffic must

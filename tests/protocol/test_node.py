@@ -1,5 +1,6 @@
 """Races between two nodes, written down as transcripts. transcripts.py explains the commands."""
 
+from bondchain.protocol import layout
 from tests.protocol.transcripts import play
 
 
@@ -20,6 +21,36 @@ def test_a_gate_on_a_cut_borrows_a_site_and_hands_it_back(tmp_path):
         => n0 starts layer 2 on sites 0,1
     deliver n1
         => n1 starts layer 2 on sites 2,3
+    """
+    assert play(script, tmp_path) == script
+
+
+def test_neighbours_take_turns_at_the_gate_on_a_cut(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout, "LEAST_SITES_FOR_TURNS", 2)
+    script = """
+    commit cut=2
+    tell n0
+        => n0 starts layer 0 on sites 0,1
+    tell n1
+        => n1 starts layer 0 on sites 2,3
+    finish n0
+    finish n1
+        => n1 sends site 2 at clock 1
+    deliver n0
+        => n0 starts layer 1 on sites 1,2
+    finish n0
+        => n0 sends site 2 at clock 2
+        => n0 starts layer 2 on sites 0,1
+    # Site 1 sets out while site 2 is still on its way: n1 has had to send nothing.
+    finish n0
+        => n0 sends site 1 at clock 3
+    deliver n1
+        => n1 starts layer 2 on sites 2,3
+    finish n1
+        => n1 starts layer 3 on sites 1,2
+    finish n1
+        => n1 sends site 1 at clock 4
+        => n1 starts layer 4 on sites 2,3
     """
     assert play(script, tmp_path) == script
 

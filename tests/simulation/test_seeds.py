@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pytest
 
+from bondchain.protocol import layout
 from tests.simulation.simulation import SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
 
 # journal/bugs-found.md says what they found. A seed tells another story once the code has changed, so each
@@ -35,6 +36,12 @@ def test_faults_change_only_the_speed_of_gates_by_blocks(seed):
 
 @pytest.mark.parametrize("seed", range(SINGLE_PRECISION_FROM, SINGLE_PRECISION_FROM + 20))
 def test_faults_change_only_the_speed_of_gates_in_single_precision(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", range(7_000, 7_060))
+def test_faults_change_only_the_speed_when_neighbours_take_turns(seed, monkeypatch):
+    monkeypatch.setattr(layout, "LEAST_SITES_FOR_TURNS", 1 + seed % 2)  # Simulated chains are short.
     simulate(seed)
 
 

@@ -148,7 +148,6 @@ class Traveller(Struct, eq=False, gc=False, tag=True):
     # Its next gate, looked up by whoever holds it.
     layer: int = 0
     bond: int = 0
-    is_copy: bool = False
 
 
 class Carried(Struct, frozen=True, eq=False, tag=True):

@@ -19,6 +19,7 @@ from bondchain.mps.site import Site
 from bondchain.protocol import batches
 from bondchain.protocol.effects import Host, Task
 from bondchain.protocol.failures import Spot
+from bondchain.protocol.layout import turn_at
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
 from bondchain.protocol.retained import RetainedSites
@@ -27,10 +28,6 @@ from bondchain.protocol.snapshots import Points, Snapshot
 # A gate that is this many steps behind the node's foremost holds up the run.
 CRITICAL_LAG = 3
 LEAST_SLACK_S = 0.05
-# A trial of ways to cross a cut. With 1 the cuts are straight. With 2 the two sides take turns at the gate on
-# the cut. With 4, 8 or 16 the cut follows the light cone for so many layers, and then turns back.
-# With 0 both sides apply the gate on a cut, and each keeps its own site; that needs --no-balance.
-EXCHANGE = 1
 
 
 class Segment:
@@ -68,10 +65,7 @@ class Segment:
         self._gathering: dict[tuple[int, int, Step], list[Piece]] = {}
         self._ready_steps: deque[list[Piece]] = deque()
         self._layout, self._owned = plan.layout, range(0)
-        self._way = EXCHANGE
-        self._bonds_by_phase = [self._owned]
-        self._copies: dict[tuple[int, int], Site] = {}  # Of neighbours' sites, by index and layer.
-        self._copied: dict[int, int] = {}
+        self._bonds = range(0), range(0)  # Whose gates run here, by layout.turn_at.
         self.adopt(plan)
 
     def travellers(self) -> Iterator[Traveller]:
@@ -104,7 +98,7 @@ class Segment:
     def adopt(self, plan: Plan) -> None:
         """Look again at all that rests here. A site that is inside a task moves when the task ends."""
         self._layout, self._owned = plan.layout, plan.layout.by_node.get(self._name, range(0))
-        self._bonds_by_phase = plan.layout.bonds_by_phase(self._name, self._way or 1)
+        self._bonds = plan.layout.bonds_by_turn(self._name)
         if plan.mark != (self.snapshot and self.snapshot.mark):
             self.snapshot = Snapshot(self._run, plan.mark, self._host) if plan.mark else None
             if plan.mark and plan.mark.from_retained:
@@ -130,9 +124,6 @@ class Segment:
             self._place_pieces([parcel.piece])
         elif isinstance(parcel, OldValues):
             self._retain(parcel.layer, parcel.sites)
-        elif parcel.is_copy:
-            self._copies[parcel.site.index, parcel.layer] = parcel.site
-            self._offer_cut_gate(parcel.layer, parcel.bond)
         else:
             self._place(Traveller(parcel.site, parcel.read_count, parcel.mark, parcel.retained_through))
 
@@ -147,8 +138,6 @@ class Segment:
             return self._reading_task(self._ready_steps.popleft(), threads)
         while self._ready:
             entry = clock, distance, layer, bond = heapq.heappop(self._ready)
-            if self._copies and self._cut_gate_is_ready(layer, bond):
-                return self._cut_gate_task(layer, bond, threads)
             if self._waits_for(bond, layer, bond) and self._waits_for(bond + 1, layer, bond):
                 tensors = self._resting[bond].site.tensor, self._resting[bond + 1].site.tensor
                 is_shared = distance > 0 and batches.is_too_small_for_threads(*tensors, threads)
@@ -165,27 +154,15 @@ class Segment:
         assert index not in self._resting and index not in self._in_tasks, f"site {index} is here twice"
         traveller.layer, traveller.bond = layer, bond = self._program.next_step(site)
         self._give_to_snapshots(traveller)
-        if not self._way:
-            runner = self._layout.owner(index)
-        elif layer >= self._program.depth:
-            runner = self._layout.owner(bond)
-        elif bond in self._bonds_at(layer):
-            runner = self._name
-        else:
-            runner = self._layout.runner(bond, layer, self._way)
-        if runner != self._name:
-            self._send(runner, traveller)
+        turn = turn_at(layer) if layer < self._program.depth else 0  # After its last gate it goes home.
+        if bond not in self._bonds[turn]:
+            self._send(self._layout.runner(bond, turn), traveller)
             return
         self._resting[index] = traveller
         if layer >= self.horizon:
             self._parked.add(index)
             if len(self._parked) == len(self._resting) and not self._in_tasks:
                 self._host.on_news()
-        elif not self._way and (other := 2 * bond + 1 - index) not in self._owned:
-            if self._copied.get(index) != layer:
-                self._copied[index] = layer
-                self._send(self._layout.owner(other), Traveller(site, layer=layer, bond=bond, is_copy=True))
-            self._offer_cut_gate(layer, bond)
         elif self._waits_for(2 * bond + 1 - index, layer, bond):
             distance = self._distance_to_cut(bond, layer)
             # In brickwork the lowest clock is the lowest layer; in a staircase it is the earliest sweep.
@@ -194,54 +171,15 @@ class Segment:
 
     def _distance_to_cut(self, bond: int, layer: int) -> int:
         """0 if a neighbour waits for one of the gate's sites. The ends of the chain are no cuts."""
-        following, site_count = self._bonds_at(layer + 1), self._program.site_count
-        start, stop = following.start, following.stop - (not self._way)
-        return max(
-            0,
-            min(
-                bond - start if start else site_count,
-                stop - 1 - bond if following.stop < site_count else site_count,
-            ),
-        )
+        following, site_count = self._bonds[turn_at(layer + 1)], self._program.site_count
+        to_left = bond - following.start if following.start else site_count
+        to_right = following.stop - 1 - bond if following.stop < site_count else site_count
+        return max(0, min(to_left, to_right))
 
     def _is_urgent(self, clock: int, bond: int, layer: int) -> bool:
         """Whether other tasks should lend it their cores: it is at a cut, or on the critical path."""
         self._front_clock = max(self._front_clock, clock)
         return self._distance_to_cut(bond, layer) == 0 or self._front_clock - clock >= CRITICAL_LAG
-
-    def _bonds_at(self, layer: int) -> range:
-        return self._bonds_by_phase[layer % len(self._bonds_by_phase)]
-
-    def _cut_gate_is_ready(self, layer: int, bond: int) -> bool:
-        own, other = (bond, bond + 1) if bond in self._owned else (bond + 1, bond)
-        return (other, layer) in self._copies and self._waits_for(own, layer, bond) and layer < self.horizon
-
-    def _offer_cut_gate(self, layer: int, bond: int) -> None:
-        if self._cut_gate_is_ready(layer, bond):
-            own = self._resting[bond if bond in self._owned else bond + 1]
-            heapq.heappush(self._ready, (own.site.clock, 0, layer, bond))
-
-    def _cut_gate_task(self, layer: int, bond: int, threads: int) -> Task:
-        own, other = (bond, bond + 1) if bond in self._owned else (bond + 1, bond)
-        traveller = self._in_tasks[own] = self._resting.pop(own)
-        sites = sorted([traveller.site, self._copies.pop((other, layer))], key=lambda site: site.index)
-
-        def done(advanced: list[Site]) -> None:
-            self._end_task()
-            del self._in_tasks[own]
-            traveller.site = advanced[own - bond]
-            self._place(traveller)
-
-        self.running_tasks += 1
-        return Task(
-            "gates",
-            lambda _: advance(self._program, sites, layer + 1, self._truncation, 0.0, threads),
-            done,
-            self._fail,
-            pair_cost_s(sites[0].tensor, sites[1].tensor),
-            0.0,
-            spot=Spot(self._run, "gates", bond, bond + 1, layer, layer),
-        )
 
     def _waits_for(self, index: int, layer: int, bond: int) -> bool:
         traveller = self._resting.get(index)
