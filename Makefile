@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: demo setup dev etcd browser slurm lint test simulate faults fuzz bench pin
+.PHONY: calibration demo setup dev etcd browser slurm lint test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -89,6 +89,11 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
 		ASAN_OPTIONS=detect_leaks=0 UBSAN_OPTIONS=print_stacktrace=1 PYTHONMALLOC=malloc PYTHONPATH=$(SANITISED) \
 		$(BIN)/python -m tests.fuzz --processes $$(nproc) $(FUZZ)
+
+calibration: dev  ## Score the error bars against exact answers. Under an hour of one core, shared among all.
+	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect held-out out/calibration
+	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
+		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
 
 ROWS ?= gates lab small hotspot peers whole uneven compile readout series transport recovery leader nodes queue
 BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python

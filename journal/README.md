@@ -8,6 +8,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [equal-bits.md](equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
 | [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
+| [error-bars.md](error-bars.md) | An error bar from two caps: the rule, its two tests, and why we do not extrapolate |
+| [outcomes.md](outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [kernel.md](kernel.md) | A native kernel for the gate |
 | [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |

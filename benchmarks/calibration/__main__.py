@@ -21,7 +21,7 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.calibration import extrapolation, scoring
+from benchmarks.calibration import scoring
 from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import SETS, Family
 from benchmarks.calibration.fit import fit
@@ -41,14 +41,10 @@ def on_file(function: Callable[..., Any], path: Path) -> Any:
 def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace) -> None:
     cases = {name: scoring.Cases.join(parts) for name, parts in by_family(scoring.cases_of).items()}
     misses = {name: np.concatenate(parts) for name, parts in by_family(scoring.tolerance_misses).items()}
-    ratios = {name: np.concatenate(parts) for name, parts in by_family(extrapolation.error_ratios).items()}
     cases["all"] = scoring.Cases.join(list(cases.values()))
-    for table in misses, ratios:
-        table["all"] = np.concatenate(list(table.values()))
+    misses["all"] = np.concatenate(list(misses.values()))
     figures = {
-        name: scoring.breakdown(cases[name])
-        | {"tolerance": scoring.tolerance_summary(misses[name])}
-        | {"extrapolation": extrapolation.summary(ratios[name])}
+        name: scoring.breakdown(cases[name]) | {"tolerance": scoring.tolerance_summary(misses[name])}
         for name in cases
     }
     for name, parts in by_family(scoring.gate_counts).items():
