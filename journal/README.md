@@ -29,6 +29,8 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [exchange.md](exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [batches-and-memory.md](batches-and-memory.md) | Batches of small gates, and where a node's memory went |
 | [threads-or-nodes.md](threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |
+| [default-shape.md](default-shape.md) | The default shape, and rows that threads share |
+| [threads-in-a-gate.md](threads-in-a-gate.md) | Threads in one gate |
 | [pool.md](pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [balancing.md](balancing.md) | The cuts follow a forecast |
 | [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |

@@ -27,3 +27,4 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's seeds from 100,000,000 on | They read in stretches of two sites, with seams that guess at any bond. Lower seeds draw what they drew, but a reading has fewer steps, so their stories differ | [Stretches](stretches.md) are new, and no simulated chain is long enough for them | Not yet |
 | The simulator's observer | It takes the reference at the run's present cap. When a ladder changes its cap, checkpoints may go, points must move to the old rung, and all that the new rung takes over is checked against a run at that cap alone. Nothing changes for a run with one cap, and only seeds from 10¹⁵ on have ladders | [Ladders are one run now](tolerance.md) | Not yet |
 | "no point is missing or doubled" (`tests/api/test_execution.py`) | It builds its two runs itself, where it called `rungs`. They are the same two runs | That function is gone | Not yet |
+| The simulator's `seeded_advance` | It passes on the kernel's new `stretch`, so seeds also run shared rows | [Shared rows](default-shape.md) | Not yet |

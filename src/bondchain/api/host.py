@@ -16,13 +16,16 @@ from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime import keys, local
 
 NODES_START_S = 10.0
+# Below this cap, one node's threads share long rows of gates. Above, too many queue for one interpreter.
+SEVERAL_NODES_FROM_BOND = 48
+MOST_THREADS = 8  # In each of several nodes.
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 
 
 @dataclass(frozen=True)
 class Host:
-    nodes: int | None = None  # None: one for each machine, or as many as fill the cores with `threads`.
-    threads: int | None = None  # None: one if `nodes` is given, or else one for each core.
+    nodes: int | None = None  # None: as many as fill the cores.
+    threads: int | None = None  # None: one if `nodes` is given, or else as suits the bond cap.
     machines: int = 1
     grace_s: float = 10.0
     folder: Path | None = None  # None: a temporary one.
@@ -34,19 +37,22 @@ class Host:
         if not math.isfinite(self.grace_s):
             raise BadInput("times must be finite.", "give a number of seconds.")
 
-    def shape(self, cores: int) -> tuple[int, int]:
+    def shape(self, cores: int, max_bond: int) -> tuple[int, int]:
         """How many nodes to start, and with how many threads each."""
         if self.nodes:
             return self.nodes, self.threads or 1
         if self.threads:
             return max(self.machines, cores // self.threads), self.threads
-        return self.machines, math.ceil(cores / self.machines)
+        nodes = max(
+            self.machines, math.ceil(cores / MOST_THREADS) if max_bond >= SEVERAL_NODES_FROM_BOND else 1
+        )
+        return nodes, math.ceil(cores / nodes)
 
 
 class HostCluster:
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, max_bond: int) -> None:
         self._host = host
-        self._node_count, self._threads = host.shape(local.usable_cores())
+        self._node_count, self._threads = host.shape(local.usable_cores(), max_bond)
 
     def __enter__(self) -> Self:
         host = self._host

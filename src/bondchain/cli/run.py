@@ -28,12 +28,14 @@ def run(
     nodes: Annotated[
         int | None,
         options.speed(
-            min=1, max=1024, help="Node processes. Default: one for each machine; none for a tiny circuit."
+            min=1, max=1024, help="Node processes. Default: enough for the cores; none for a tiny circuit."
         ),
     ] = None,
     threads: Annotated[
         int | None,
-        options.speed(min=1, max=1024, help="In each node. Default: 1 with --nodes, or else all cores."),
+        options.speed(
+            min=1, max=1024, help="In each node. Default: 1 with --nodes, or else to suit the cap."
+        ),
     ] = None,
     machines: Annotated[
         int, options.speed(min=1, max=1024, help="Deal the nodes into so many pretend machines.")

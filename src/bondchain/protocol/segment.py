@@ -26,7 +26,7 @@ from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
 
 # A gate that is this many steps behind the node's foremost holds up the run.
-CRITICAL_LAG = 3
+CRITICAL_LAG = 16
 LEAST_SLACK_S = 0.05
 
 
