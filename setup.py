@@ -42,8 +42,8 @@ loops = Extension(
 kernels = [
     Extension(
         f"bondchain.mps._kernel_{build}",
-        sources=sorted(map(str, KERNEL.glob("*.c"))),
-        depends=["setup.py", *sorted(map(str, KERNEL.glob("*.h")))],
+        sources=[str(KERNEL / name) for name in ("module.c", "single.c", "work.c")],  # They include the rest.
+        depends=["setup.py", *sorted(map(str, KERNEL.glob("*.[ch]")))],
         include_dirs=[numpy.get_include()],
         define_macros=[("MODULE_INIT", f"PyInit__kernel_{build}"), ("SOURCE_DIGEST", f'"{KERNEL_DIGEST}"')],
         extra_compile_args=KERNEL_FLAGS + SAME_BITS_EVERYWHERE + flags,

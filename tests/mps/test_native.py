@@ -72,7 +72,7 @@ def test_wrong_factors_are_caught_and_the_next_route_takes_over(request):
         left, right = apply_gate(*random_gate(10, 20, 10, decay=25), 0, Truncation(20, 0))
         return np.tensordot(left.tensor, right.tensor, 1)
 
-    expected, before = state(), kernel.count_routes()
+    expected, before = state(), kernel.count_fallbacks()
     request.getfixturevalue("lying_lapack")
     assert np.allclose(state(), expected, rtol=0, atol=1e-12)
-    assert np.subtract(kernel.count_routes(), before).tolist() == [0, 0, 1]
+    assert np.subtract(kernel.count_fallbacks(), before).tolist() == [0, 1]

@@ -85,9 +85,9 @@ def digest_of(route):
 @pytest.mark.parametrize("route", ROUTES)
 def test_a_route_gives_its_pinned_bits(route, build, monkeypatch):
     monkeypatch.setattr(gate, "kernel", load(build))
-    _, *lapack_calls = gate.kernel.count_routes()
+    lapack_calls = gate.kernel.count_fallbacks()
     digest = digest_of(route)
-    assert list(gate.kernel.count_routes()[1:]) == lapack_calls, "this digest would depend on LAPACK"
+    assert gate.kernel.count_fallbacks() == lapack_calls, "this digest would depend on LAPACK"
     assert digest == json.loads(PINS.read_text()).get(route), (
         "if that is meant: python -m tests.mps.test_routes"
     )

@@ -81,7 +81,7 @@ def test_any_pattern_of_blocks_and_of_zeros_in_the_gate(seed, cap, cutoff):
 )
 def test_large_blocks_on_any_threads_and_with_any_scratch_memory(sizes, modulus):
     gate, poison = charged_gate(sizes, modulus), np.full((700, 700), complex(np.nan, np.inf))
-    truncation, (_, *fallbacks) = Truncation(250, precision="double"), kernel.count_routes()
+    truncation, fallbacks = Truncation(250, precision="double"), kernel.count_fallbacks()
 
     def apply(threads):
         matmul(poison[:, :1], poison[:1])
@@ -89,13 +89,13 @@ def test_large_blocks_on_any_threads_and_with_any_scratch_memory(sizes, modulus)
 
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(apply, (3, 8))) == [bits(assert_follows_the_rule(*gate, truncation))] * 2
-    assert list(kernel.count_routes()[1:]) == fallbacks
+    assert kernel.count_fallbacks() == fallbacks
 
 
 def test_the_true_svd_goes_by_blocks_and_on_threads():
-    gate, (_, svd_count, _) = charged_gate((5, 40, 90, 60, 8), decay=0.6), kernel.count_routes()
+    gate, (svd_count, _) = charged_gate((5, 40, 90, 60, 8), decay=0.6), kernel.count_fallbacks()
     left, right = assert_follows_the_rule(*gate, Truncation(400, 1e-22))
-    assert kernel.count_routes()[1] == svd_count + 1 and left.tensor.fill < 0.4
+    assert kernel.count_fallbacks()[0] == svd_count + 1 and left.tensor.fill < 0.4
     assert bits(apply_gate(*gate, 0, Truncation(400, 1e-22, "double"), threads=4)) == bits([left, right])
 
 

@@ -21,7 +21,7 @@ T = TypeVar("T", float, Array)
 
 
 def gate_cost_s(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
-    """A gate's time on a typical core, from its two outer bonds. kernel/module.c has the same formula.
+    """A gate's time on a typical core, from its two outer bonds. kernel/batch.c has the same formula.
 
     Blocks cut the cubic work by the square of the fill. The root is a fit, as small blocks are wasteful.
     """

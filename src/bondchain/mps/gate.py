@@ -4,6 +4,7 @@ The arithmetic is in kernel/, starting at gate.c. Its bits depend on nothing but
 arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how gates are grouped into calls.
 """
 
+import struct
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,12 +14,23 @@ from msgspec.structs import astuple
 from bondchain.mps.cost import COST_TERMS_S
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Page, Program
-from bondchain.mps.site import Array, Site
+from bondchain.mps.site import TALLIES, Array, Site
+from bondchain.mps.tensor import BlockTensor
 
 __all__ = ["Truncation", "advance", "apply_gate", "matmul", "single_threaded"]
 
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
 PRECISIONS = ("auto", "double")
+
+_SINGLE, _DOUBLE = np.dtype(np.complex64), np.dtype(np.complex128)
+_RECORD = struct.Struct(
+    f"3Q{len(TALLIES)}d"
+)  # The fields of a Site after its arrays: kernel/batch.c's Record.
+_FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
+    3: (ArithmeticError, "no factorisation on bond {} passed its check"),
+    4: (MemoryError, "no room for the gate on bond {}"),
+    5: (ValueError, "the sites and the gate on bond {} do not fit together"),
+}
 
 
 class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
@@ -33,6 +45,8 @@ def apply_gate(
     left: Site, right: Site, matrix: Array, layer: int, truncation: Truncation, threads: int = 1
 ) -> tuple[Site, Site]:
     """Apply one gate with the inverse-free update, and advance both sites' clocks and histories."""
+    if matrix.shape != (4, 4):
+        raise ValueError(f"a gate's matrix is 4 by 4, not {matrix.shape}")
     numbers = np.array((layer, left.index, 0), np.uint32)
     step = numbers[:1], numbers[1:2], numbers[2:], matrix[None]
     pages = Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
@@ -69,18 +83,31 @@ def _run(
     threads: int,
     stretch: int = 0,
 ) -> list[Site]:
+    if truncation.max_bond < 1:
+        raise ValueError("gates need a positive cap")
     settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads, truncation.precision == "auto"
+    row = [_for_kernel(site, page) for site, page in zip(sites, pages, strict=True)]
     with single_threaded():
-        changes = kernel.advance(
-            tuple(map(astuple, sites)),
-            tuple(map(astuple, pages)),
-            until_layer,
-            settings,
-            budget_s,
-            COST_TERMS_S,
-            stretch,
-        )
-    return [Site(*fields) if fields else site for site, fields in zip(sites, changes, strict=True)]
+        changes, failure, bond = kernel.advance(row, until_layer, settings, budget_s, COST_TERMS_S, stretch)
+    if failure:
+        error, message = _FAILURES[failure]
+        raise error(message.format(bond))
+    return [_from_kernel(site.index, *new) if new else site for site, new in zip(sites, changes, strict=True)]
+
+
+def _for_kernel(site: Site, page: Page) -> tuple[object, ...]:
+    """As `read_site` in kernel/module.c takes them."""
+    step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:])
+    return (
+        site.index, step, record, site.tensor.table, site.tensor.data, site.schmidt,
+        page.layers, page.bonds, page.slots, page.matrices,
+    )  # fmt: skip
+
+
+def _from_kernel(
+    index: int, shape: tuple[int, int, int], table: bytes, data: Array, schmidt: bytes, record: bytes
+) -> Site:
+    return Site(index, BlockTensor(shape, table, data), np.frombuffer(schmidt), *_RECORD.unpack(record))
 
 
 def matmul(a: Array, b: Array, threads: int = 1) -> Array:
@@ -88,4 +115,12 @@ def matmul(a: Array, b: Array, threads: int = 1) -> Array:
 
     It is computed and returned in single precision if both are complex64, and else in double.
     """
-    return kernel.matmul(a, b, threads)
+    kind = _SINGLE if a.dtype == _SINGLE and b.dtype == _SINGLE else _DOUBLE
+    (rows, depth), (b_rows, columns) = a.shape, b.shape
+    if depth != b_rows:
+        raise ValueError(f"cannot multiply {depth} columns by {b_rows} rows")
+    product = np.zeros((rows, columns), kind)
+    if rows and depth and columns:
+        a, b = a.astype(kind, copy=not a.flags.aligned), b.astype(kind, copy=not b.flags.aligned)
+        kernel.multiply_into(product, a, b, threads)
+    return product

@@ -1,62 +1,66 @@
 """The compiled kernel, in the fastest build that this processor can run, and the BLAS thread limit."""
 
+import ctypes
 import threading
 from functools import cache
 from importlib import import_module
-from typing import Any, Protocol, cast
+from typing import Any
 
 from threadpoolctl import ThreadpoolController
 
-from bondchain.mps.site import Array
+BUILDS = ("avx512", "avx2", "portable")  # A processor that can run one can run all that follow it.
 
-Fields = tuple[Any, ...]
+_capsule_name = ctypes.PYFUNCTYPE(ctypes.c_char_p, ctypes.py_object)(("PyCapsule_GetName", ctypes.pythonapi))
+_capsule_pointer = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)(
+    ("PyCapsule_GetPointer", ctypes.pythonapi)
+)
 
 
-class Kernel(Protocol):
-    """The functions of kernel/module.c."""
+class Kernel:
+    """One build of kernel/. Gates and products go through module.c, and all the rest through ctypes."""
 
-    def advance(
-        self,
-        sites: tuple[Fields, ...],
-        pages: tuple[Fields, ...],
-        until_layer: int,
-        cap_cutoff_threads_single: tuple[int, float, int, bool],
-        budget_s: float,
-        cost_terms_s: tuple[float, float, float],
-        stretch: int,
-        /,
-    ) -> list[list[Any] | None]:
-        """The new fields of each site, or None where it had no gate."""
+    def __init__(self, build: str) -> None:
+        try:
+            module = import_module(f"bondchain.mps._kernel_{build}")
+        except ModuleNotFoundError as error:
+            raise ImportError("bondchain's kernel has not been compiled. Run `make setup`.") from error
+        self.advance, self.multiply_into = module.advance, module.multiply_into  # For gate.py.
+        self._library = ctypes.CDLL(module.__file__)
+        # Unlike the others, this one keeps the GIL, as it never waits.
+        self._set_slack = ctypes.PYFUNCTYPE(None, ctypes.c_double)(("set_slack", self._library))
 
-    def matmul(self, a: Array, b: Array, threads: int, /) -> Array: ...
-
-    def hold_core(self, cores: int, /) -> None:
+    def hold_core(self, cores: int) -> None:
         """Wait until this thread holds one of the pool's `cores`. With 0, let go of it."""
+        if cores > 0:
+            self._library.take_core(cores)
+        else:
+            self._library.drop_core()
 
-    def allow_slack(self, slack_s: float, /) -> None:
+    def allow_slack(self, slack_s: float) -> None:
         """Say how long this thread's next work may have to give way to urgent work. With 0, it is urgent."""
+        self._set_slack(slack_s)
 
-    def use_lapack(self, zgesdd: object, zgesvd: object, /) -> None: ...
+    def use_lapack(self, zgesdd: object, zgesvd: object) -> None:
+        """Each is a capsule, as in scipy.linalg.cython_lapack."""
+        for name, capsule in (("zgesdd", zgesdd), ("zgesvd", zgesvd)):
+            address = _capsule_pointer(capsule, _capsule_name(capsule))
+            ctypes.c_void_p.in_dll(self._library, name).value = address
 
-    def count_routes(self) -> tuple[int, int, int]:
-        """How many gates have been split by the Gram matrix, by zgesdd and by zgesvd."""
+    def count_fallbacks(self) -> list[int]:
+        """How many gates have been split by zgesdd and by zgesvd."""
+        return list((ctypes.c_ssize_t * 2).in_dll(self._library, "fallback_counts"))
 
     def builds(self) -> tuple[str, ...]:
         """The builds that this processor can run, fastest first."""
+        return BUILDS[-self._library.count_builds() :]
 
     def source_digest(self) -> str:
         """Of the code and the flags that it was compiled from. All builds of one kernel have the same."""
+        return ctypes.string_at(ctypes.c_void_p.in_dll(self._library, "source_digest")).decode()
 
 
 def load(build: str) -> Kernel:
-    return _with_lapack(_import(build))
-
-
-def _import(build: str) -> Kernel:
-    try:
-        return cast(Kernel, import_module(f"bondchain.mps._kernel_{build}"))
-    except ModuleNotFoundError as error:
-        raise ImportError("bondchain's kernel has not been compiled. Run `make setup`.") from error
+    return _with_lapack(Kernel(build))
 
 
 def _with_lapack(module: Kernel) -> Kernel:
@@ -108,5 +112,5 @@ class _ThreadLimit:
                 self._limit.restore_original_limits()
 
 
-kernel = _import(_import("portable").builds()[0])
+kernel = Kernel(Kernel("portable").builds()[0])
 single_threaded = _ThreadLimit()

@@ -3,7 +3,7 @@
 Error and history travel inside the site, so they migrate and roll back with it for free.
 
 The floats at the end of a site are its *tallies*: what the gates on its left bond have added up to.
-To add one, list it here and in kernel/module.c: shards, readings and saved states follow this class.
+To add one, list it here and in kernel/batch.c: shards, readings and saved states follow this class.
 """
 
 import math

@@ -80,7 +80,7 @@ class Block(NamedTuple):
 
 
 class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
-    """An immutable value. kernel/module.c makes these too."""
+    """An immutable value. The kernel makes tables and data of the same form."""
 
     shape: tuple[int, int, int]  # Of the dense tensor.
     table: bytes  # See Pattern.table.

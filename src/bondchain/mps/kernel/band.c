@@ -1,7 +1,6 @@
 /* Reduction in two stages, for matrices beyond the cache (Bischof, Lang and Sun 2000): first to a band, by
  * matrix products that threads can share, and then to a tridiagonal matrix, by chasing bulges down the band.
  */
-#include "kernel.h"
 
 #define SLAB 64
 #define SWEEPS 4 /* So many go down the band together, in one task. */
@@ -86,9 +85,8 @@ static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
     share(work, 2, update_task, &(Update){h, band, wu, uw, work.may_share});
 }
 
-/* The reflector that each sweep makes `level` steps down the band. They lie end to end, with zeros between.
- */
-Matrix bulge_chain(const Reduction *r, Size level) {
+/* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
+static Matrix bulge_chain(const Reduction *r, Size level) {
     Size count = r->n - 1 - level * BAND, before = level * (r->n - 1) - level * (level - 1) / 2 * BAND;
     return (Matrix){from(r->bulges, 1 + before * (BAND + 1)), count, count, BAND, 1, 1};
 }
@@ -145,7 +143,7 @@ static void chase_task(Work work, void *job, Size index) {
     c.done[index + 1].steps = 2 * n;
 }
 
-void reduce_in_two_stages(Work *kept, Reduction *r) {
+static void reduce_in_two_stages(Work *kept, Reduction *r) {
     Size n = r->n, levels = DIVIDE_UP(n - 1, BAND), width = 3 * BAND + LANES;
     r->bulges = take_row(kept, 1 + (levels * (n - 1) - levels * (levels - 1) / 2 * BAND) * (BAND + 1));
     set(r->bulges, 0, (Complex){0, 0});

@@ -4,17 +4,52 @@
  * columns. Two blocks that meet in the middle bond, and an entry of the gate that is not zero, join a strip
  * of rows to a strip of columns. Strips that are joined, however indirectly, make a *component*.
  */
-#include "kernel.h"
+
+#define LARGEST_BOND (1 << 24) /* No count of entries or of bytes overflows. */
+
+typedef struct {
+    int32_t left, qubit, right;
+} Place;
+
+/* Offsets count entries of a tensor's data, and so does `down`, from one row to the next. */
+typedef struct {
+    Size qubit, right, rows, columns, offset, down;
+} Block;
+typedef struct {
+    Size rows, columns, kept;
+    Size sector, first_state, offset; /* In the new bond, and in the new right site. */
+} Component;
+typedef struct {
+    Size parent, size;
+    bool is_joined; /* If not, the strip is all zeros, and has no component. */
+    Component *component;
+    Size start;        /* Among the component's rows or columns. */
+    Size offset, down; /* Where a strip of rows lies in the new left site. */
+} Strip;
+typedef struct {
+    const Table *left, *right;
+    Strip *strips; /* Those of rows come first. Freeing this frees the plan. */
+    Size row_strip_count, strip_count;
+    Component *components;
+    Size count;
+    Block **left_blocks, **right_blocks; /* In each site, the first block of each left sector. */
+} Plan;
+
+INLINE Size row_strip(Size sector, int qubit) { return 2 * sector + qubit; }
+INLINE Size column_strip(const Plan *plan, int qubit, Size sector) {
+    return plan->row_strip_count + qubit * plan->right->right_count + sector;
+}
 
 INLINE const int32_t *right_sizes(const Table *t) { return t->lists + t->left_count; }
 INLINE Place *places(const Table *t) { return (Place *)(right_sizes(t) + t->right_count); }
 
-Size table_bytes(const Table *t) {
+static Size table_bytes(const Table *t) {
     return sizeof(Table) +
            sizeof(int32_t) * ((Size)t->left_count + t->right_count + 3 * (Size)t->block_count);
 }
 
-bool measure_tensor(Tensor *tensor, Size bytes) {
+/* Fill in a tensor's sizes, if its table is sound. */
+INLINE bool measure_tensor(Tensor *tensor, Size bytes) {
     const Table *t = tensor->table;
     if (bytes < (Size)sizeof(Table) || MIN(MIN(t->left_count, t->right_count), t->block_count) < 1)
         return false;
@@ -34,7 +69,7 @@ bool measure_tensor(Tensor *tensor, Size bytes) {
     return true;
 }
 
-bool share_a_bond(const Table *left, const Table *right) {
+INLINE bool share_a_bond(const Table *left, const Table *right) {
     return left->right_count == right->left_count &&
            !memcmp(right_sizes(left), right->lists, right->left_count * sizeof(int32_t));
 }
@@ -64,12 +99,12 @@ static void join(Strip *strips, Size i, Size j) {
     strips[MAX(i, j)].parent = MIN(i, j);
 }
 
-static void join_strips(Plan *plan, const Complex *matrix) {
+static void join_strips(Plan *plan, const double (*matrix)[2]) {
     for (Size sector = 0; sector < plan->left->left_count; sector++)
         for (Block *x = plan->left_blocks[sector]; x < plan->left_blocks[sector + 1]; x++)
             for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++)
-                for (int pq = 0; pq < 4; pq++)
-                    if (!is_zero(matrix[4 * pq + 2 * x->qubit + y->qubit]))
+                for (int pq = 0, st = 2 * x->qubit + y->qubit; pq < 4; pq++)
+                    if (matrix[4 * pq + st][0] != 0 || matrix[4 * pq + st][1] != 0)
                         join(plan->strips, row_strip(sector, pq / 2), column_strip(plan, pq % 2, y->right));
 }
 
@@ -85,7 +120,8 @@ static void number_components(Plan *plan) {
     }
 }
 
-bool make_plan(Plan *plan, const Table *left, const Table *right, const void *matrix) {
+/* Returns false if memory ran out. With no matrix, the plan has only the pair's first corner. */
+static bool make_plan(Plan *plan, const Table *left, const Table *right, const void *matrix) {
     Size rows = 2 * left->left_count, strip_count = rows + 2 * right->right_count;
     Size block_count = (Size)left->block_count + right->block_count;
     Strip *strips =
@@ -113,30 +149,30 @@ bool make_plan(Plan *plan, const Table *left, const Table *right, const void *ma
 
 INLINE Size kept_in(const Strip *strip) { return strip->component ? strip->component->kept : 0; }
 
-/* One allocation holds the entries, and then a table with its sizes filled in and room for a block a strip.
- */
-static bool allocate(Tensor *t, Size entry_bytes, Size left_count, Size right_count, Size strip_count) {
-    Table counts = {left_count, right_count, strip_count};
-    if (!(t->data = malloc(t->entry_count * entry_bytes + table_bytes(&counts)))) return false;
-    *(t->table = (Table *)((char *)t->data + t->entry_count * entry_bytes)) =
-        (Table){left_count, right_count};
+/* One allocation holds the entries, the Schmidt values, and a table with room for a block in each strip. */
+static bool allocate(Tensor *t, Size left_count, Size right_count, Size strip_count) {
+    Size table_size = table_bytes(&(Table){left_count, right_count, strip_count});
+    t->data = malloc(t->entry_count * sizeof(Complex) + t->left * sizeof(double) + table_size);
+    if (!t->data) return false;
+    t->is_single = IS_SINGLE, t->schmidt = (double *)((Complex *)t->data + t->entry_count);
+    t->table = (Table *)(t->schmidt + t->left);
+    *t->table = (Table){left_count, right_count};
     return true;
 }
 
-bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right, Size entry_bytes) {
-    Size sector_count = 0, kept = 0, outer_left = plan->left->left_count,
-         outer_right = plan->right->right_count;
+/* Make both new sites, without their numbers, once `kept` is known. Returns false if memory ran out. */
+static bool lay_out_sites(Plan *plan, Tensor *left, Tensor *right) {
+    Size outer_left = plan->left->left_count, outer_right = plan->right->right_count;
+    Size sector_count = 0, kept = 0;
     left->entry_count = right->entry_count = 0;
     for (Component *c = plan->components; c < plan->components + plan->count; c++) {
         c->sector = sector_count, c->first_state = kept, c->offset = right->entry_count;
         sector_count += c->kept > 0, kept += c->kept;
         left->entry_count += c->rows * c->kept, right->entry_count += c->kept * c->columns;
     }
-    left->right = right->left = kept, left->data = right->data = NULL;
-    if (!(right->schmidt = malloc(kept * sizeof(double))) ||
-        !allocate(left, entry_bytes, outer_left, sector_count, 2 * outer_left) ||
-        !allocate(right, entry_bytes, sector_count, outer_right, 2 * outer_right))
-        return free(right->schmidt), free(left->data), false;
+    left->right = right->left = kept;
+    if (!allocate(left, outer_left, sector_count, 2 * outer_left)) return false;
+    if (!allocate(right, sector_count, outer_right, 2 * outer_right)) return free(left->data), false;
 
     Table *l = left->table, *r = right->table;
     memcpy(l->lists, plan->left->lists, outer_left * sizeof(int32_t));

@@ -1,7 +1,7 @@
 /* The leading eigenpairs of a real tridiagonal matrix, one in each lane: a bracketed secant, then inverse
- * iteration. This is a small part of a gate, and always in double precision.
+ * iteration. This is a small part of a gate, and always in double precision. The matrix's norm must be at
+ * most 1, and not far below.
  */
-#include "kernel.h"
 
 #define MAX_SAMPLES 400
 #define GROUP 2                /* Registers that are searched together, to hide each other's latency. */

@@ -12,14 +12,27 @@
  */
 #include "kernel.h"
 
+/* The arithmetic is compiled as one piece, once for each precision. Each file builds on those above it. */
+#include "product.c"
+#include "orthogonal.c"
+#if !IS_SINGLE
+#include "eigen.c"
+#endif
+#include "reflector.c"
+#include "band.c"
+#include "tridiagonal.c"
+#include "split.c"
+#include "blocks.c"
+
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
 #define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-100) /* Squares of smaller weights underflow. */
-#define CLEAR_SHARE 1e-8    /* A share of the weight that is far from GRAM_RESOLUTION. */
-#define LOG_OF_NOTHING -800 /* As in fidelity.py. */
-#define THREADS_FROM 192    /* Below this bond, waking a thread takes longer than its task. */
-#define MOST_SHARED 64      /* More components than this are too small to be tasks. */
+#define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
+#define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
+#define LOG_OF_NOTHING -800       /* As in fidelity.py. */
+#define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
+#define MOST_SHARED 64            /* More components than this are too small to be tasks. */
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)
 
@@ -148,8 +161,7 @@ static Component *lightest(const Gate *g, double *weight) {
     return found;
 }
 
-/* Keep the fewest weights that the cutoff allows. Returns false if this route cannot tell how many that is.
- */
+/* Keep the fewest weights that the cutoff allows. Returns false if this route cannot tell how many. */
 static bool choose_kept(Gate *g) {
     Component *components = g->plan.components;
     double cutoff = g->settings.cutoff, total = 0, tail = 0, lacking = 0, last = 0;
@@ -228,8 +240,7 @@ static double log_of_rest(double share) {
     return -2 * x * series - halvings * M_LN2;
 }
 
-/* The doubles that a component keeps or needs for a while, and those that it needs besides if it is a task.
- */
+/* The doubles that a component keeps or needs for a while, and what it needs besides as a task. */
 static Size doubles_for(Component c, Route route, bool is_task) {
     Size side = MAX(c.rows, c.columns) + 2 * LANES;
     return side * side * (route == BY_GRAM ? 9 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
@@ -246,11 +257,11 @@ static Route try_route(Work work, Gate *g) {
         g->parts[k].room = (Work){room, work.next, work.may_share};
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
-    if (!lay_out_sites(&g->plan, &out->left, &out->right, sizeof(Complex))) return OUT_OF_MEMORY;
-    out->left.is_single = out->right.is_single = IS_SINGLE;
+    if (!lay_out_sites(&g->plan, &out->left, &out->right)) return OUT_OF_MEMORY;
+    memcpy(out->left.schmidt, g->left.schmidt, g->left.left * sizeof(double));
     g->kept_weight = sum_kept(g);
     if (!for_each_component(&work, g, write_component))
-        return free(out->left.data), free(out->right.data), free(out->right.schmidt), NO_ROUTE_PASSED;
+        return free(out->left.data), free(out->right.data), NO_ROUTE_PASSED;
 
     double total = sum_kept(g); /* It differs only where weights were lacking. */
     if (total != g->kept_weight) {
@@ -284,6 +295,7 @@ static Route run_route(Gate *g, Route route) {
     return route;
 }
 
+/* The matrix is 16 complex doubles. */
 Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings) {
     Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};

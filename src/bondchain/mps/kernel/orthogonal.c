@@ -1,5 +1,4 @@
 /* Gram-Schmidt, for a batch of rows at a time, so that most of it is matrix products. */
-#include "kernel.h"
 
 /* One pass of Gram-Schmidt. Returns whether so little cancelled that a second is not needed. */
 static bool project_out(Work work, Matrix rows, const double *values, double close, Size start, Size stop) {
@@ -31,7 +30,9 @@ static bool project_out(Work work, Matrix rows, const double *values, double clo
     return is_clean;
 }
 
-bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start, Size stop) {
+/* Make rows start..stop orthonormal, and orthogonal to those before. With `values`, they are real
+ * eigenvectors, and only those whose values are `close` need to be compared. */
+static bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start, Size stop) {
     return project_out(work, rows, values, close, start, stop) ||
            project_out(work, rows, values, close, start, stop);
 }

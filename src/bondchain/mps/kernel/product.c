@@ -3,13 +3,35 @@
  * An entry is summed in order, DEPTH terms at a time. So its bits depend on no other size in this file, nor
  * on which thread gets its tile.
  */
-#include "kernel.h"
+
+/* A view: entry (i, j) lies `i * down + j * across` reals in, and its imaginary part counts `sign` times. */
+typedef struct {
+    Row first;
+    Size rows, columns, down, across;
+    Real sign;
+} Matrix;
+
+INLINE Matrix take_matrix(Work *work, Size rows, Size columns) {
+    Size down = ROUND_UP(columns, LANES) | LANES; /* An odd number of cache lines: rows share no sets. */
+    return (Matrix){take_row(work, rows * down), rows, columns, down, 1, 1};
+}
+INLINE Matrix interleaved(const Real *data, Size rows, Size columns) {
+    return (Matrix){{(Real *)data, (Real *)data + 1}, rows, columns, 2 * columns, 2, 1};
+}
+INLINE Row at(Matrix m, Size i, Size j) { return from(m.first, i * m.down + j * m.across); }
+INLINE Matrix block(Matrix m, Size i, Size j, Size rows, Size columns) {
+    return (Matrix){at(m, i, j), rows, columns, m.down, m.across, m.sign};
+}
+INLINE Matrix transposed(Matrix m) { return (Matrix){m.first, m.columns, m.rows, m.across, m.down, m.sign}; }
+INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
+INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
+
+enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4 }; /* With UPPER, what is below the diagonal is undefined. */
 
 #define DEPTH 128
 #define PREFETCH_FROM 65536            /* Entries. A smaller factor is in the cache already. */
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
-#define STACK (LANES / 8) /* How many tiles' rows are packed together, so that whole cache lines are read.   \
-                           */
+#define STACK (LANES / 8) /* How many tiles' rows are packed together, to read whole cache lines. */
 #define PANEL_ROWS (STACK * TILE_ROWS)
 #define TILE_COLUMNS (2 * WIDTH)
 #define TASK_ROWS 384
@@ -226,9 +248,11 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
           &(Product){c, a, b, how, weights, task_rows});
 }
 
-void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
+/* `c` must have across = 1. */
+static void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
 
-void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights) {
+/* The upper half of a†Wa. */
+static void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights) {
     run(work, c, UPPER, adjoint(a), a, row_weights);
 }
 
@@ -251,7 +275,7 @@ static void copy_task(Work work, void *job, Size index) {
     FOR_EACH_PACK(m, COPY);
 }
 
-void copy(Work work, Matrix to, Real factor, Matrix source) {
+static void copy(Work work, Matrix to, Real factor, Matrix source) {
     if (to.rows * to.columns < SHARED_FROM / 8) work.may_share = false;
     share(work, DIVIDE_UP(to.rows, COPY_ROWS), copy_task, &(Copy){to, source, factor});
 }
@@ -262,6 +286,7 @@ INLINE Matrix matrix_of(Strided x) {
     return (Matrix){first, x.rows, x.columns, x.down_bytes / size, x.across_bytes / size, 1};
 }
 
+/* c = a b. Returns false if memory ran out. */
 bool matmul(Strided c, Strided a, Strided b, int threads) {
     Work work;
     if (a.rows * b.rows * b.columns < 1 << 22) threads = 1;

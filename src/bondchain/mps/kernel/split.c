@@ -1,12 +1,30 @@
 /* The leading right singular vectors of a matrix, and their check: by its Gram matrix, by rotations if it has
  * only a few rows, or by LAPACK's SVD. */
-#include "kernel.h"
 
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 30
+#define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 
-void weigh_columns(double *weights, Matrix m, const double *row_weights) {
+/* The factorisation of one matrix. It takes two steps, as all of a gate's matrices are truncated together. */
+typedef struct {
+    Matrix matrix;
+    double *row_weights, weight;
+    Size likely_rank; /* Only a hint. */
+    Size *origins;    /* If the columns have been sorted, where each of them was. */
+
+    double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
+    Size count;
+    double lacking; /* If this is not 0, the weights lack that sliver. Measure them with the vectors. */
+    Matrix vectors; /* conj(V). */
+
+    bool is_by_gram; /* Then the vectors are yet to be found, from what follows. */
+    Reduction reduction;
+    double *eigenvalues;
+    Matrix wide; /* If this has rows, it has the same weights and vectors, and its other side was reduced. */
+} Split;
+
+static void weigh_columns(double *weights, Matrix m, const double *row_weights) {
     memset(weights, 0, m.columns * sizeof(double));
     for (Size i = m.rows - 1; i >= 0; i--) {
         Row x = at(m, i, 0);
@@ -101,9 +119,7 @@ static bool vectors_of_wide(Work work, const Split *s) {
 }
 
 /* Cholesky's method with pivots: fill the first rows of `factor` until factor† factor lacks at most `slack`
- * of the Gram matrix's trace, and set `slack` to what it lacks. Returns how many rows that took, or 0 if too
- * many.
- */
+ * of the Gram matrix's trace, and set `slack` to what it lacks. Returns how many rows that took, or 0. */
 static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *slack) {
     Size n = gram.rows;
     double *lacking = take_doubles(&work, n);
@@ -189,8 +205,7 @@ static bool split_by_rotations(Work *work, Split *s) {
         if (sweep == MAX_SWEEPS) return false;
         for (Size i = 0; i < m; i++) weights[i] = squared_norm(n, at(rows, i, 0));
         is_done = true;
-        for (Size sum = 1; sum < 2 * m - 2;
-             sum++) /* Pairs with one sum share no row, so they overlap in time. */
+        for (Size sum = 1; sum < 2 * m - 2; sum++) /* Pairs with one sum share no row, and overlap in time. */
             for (Size j = MIN(sum, m - 1), i = sum - j; i < j; i++, j--)
                 is_done &=
                     rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, negligible);
@@ -205,14 +220,17 @@ static bool split_by_rotations(Work *work, Split *s) {
 #if IS_SINGLE
 #define split_by_svd(...) false /* What it falls back on is double precision. */
 #else
-Gesdd *zgesdd;
-Gesvd *zgesvd;
+/* From SciPy's LAPACK. native.py sets them. */
+EXPORT void (*zgesdd)(const char *, int *, int *, double *, int *, double *, double *, int *, double *, int *,
+                      double *, int *, double *, int *, int *);
+EXPORT void (*zgesvd)(const char *, const char *, int *, int *, double *, int *, double *, double *, int *,
+                      double *, int *, double *, int *, double *, int *);
 
 /* LAPACK sees the transpose, so the vectors that we want are its left ones. */
 static bool split_by_svd(Work work, Split *s, Route route) {
     Size m = s->matrix.rows, n = s->matrix.columns, least = MIN(m, n);
     Size real_count = least * (least + 2 * (m + n) + 7);
-    if (route == BY_GESDD && real_count > INT32_MAX) return false;
+    if (!zgesvd || (route == BY_GESDD && real_count > INT32_MAX)) return false;
     int rows = n, columns = m, side = least, info;
     int scratch_count = (route == BY_GESDD ? least * (m + n) : 0) + 128 * (m + n);
     double *matrix = take(&work, 2 * m * n), *square = take(&work, 2 * least * least);
@@ -271,7 +289,7 @@ INLINE bool is_for_rotations(const Split *s, Route route) {
     return !IS_SINGLE && route == BY_GRAM && s->matrix.rows <= ROTATIONS_UNTIL;
 }
 
-bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
+static bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
     s->count = MIN(MIN(s->matrix.rows, s->matrix.columns), cap);
     s->weights = take_doubles(work, s->matrix.rows);
     if (is_for_rotations(s, route)) return split_by_rotations(work, s);
@@ -280,7 +298,8 @@ bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
     return split_by_svd(*work, s, route);
 }
 
-bool find_vectors(Work *work, Split *s, Route route, Size kept) {
+/* Returns false if they fail a check. */
+static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     s->vectors = s->is_by_gram ? take_matrix(work, s->matrix.columns, kept)
                                : block(s->vectors, 0, 0, s->matrix.columns, kept);
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))

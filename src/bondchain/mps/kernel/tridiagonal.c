@@ -1,28 +1,11 @@
 /* Householder's reduction of a Hermitian matrix to a real tridiagonal one, and the way back. */
-#include "kernel.h"
 
 #define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
 #define BLOCKS_FROM 350      /* From here on, a strip of vectors overflows the first-level cache. */
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
-#define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Lifts the squares of small entries clear of a float's underflow.   \
-                                        */
-#define LEAST_SQUARE (IS_SINGLE ? 1e-20 : 1e-200)
-#define LEAST_SIZE (IS_SINGLE ? 1e-15 : 1e-125)
-
-/* Overwrite x with the u for which (1 - u u†) x is zero below its first entry, and return that entry. */
-Complex make_reflector(Size n, Row x) {
-    Real weight = squared_norm(n, x);
-    if (weight < LEAST_SQUARE) return clear(n, x), (Complex){0, 0};
-    Complex first = get(x, 0);
-    Real norm = sqrt(weight), size = sqrt(times(bar(first), first).re);
-    Complex phase = size > LEAST_SIZE ? scaled(first, 1 / size) : (Complex){1, 0};
-    Real factor = 1 / sqrt(norm * (norm + size));
-    scale_into(n, x, factor, x);
-    set(x, 0, scaled(phase, (size + norm) * factor));
-    return scaled(phase, -norm);
-}
+#define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Keeps the squares of small floats from underflowing. */
 
 /* The lower half of H lies in panels of LANES columns. A panel is a run of square tiles, from the diagonal
  * down. */
@@ -121,7 +104,8 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
     }
 }
 
-Reduction tridiagonalise(Work *work, Matrix h) {
+/* Row j of `h` holds column j of H, from the diagonal on. It is overwritten. */
+static Reduction tridiagonalise(Work *work, Matrix h) {
     Size n = h.rows;
     Tridiagonal t = {n, take_doubles(work, n), take_doubles(work, n + 1), .close = CLOSE};
     Reduction r = {n, t, take_row(work, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
@@ -247,7 +231,7 @@ static void blocks_task(Work work, void *job, Size index) {
     }
 }
 
-void transform_back(Work work, const Reduction *r, const Real *rows, Size down, Matrix columns) {
+static void transform_back(Work work, const Reduction *r, const Real *rows, Size down, Matrix columns) {
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &(Strips){r, rows, down, columns});
     if (r->n < BLOCKS_FROM) return;
     Size width = piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS);

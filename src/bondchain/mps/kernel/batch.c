@@ -1,0 +1,178 @@
+/* A batch: all the gates that are ready in a row of sites. A tiny gate takes less time than a call from
+ * Python.
+ *
+ * Each gate's precision is chosen here. Where the cap discards much, rounding to 24 bits adds nothing that
+ * matters, and a register holds twice as many numbers. The rule only guesses. The gate then checks what it
+ * really discards and keeps (choose_kept), and probes its vectors. See also update.py.
+ */
+#include "gate.c"
+
+#define DISCARDED_FOR_SINGLE 1e-6 /* By all gates of the bond, this one included. */
+#define SINGLE_FROM 32            /* Narrower blocks fill too few registers to gain. */
+#define CLEAR_WEIGHT 1e-10        /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
+#define STRONG_WEIGHT 2e-4        /* Divided by the cap. If such weights overflow, a gate discards enough. */
+#define CLOCKS_PER_MISS 32        /* A vain try in single precision costs about a third of a gate. */
+#define LONGEST_STRETCH_S 0.01    /* Beyond, bonds have grown, and gates are better shared one by one. */
+#define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
+
+/* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
+typedef struct {
+    uint64_t clock, layer, history;
+    double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
+    double block_gates, last_block_layer, single_gates, single_misses, same_from_cap;
+} Record;
+
+/* A site, with its page of the program (program.Page). */
+typedef struct {
+    Tensor tensor; /* Borrowed from Python, until a gate replaces it. */
+    Record record;
+    Size index, step, step_count, matrix_count;
+    const uint32_t *layers, *bonds, *slots;
+    const double (*matrices)[32];
+    bool is_new;
+} Site;
+
+typedef struct {
+    Site *row;
+    Size count, until_layer, stretch, offset;
+    Settings settings;
+    int allows_single;
+    double budget_s, cost_s[3];
+    _Atomic Size spent_ns, failure, failed_bond; /* A failure is a Route, and 0 is none. */
+    _Atomic bool has_run_out;
+} Batch;
+
+EXPORT _Atomic Size fallback_counts[2];
+
+/* How many times over a gate multiplies the Schmidt values that matter: 1 if it hardly entangles, 2 for a
+ * CNOT, 4 for a swap. This is the participation ratio of its operator-Schmidt weights. */
+static double effective_rank(const double (*matrix)[2][2][2][2]) {
+    double purity = 0;
+    for (int i = 0; i < 4; i++)
+        for (int j = 0; j < 4; j++) {
+            double re = 0, im = 0;
+            for (int k = 0; k < 4; k++) {
+                const double *x = matrix[i / 2][k / 2][i % 2][k % 2], *y = matrix[j / 2][k / 2][j % 2][k % 2];
+                re += x[0] * y[0] + x[1] * y[1], im += x[1] * y[0] - x[0] * y[1];
+            }
+            purity += re * re + im * im;
+        }
+    return 16 / purity;
+}
+
+static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size cap, double discarded) {
+    bool can_overflow = 2 * MIN(left.left, right.right) > cap;
+    if (!can_overflow || right.entry_count < 2 * SINGLE_FROM * right.left) return false;
+    Size clear_count = 0, strong_count = 0;
+    for (Size i = 0; i < right.left; i++) {
+        double weight = right.schmidt[i] * right.schmidt[i];
+        clear_count += weight > CLEAR_WEIGHT, strong_count += weight * cap > STRONG_WEIGHT;
+    }
+    bool has_overflowed = clear_count >= cap && discarded >= DISCARDED_FOR_SINGLE;
+    return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
+}
+
+/* Try single precision where it may do, unless that has too often been in vain on this bond. */
+static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
+    if (!share_a_bond(left->tensor.table, right->tensor.table) ||
+        left->slots[left->step] >= left->matrix_count)
+        return (Outcome){MISFIT};
+    const void *matrix = left->matrices[left->slots[left->step]];
+    Record *bond = &right->record;
+    Settings settings = b->settings;
+    if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= bond->clock &&
+        may_suit_single(left->tensor, right->tensor, matrix, settings.max_bond, bond->discarded)) {
+        settings.least_discarded = DISCARDED_FOR_SINGLE - bond->discarded;
+        Outcome out = apply_gate_in_single(left->tensor, right->tensor, matrix, settings);
+        if (out.route != NO_ROUTE_PASSED) return out;
+        bond->single_misses++;
+    }
+    return apply_gate(left->tensor, right->tensor, matrix, settings);
+}
+
+static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
+    if (s->is_new) free(s->tensor.data);
+    s->tensor = fresh, s->is_new = true, s->step++;
+    s->record.clock++, s->record.layer = layer + 1;
+    s->record.history = (s->record.history + (layer << 32) + bond + 1) * HISTORY_FACTOR;
+}
+
+/* A bond's tallies are kept by the site on its right. */
+static void tally_gate(Record *left, Record *right, const Outcome *out, Size cap, Times before, Times now) {
+    right->discarded += out->discarded;
+    right->discarded_amplitude += sqrt(out->discarded);
+    right->log_fidelity += out->log_fidelity;
+    right->wipeouts += out->is_wiped_out;
+    if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;
+    right->single_gates += out->right.is_single;
+    right->cpu_s += now.cpu_s - before.cpu_s;
+    left->path_s = right->path_s = MAX(left->path_s, right->path_s) + (now.path_s - before.path_s);
+    /* A cap plays no part in a gate whose pair cannot have more Schmidt values than that. In any other it may
+     * change the bits, even if it cuts nothing, as only the weights up to the cap are computed one by one. */
+    Size most_values = 2 * MIN(out->left.left, out->right.right);
+    right->same_from_cap = MAX(right->same_from_cap, most_values <= cap ? most_values : INFINITY);
+}
+
+INLINE double fill(Tensor t) { return t.entry_count / (2.0 * t.left * t.right); }
+
+/* As cost.gate_cost_s. */
+static double cost_s(const double terms[3], Tensor left, Tensor right) {
+    double a = left.left, b = right.right, f = (fill(left) + fill(right)) / 2;
+    return terms[0] + a * b * (terms[1] * sqrt(f) + terms[2] * MIN(a, b) * f * f);
+}
+
+INLINE bool is_next_on(const Site *s, Size bond) {
+    return s->step < s->step_count && s->bonds[s->step] == bond;
+}
+
+/* Sweep over some sites until no gate is ready, one fails, or the budget is spent. Returns what it spent. */
+static double run_gates(Batch *b, Site *first, Site *end) {
+    double spent_s = 0;
+    Times now = thread_times();
+    for (bool moved = true; moved;) {
+        moved = false;
+        for (Site *left = first, *right = first + 1; right < end; left++, right++) {
+            if (!is_next_on(left, left->index) || !is_next_on(right, left->index)) continue;
+            Size layer = left->layers[left->step];
+            if (right->layers[right->step] != layer || layer >= b->until_layer) continue;
+            Site *next = MIN(right + 1, end - 1); /* Fetching its matrix would show in a tiny gate. */
+            for (int i = 0; i < 32 && next->step < next->step_count; i += 8)
+                __builtin_prefetch(next->matrices[next->slots[next->step]] + i);
+
+            Outcome out = apply_next_gate(b, left, right);
+            if (out.route >= NO_ROUTE_PASSED)
+                return b->failed_bond = left->index, b->failure = out.route, spent_s;
+            if (out.route != BY_GRAM) fallback_counts[out.route - BY_GESDD]++;
+            take_step(left, out.left, layer, left->index), take_step(right, out.right, layer, left->index);
+            Times before = now;
+            tally_gate(&left->record, &right->record, &out, b->settings.max_bond, before,
+                       now = thread_times());
+            spent_s += cost_s(b->cost_s, out.left, out.right);
+            if (spent_s >= b->budget_s) return b->has_run_out = true, spent_s;
+            moved = true;
+        }
+    }
+    return spent_s;
+}
+
+static void stretch_task(Work work, void *job, Size index) {
+    Batch *b = job;
+    Size start = MAX(0, index * b->stretch - b->offset);
+    Size stop = MIN(b->count, (index + 1) * b->stretch - b->offset);
+    b->spent_ns += (Size)(1e9 * run_gates(b, b->row + start, b->row + stop));
+}
+
+/* Cores share a long row of small gates by stretches, each of which runs until its ends need their other
+ * neighbours. The next round's stretches lie across those ends. */
+static void run_by_stretches(Batch *b) {
+    double budget_ns = 1e9 * b->budget_s;
+    Work work = {.may_share = b->settings.threads > 1};
+    b->budget_s = MIN(b->budget_s, LONGEST_STRETCH_S), b->settings.threads = 1;
+    for (int vain_rounds = 0;
+         vain_rounds < 2 && b->spent_ns <= budget_ns && !b->has_run_out && !b->failure;) {
+        Size before_ns = b->spent_ns;
+        b->offset = b->offset ? 0 : b->stretch / 2;
+        share(work, DIVIDE_UP(b->count + b->offset, b->stretch), stretch_task, b);
+        vain_rounds = b->spent_ns > before_ns ? 0 : vain_rounds + 1;
+    }
+}
