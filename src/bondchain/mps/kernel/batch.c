@@ -136,19 +136,22 @@ static double run_gates(Batch *b, Site *first, Site *end) {
             Size layer = left->layers[left->step];
             if (right->layers[right->step] != layer || layer >= b->until_layer) continue;
             Site *next = MIN(right + 1, end - 1); /* Fetching its matrix would show in a tiny gate. */
-            for (int i = 0; i < 32 && next->step < next->step_count; i += 8)
+            for (int i = 0; i <= 32 && next->step < next->step_count; i += 8)
                 __builtin_prefetch(next->matrices[next->slots[next->step]] + i);
 
             Outcome out = apply_next_gate(b, left, right);
-            if (out.route >= NO_ROUTE_PASSED)
-                return b->failed_bond = left->index, b->failure = out.route, spent_s;
+            if (out.route >= NO_ROUTE_PASSED) {
+                b->failed_bond = left->index;
+                b->failure = out.route;
+                return spent_s;
+            }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_GESDD]++;
             take_step(left, out.left, layer, left->index), take_step(right, out.right, layer, left->index);
             Times before = now;
             tally_gate(&left->record, &right->record, &out, b->settings.max_bond, before,
                        now = thread_times());
             spent_s += cost_s(b->cost_s, out.left, out.right);
-            if (spent_s >= b->budget_s) return b->has_run_out = true, spent_s;
+            if (spent_s >= b->budget_s) return spent_s;
             moved = true;
         }
     }
@@ -159,7 +162,9 @@ static void stretch_task(Work work, void *job, Size index) {
     Batch *b = job;
     Size start = MAX(0, index * b->stretch - b->offset);
     Size stop = MIN(b->count, (index + 1) * b->stretch - b->offset);
-    b->spent_ns += (Size)(1e9 * run_gates(b, b->row + start, b->row + stop));
+    double spent_s = run_gates(b, b->row + start, b->row + stop);
+    b->spent_ns += (Size)(1e9 * spent_s);
+    if (spent_s > 0 && spent_s >= b->budget_s) b->has_run_out = true;
 }
 
 /* Cores share a long row of small gates by stretches, each of which runs until its ends need their other

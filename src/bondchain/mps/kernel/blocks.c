@@ -94,6 +94,7 @@ static Size root(Strip *strips, Size i) {
 }
 
 static void join(Strip *strips, Size i, Size j) {
+    if (strips[i].parent == strips[j].parent) return;
     strips[i].is_joined = strips[j].is_joined = true;
     i = root(strips, i), j = root(strips, j);
     strips[MAX(i, j)].parent = MIN(i, j);

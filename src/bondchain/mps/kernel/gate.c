@@ -236,7 +236,7 @@ static double log_of_rest(double share) {
     double halvings = 0, series = 0;
     for (; share > 0.5 && share < 1; halvings++) share = 2 * share - 1;
     double x = share / (2 - share);
-    for (int k = x < 1e-3 ? 5 : 35; k > 0; k -= 2) series = series * (x * x) + 1.0 / k;
+    for (int k = x < 1e-3 ? 5 : x < 0.05 ? 13 : 35; k > 0; k -= 2) series = series * (x * x) + 1.0 / k;
     return -2 * x * series - halvings * M_LN2;
 }
 

@@ -119,10 +119,13 @@ static Reduction tridiagonalise(Work *work, Matrix h) {
     set(r.phases, 0, (Complex){1, 0});
     t.diagonal[0] /= SCALE, t.off_diagonal[0] = t.off_diagonal[n] = 0;
     for (Size i = 1; i < n; i++) {
-        Complex turned = times(get(r.phases, i - 1), get(r.phases, i));
-        Real size = sqrt(times(bar(turned), turned).re);
+        Complex entry = get(r.phases, i);
+        Real size = sqrt(times(bar(entry), entry).re);
         t.diagonal[i] /= SCALE, t.off_diagonal[i] = size / SCALE;
-        set(r.phases, i, size > 0 ? scaled(turned, 1 / size) : (Complex){1, 0});
+        /* Each phase waits for the one before. So one step of Newton's keeps its size at 1, not a root. */
+        Complex phase = size > LEAST_SIZE ? scaled(entry, 1 / size) : (Complex){1, 0};
+        phase = times(get(r.phases, i - 1), phase);
+        set(r.phases, i, scaled(phase, (3 - (phase.re * phase.re + phase.im * phase.im)) / 2));
     }
     return r;
 }
