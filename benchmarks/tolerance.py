@@ -32,6 +32,7 @@ from bondchain.mps.request import Request, parse_observables
 from bondchain.mps.result import Result
 
 POINTS = 3
+ROUNDS = 3  # Of trials on each circuit, whose exact values are costly.
 PLAIN_CAPS = sorted({round(2 ** (step / 4)) for step in range(4, 41)})
 FAMILIES = {
     name: family
@@ -121,7 +122,7 @@ def run(seed: int, minutes: float, max_bond: int) -> None:
             if time.monotonic() > deadline_s:
                 return
             circuit = Circuit(FAMILIES[name], rng, Path(folder, "program"))
-            for trial in trials(circuit, rng, max_bond):
+            for trial in (each for _ in range(ROUNDS) for each in trials(circuit, rng, max_bond)):
                 print(json.dumps({"family": str(name)} | trial), flush=True)
 
 

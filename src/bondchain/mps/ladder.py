@@ -5,9 +5,9 @@ far, it says which cap needs computing next, or that the ladder is at its end. T
 cluster's leader both ask it after each new point. It always walks up from the first cap, and goes through a
 rung's points in order. So asking late, when a rung has read points that were not needed, changes nothing.
 
-With a tolerance, nearly all the time goes into the last rung, so what matters is to choose that cap well.
-The weight that was discarded near the observables is extrapolated as a power of the cap, and the error bars
-as a power of that weight. journal/tolerance.md has the measurements.
+With a tolerance, most of the time goes into the last rung, so the cap doubles until a smaller step looks
+enough. To tell, the logarithm of the weight discarded near the observables is extrapolated along the square
+root of the cap, and the error bars as a power of that weight. journal/tolerance.md has the measurements.
 """
 
 import math
@@ -219,9 +219,10 @@ def _likely_cap(seen: Sequence[_Seen], tolerance: float) -> float | None:
     before, last = whole[-2:]
     if (bar := _likely_bar(seen, last.weight)) is None:
         return None
-    slope = math.log(before.weight / last.weight) / math.log(last.rung.max_bond / before.rung.max_bond)
-    log_growth = math.log(bar / (AIM * tolerance)) / (WEIGHT_EXPONENT * slope) if bar else 0.0
-    return last.rung.max_bond * math.exp(min(log_growth, 10.0))
+    root, root_before = math.sqrt(last.rung.max_bond), math.sqrt(before.rung.max_bond)
+    slope = WEIGHT_EXPONENT * math.log(before.weight / last.weight) / (root - root_before)
+    further = math.log(bar / (AIM * tolerance)) / slope if bar and slope else 0.0
+    return min(max(0.0, root + further), 2.0**15) ** 2
 
 
 def _next_cap(seen: Sequence[_Seen], tolerance: float) -> int:
@@ -229,8 +230,7 @@ def _next_cap(seen: Sequence[_Seen], tolerance: float) -> int:
     cap, likely = seen[-1].rung.max_bond, _likely_cap(seen, tolerance)
     if likely is None or seen[-1].rung.given_up:
         return 2 * cap
-    wanted = likely if likely <= 2 * cap else likely / 2  # One that is out of reach needs a rung below it.
-    return min(_rounded(max(wanted, cap / FAR_ENOUGH)), 2 * cap)
+    return min(_rounded(max(likely, cap / FAR_ENOUGH)), 2 * cap)
 
 
 def _rounded(cap: float) -> int:
