@@ -81,3 +81,10 @@ def test_rungs_share_the_layers_before_a_cap_matters_and_keep_their_bits(caps):
 def test_a_senseless_ladder_is_refused(caps, tolerance, message):
     with pytest.raises(BadInput, match=message):
         choose_ladder(caps, False, tolerance).check(Truncation(max(caps)), Request())
+
+
+def test_many_caps_may_not_have_a_long_series_each():
+    header, ladder = circuit(4, 2000, 1.0).header, Ladder(tuple(range(2, 12)))
+    ladder.check_size(Request(every_layers=2), header)
+    with pytest.raises(BadInput, match="fewer caps"):
+        ladder.check_size(Request(every_layers=1), header)

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from selenium.common.exceptions import JavascriptException
 from selenium.webdriver import Keys
 
+from bondchain.mps.ladder import Ladder
 from bondchain.protocol.ledger import Tuning
 from tests.command import workload
 from tests.etcd_cluster import etcd_config, eventually
@@ -169,3 +170,12 @@ def test_a_finished_run_shows_its_observables(cluster, browser, tmp_path):
     browser.sees(".card .heading", "8 of 12 observables, at one bond cap")
     browser.one("[data-more=observables]").click()
     browser.sees("[aria-label=Observables] tr", f"Z11{values['Z11']:.10f}")
+
+
+def test_a_run_with_a_tolerance_shows_its_caps_and_bars(cluster, browser, tmp_path):
+    user, asked = cluster.user(), replace(submission(64), ladder=Ladder((64,), 1e-3))
+    run = user.client.submit(workload("ising", tmp_path, 14, 30), asked)
+    result = user.client.wait(run)
+    browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
+    browser.sees("[aria-label='Bond caps'] tr", "no smaller cap to compare with")
+    browser.sees("[aria-label='Bond caps'] tr", f"{result.rungs[-1].worst[0]} = ")

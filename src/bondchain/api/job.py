@@ -97,6 +97,8 @@ def _compile(job: Job, path: Path) -> Compiled:
 
     with path.open("rb") as file:
         Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
+    if job.ladder:
+        job.ladder.check_size(job.request, header)
     if job.start_state:
         for _ in stream_state(job.start_state, header):
             pass

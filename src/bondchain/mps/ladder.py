@@ -22,10 +22,13 @@ from bondchain.mps.error_bars import FAR_ENOUGH, Exposure, ladder_with_error_bar
 from bondchain.mps.gate import Truncation
 from bondchain.mps.point import Point
 from bondchain.mps.program import Header
-from bondchain.mps.request import Request, check_truncation
+from bondchain.mps.request import MAX_POINTS, Request, check_truncation, series_layers
 from bondchain.mps.result import Bar, Result, Rung, assemble
 
 MOST_CAPS = 64
+MOST_POINTS = (
+    4 * MAX_POINTS
+)  # Of all the given caps together. A cluster lists them in one record of its store.
 FIRST_CAP = 16  # A gate at a smaller one is hardly quicker.
 CAP_MULTIPLE = 8  # The kernel's tiles are filled best by such bonds.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
@@ -70,6 +73,13 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
             raise BadInput(
                 "a run with a tolerance cannot stop below a fidelity: its caps would end at different gates.",
                 "leave out one of the two.",
+            )
+
+    def check_size(self, request: Request, header: Header) -> None:
+        if len(self.caps) * len(series_layers(request, header)) > MOST_POINTS:
+            raise BadInput(
+                f"the series of all the ladder's caps would have more than {MOST_POINTS:,} points.",
+                "give fewer caps, or read less often.",
             )
 
 

@@ -154,6 +154,7 @@ class Intake:
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         truncation, ladder = submission.truncation, submission.ladder
         if ladder:
+            ladder.check_size(submission.request, header)
             truncation = replace(truncation, max_bond=ladder.first_cap)
         return Spec(
             owner=caller.user,
