@@ -140,7 +140,7 @@ class Circuit:
 
 
 def advance(
-    circuit: Circuit, sites: Sequence[Site], until_layer: int, _: Truncation, budget_s: float, __: int
+    circuit: Circuit, sites: Sequence[Site], until_layer: int, _: Truncation, budget_s: float, *__: int
 ) -> list[Site]:
     """Stands for `mps.gate.advance`: the lowest layers first, until the budget is spent."""
     sites, spent_s, steps, fill = list(sites), 0.0, circuit.steps, circuit.case.fill

@@ -213,3 +213,14 @@ def test_nodes_wait_where_a_front_is_heading() -> None:
         driver.run(state, for_s=0.05)
     assert driver.layout.owner(edge) != driver.layout.owner(edge + 100)
     assert len(driver.layout.by_node[driver.layout.owner(edge)]) < 40
+
+
+def test_sites_that_are_ahead_in_a_growing_chain_are_not_taken_for_a_hot_spot() -> None:
+    driver = Driver(brickwork(376, 400), crew(8))
+    driver.run(chain(376, 1, layer=0), for_s=0.05)
+    for step in range(1, 6):
+        state = chain(376, 8 * 2**step, layer=5 * step)
+        state.layers[100:150] += 3
+        state.bonds[100:150] = 1.5 * state.bonds[100:150].clip(max=170)
+        sizes = driver.run(state, for_s=0.3)
+        assert min(sizes.values()) > 42

@@ -7,6 +7,7 @@ from bondchain.protocol.failures import Failure
 from bondchain.protocol.ledger import Draft, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.roster import Roster
+from bondchain.protocol.speeds import NO_TIMINGS
 
 GIB = 2**30
 LARGE_STATE = Failure("too large", "out of memory", held_bytes=GIB, needed_bytes=1)
@@ -18,7 +19,7 @@ class Case:
         roster = Roster(Clock(), grace_s=10.0, copy_count=2)
         for number, gibs in enumerate(node_gibs):
             who = Identity(f"n{number}", 1, f"m{number}", "", "", 1, gibs * GIB, "usual")
-            roster.hear(Report(who, 1, (0, 0), (), None, 0.0, 0.0, False, 0, ""))
+            roster.hear(Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, ""))
         spec = Spec("ada", "key", "name", Inputs("program", "request", Truncation(4)), 4, 4)
         self._blame = Blame(roster)
         self._draft = Draft(Run("r1", spec, 0.0, "active", arithmetic="usual"), Saved(), 0.0)

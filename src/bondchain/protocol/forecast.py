@@ -11,6 +11,7 @@ one after another, so a hot spot can use only so many cores:
           +-------------------------------> bond
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 
@@ -28,6 +29,7 @@ SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any
 CATCH_UP = 0.02  # A bond's share of the cores grows by this for each layer that it lags,
 MOST_CATCH_UP = 0.3  # but by no more than this.
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
+GROWTH, GROWTH_LAYERS = 1.2, 4  # A chain is growing if its median bond gains this factor in so many layers.
 HOT = 0.6  # A bond is hot if it is this share of the largest.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
@@ -109,11 +111,30 @@ class Fronts:
         return bonds
 
 
+class Growth:
+    """Expects a chain that is growing everywhere to go on growing.
+
+    Sites that happen to be a few layers ahead have the largest bonds, but they are no hot spot.
+    """
+
+    def __init__(self) -> None:
+        self._layer, self._bond = 0.0, math.inf  # The median of each, when they were last compared.
+        self._is_growing = False
+
+    def expected_bond(self, chain: Chain) -> float:
+        """What all bonds will soon have reached."""
+        layer, bond = float(np.median(chain.layers)), float(np.median(chain.bonds))
+        if self._bond == math.inf or abs(layer - self._layer) >= GROWTH_LAYERS:
+            self._is_growing = bond > GROWTH * self._bond
+            self._layer, self._bond = layer, bond
+        return 2 * float(np.quantile(chain.bonds, 0.75)) if self._is_growing else 1.0
+
+
 class Forecaster:
     def __init__(self, program: Program, max_bond: int, real_s: Callable[[Array], Array]) -> None:
         """`real_s` turns the modelled costs of gates into measured ones."""
         self._depth, self._real_s = program.depth, real_s
-        self._fronts = Fronts()
+        self._fronts, self._growth = Fronts(), Growth()
         # All bonds' counts are laid end to end, so that one interpolation serves the whole chain.
         edges, counts = program.census()
         self._totals = counts[:, -1].astype(float)
@@ -131,8 +152,8 @@ class Forecaster:
         done = self._gates_below(layers)
         slowest = int(chain.layers.min())
         lead = max(chain.horizon - slowest, 8)
-        expected = np.minimum(self._fronts.expected_bonds(now_s, chain), self._largest_bonds)
-        bonds = np.maximum(chain.bonds, expected)
+        expected = np.maximum(self._fronts.expected_bonds(now_s, chain), self._growth.expected_bond(chain))
+        bonds = np.maximum(chain.bonds, np.minimum(expected, self._largest_bonds))
         cost_s, cycle_s = self._gate_times(chain, bonds, done, threads)
 
         aim = np.maximum(layers, min(slowest + lead * (1 + BEYOND), self._depth))

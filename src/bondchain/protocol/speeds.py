@@ -24,6 +24,7 @@ MEMORY_S = 1.0  # Timings fade over this much work on each of a node's cores,
 MEMORY_GATES = 30  # or over this many of the costliest gates on the whole node, if that is longer.
 FORGIVE_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
 DOUBT_S, DOUBT_GATES = 0.03, 2  # Every node is credited with this much work at the typical speed.
+WARM_UP_S = 0.6  # And with more until each core has been watched this long: first gates are erratic.
 
 # For each size class, three sums over a node's gates: modelled cost, wall time and CPU time.
 Timings = tuple[tuple[float, float, float], ...]
@@ -81,7 +82,8 @@ class Speeds:
         if is_measured.any():  # The other classes are taken to be like the nearest that are.
             ratios = core_s.sum(axis=0)[is_measured] / modelled_s.sum(axis=0)[is_measured]
             self._corrections = np.interp(range(len(is_measured)), np.flatnonzero(is_measured), ratios)
-        doubt_s = DOUBT_S + DOUBT_GATES * gate_s
+        unwatched_s = WARM_UP_S * np.array([each.threads for each in workers]) - core_s.sum(axis=1)
+        doubt_s = DOUBT_S + DOUBT_GATES * gate_s + 2 * np.maximum(unwatched_s, 0)
         return np.asarray((modelled_s @ self._corrections + doubt_s) / (core_s.sum(axis=1) + doubt_s))
 
     def _fade(self, workers: Sequence[Worker], elapsed_s: float, gate_s: float) -> Array:
