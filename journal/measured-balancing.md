@@ -16,6 +16,42 @@ machine's speed wanders with a deviation of 0.12 (0.25 for `lab` and `echo` on 9
 balancer it gave 80% for `lab` and 36 to 57 s for `jump`, where the real machines had 80% and 30 s. It does not have
 checkpoints, the interpreter's lock, or the rivals of the first study (diffusion and greedy; they are in 5b088a6).
 
+Seconds of gates and the share of the cores' capacity used, **in the model**, as the mean of two seeds:
+
+| Case | Old balancer | New, at 612cdd8 |
+|---|---|---|
+| lab-96x8 | 164.11 s, 81% | 149.26 s, 89% |
+| jump-96x8 | 44.69 s, 9% | 13.00 s, 29% |
+| hopping-96x8 | 3.29 s, 70% | 2.64 s, 87% |
+| echo-96x8 | 25.59 s, 80% | 22.75 s, 91% |
+| hotspot-96 | 6.41 s, 60% | 6.30 s, 61% |
+| hotspot-32 | 13.61 s, 85% | 13.66 s, 84% |
+| windows-32 | 9.72 s, 82% | 9.64 s, 82% |
+| regions-32 | 6.03 s, 62% | 5.70 s, 68% |
+| front-32 | 2.21 s, 44% | 1.73 s, 57% |
+| lab-32 | 7.41 s, 96% | 7.39 s, 96% |
+| idle-32 | 7.60 s, 69% | 6.95 s, 75% |
+| staircase-32 | 9.23 s, 76% | 9.05 s, 77% |
+
+## On real processes
+Virtual machines of 8 cores, a round trip of 1 ms, checkpoints and encryption on. Seconds of gates, the share of the cores'
+time spent in gates, and layouts. **One run each**, and equal runs differed by up to 18%. Each row's runs ended in the same bits.
+
+| Case | Old balancer | New, at 612cdd8 | With the warm-up below |
+|---|---|---|---|
+| 20 x 8, `lab`, 312 qubits, 26 layers, bond 1,024 | 36.2, 81%, 2 | 33.3, 83%, 29 | |
+| 20 x 8, `jump`, 300 qubits, double precision | 15.9, 5%, 2 | 13.5, 6%, 5 | |
+| 20 x 8, `echo`, 312 qubits, 160 layers | 20.4, 76%, 7 | 19.5, 77%, 26 | 19.8, 80%, 23 |
+| 20 x 8, `hopping`, 312 qubits | 3.35, 63%, 2 | 3.14, 68%, 11 | 3.44 and 2.92, 9 and 8 layouts |
+| 32 x 1 on four machines, `lab`, 400 layers, bond 64 | 6.15, 79%, 13 | 5.87, 79%, 25 | |
+| The same, `front`, 800 layers, bond 128 | 3.54, 13%, 8 | 2.67, 18%, 22 | |
+| The same, `windows`, 300 layers | **7.13**, 67%, 31 | **7.84**, 60%, 64 | |
+
+The last column, and the new figures on 32 x 1, also have the growth rule below and the turns at cuts of [exchange.md](exchange.md).
+The real gains are smaller than the model's, and `windows` lost 10% while moving twice as often. So a move is now charged twice
+the CPU time of its transfers. Three times costs little in the model (see Variants), but no longer kept ahead of a test's front.
+Twice has been timed neither in the model nor on real machines.
+With blocks, `front` is only 16 core-seconds of gates; we take it to be bound by round trips.
 
 ## What was built
 - **Threads.** The forecast's shortest cycle of a bond divides each gate by `cost.speedup`.
@@ -37,13 +73,16 @@ checkpoints, the interpreter's lock, or the rivals of the first study (diffusion
   supposing that the imbalance lasts as long again as it has. A new attempt starts from the last one's layout in the same way.
 - **Fronts.** A stretch that has just become hot on one side of a hot region is expected to go on for 0.3 s more.
   `front` went from 1.90 to 1.75 s, and `windows` did not change.
+- **Growth and warm-up.** The real `hopping` moved its cuts six times in its first second. We blamed sites that are ahead, and so
+  larger, and now expect a chain that grows everywhere to double. That removed no moves on real machines. Then we blamed the
+  speeds, which are erratic on a node's first tiny gates, and pull them to the typical for 0.6 s. That removed about two.
 
 ## Variants
 Seconds in the model, two seeds, with the times that the average site changed its owner in brackets:
 
 | | `hotspot` 96 x 1 | `jump` 96 x 8 | `front` 32 | `windows` 32 |
 |---|---|---|---|---|
-| **As built** | 6.42 (7.5) | 13.2 (1.2) | 1.75 (3.0) | 9.61 (12.8) |
+| As in 612cdd8 | 6.42 (7.5) | 13.2 (1.2) | 1.75 (3.0) | 9.61 (12.8) |
 | Nodes keep their order | 6.40 (11.9) | 13.3 (1.3) | 1.73 (4.0) | 9.83 (19.7) |
 | No nearest cuts | 6.43 (8.2) | 13.6 (1.8) | 1.65 (3.5) | 9.62 (21.0) |
 | Travel charged three times over | 6.56 (5.4) | 12.9 (1.4) | 1.86 (2.4) | 9.69 (9.2) |

@@ -28,6 +28,7 @@ OVERFULL = 1.25  # A node that holds this many times its room is relieved at onc
 LEAST_WORK_S = 0.25  # A core that would get less than this is not worth starting.
 BUSY_ENOUGH = 0.75  # When the critical path sets the pace, a node that is no busier does not hold it up.
 SPARSEST = 0.3  # Nodes are left out rather than be less busy than this.
+TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
 NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node.
 
 Row = list[int]  # Workers, by their place in the list of all, in the order in which they hold the chain.
@@ -163,7 +164,7 @@ class Options:
         else:  # Any cut at all holds the run to the pace of the round trips.
             pace_s = max(float(times_s[slowest]), BUSY_ENOUGH * self._forecast.span_s)
         owners, count = np.repeat(row, np.diff(cuts)), len(row) + 1
-        moves_s = self._transfers_s * (owners != self._owners)
+        moves_s = TRAVEL_PER_CPU * self._transfers_s * (owners != self._owners)
         travel_s = (np.bincount(self._owners, moves_s, count) + np.bincount(owners, moves_s, count))[
             :-1
         ].max()
