@@ -15,7 +15,7 @@ from collections import Counter
 from pathlib import Path
 
 from tests.faults import losses, namespaces, record
-from tests.faults.check import Trial, audit_the_oracle, breaches
+from tests.faults.check import ROUTES, Trial, audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
 from tests.faults.nemesis import CONTROL, NODE_PORTS, RECOVER_WITHIN_S, Nemesis
 from tests.faults.scene import Traps
@@ -24,6 +24,7 @@ MACHINES = ("c0", "c1", "c2", "m0", "m1", "m2", "m3")
 RACKS = {"a": ["c0", "m0", "m1"], "b": ["c1", "m2"], "c": ["c2", "m3"]}  # For the clusters of odd seeds.
 GRACE_S = 3.0  # Short, so that faults on both sides of it take little time.
 CORES_PER_CLUSTER = 2
+FAULTS_TO_SEE_EVERY_ROUTE = 20  # A shorter campaign may end before each kind of circuit has had its turn.
 
 
 def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> None:
@@ -110,6 +111,8 @@ def main() -> None:
         verdict = json.loads((folder / "verdict.json").read_text())
         found += [f"{folder.name}: {breach}" for breach in verdict["breaches"]]
         counts.update(verdict["counts"])
+    if arguments.faults >= FAULTS_TO_SEE_EVERY_ROUTE:
+        found += [f"no result was {route}" for route in ROUTES if not counts[f"results {route}"]]
     print(losses.table(Trial(record.read(folder / "record")) for folder in children), end="\n\n")
     print(*found, ", ".join(f"{count:,} {name}" for name, count in counts.items()), sep="\n")
     print(f"{len(found)} breaches, in {time.monotonic() - began_s:.0f} s")

@@ -10,7 +10,7 @@ import math
 import random
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
@@ -24,7 +24,17 @@ SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
 BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
 ENDED = ("done", "cancelled", "failed")
-ANSWER_FIELDS = ("state_digest", "observables", "truncation_error", "bond_dimensions", "gate_count", "series")
+LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
+NOT_OF_THE_ANSWER = ("settings", "timing", "counts")  # Every other field of a result must be the reference's.
+KERNEL_COUNTS = ("block_gates", "single_precision_gates")  # And so must these counts.
+
+# The ways of computing that only some circuits take, and how a result shows that it took them.
+ROUTES: dict[str, Callable[[Line], bool]] = {
+    "by blocks": lambda result: result["counts"]["block_gates"] > 0,
+    "in turned frames": lambda result: result["counts"]["block_gates"] > 0 and bool(result["final_axes"]),
+    "in single precision": lambda result: result["counts"]["single_precision_gates"] > 0,
+    "read in stretches": lambda result: result["readout_mismatch"] > 0,
+}
 
 
 class Trial:
@@ -175,10 +185,15 @@ def _retired_for_being_out_of_reach(trial: Trial, run: str, event: Line) -> Iter
     ):
         yield f"{name} sooner than it can be computed again"
     since = event["time"] - event["out_of_reach_s"]
-    if not any(
+    follows_a_fault = any(
         fault["began"] - trial.skew_s <= since and event["time"] <= fault["time"] + BACK_WITHIN_S
         for fault in trial.lines["fault"]
-    ):
+    )
+    slack_s = LISTED_WITHIN_S + trial.skew_s
+    all_were_back = any(
+        since + slack_s < line["time"] < event["time"] - slack_s for line in trial.lines["back"]
+    )
+    if all_were_back or not follows_a_fault:
         yield f"{name}, though no fault kept it out of reach for {event['out_of_reach_s']:.0f} s"
     restart = next((each for each in later if each["event"] == "restart"), None)
     if restart and restart["gate_index"] > event["fallback_gate_index"]:
@@ -190,8 +205,15 @@ def answers_are_the_references(trial: Trial) -> Iterator[str]:
     for run, job in trial.jobs.items():
         trial.counts["runs with a result"] += bool(trial.answers["result", run])
         for call in trial.answers["result", run]:
-            if wrong := [name for name in ANSWER_FIELDS if call["body"][name] != reference(job).result[name]]:
+            got, right = call["body"], reference(job).result
+            wrong = [name for name in right if name not in NOT_OF_THE_ANSWER and got[name] != right[name]]
+            wrong += [name for name in KERNEL_COUNTS if got["counts"][name] != right["counts"][name]]
+            if wrong:
                 yield f"{run}: the result differs from the reference in {', '.join(wrong)}"
+        for result in (call["body"] for call in trial.answers["result", run][:1]):
+            for route, was_taken in ROUTES.items():
+                trial.counts[f"results {route}"] += was_taken(result)
+                trial.counts[f"restarts of those {route}"] += was_taken(result) * result["counts"]["restarts"]
 
 
 def each_site_has_one_owner(trial: Trial) -> Iterator[str]:

@@ -135,6 +135,7 @@ class Nemesis:
             return sum(node["responsive"] for node in nodes) == expected
 
         wait_for("every machine to answer", all_answer, RECOVER_WITHIN_S)
+        self._cluster.record.add("back")
         wait_for("every store member to vote", self._store_is_whole, RECOVER_WITHIN_S)
         wait_for(f"{', '.join(before)} to go on", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 

@@ -73,6 +73,11 @@ def retire_out_of_reach(f: Forgery, waited_s: float, fault_s: float) -> None:
     f.later("history", body={"same": len(f.history), "new": [retirement]})
 
 
+def retire_though_all_were_back(f: Forgery) -> None:
+    retire_out_of_reach(f, 11, fault_s=20)
+    f.lines.append({"kind": "back", "time": f.end - 6})
+
+
 LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "one copy": (check.manifests_are_whole, lambda f: f.shard["copies"].pop()),
     "two copies on one machine": (
@@ -103,6 +108,15 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "a retirement without cause": (check.nothing_saved_is_lost, retire_without_cause),
     "retired too soon": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
     "retired while in reach": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
+    "retired though all were back": (check.nothing_saved_is_lost, retire_though_all_were_back),
+    "another mismatch at the seams": (
+        check.answers_are_the_references,
+        lambda f: f.result.update(readout_mismatch=1e-300),
+    ),
+    "a gate in another precision": (
+        check.answers_are_the_references,
+        lambda f: f.result["counts"].update(single_precision_gates=-1),
+    ),
     "a result with no copies": (
         check.nothing_saved_is_lost,
         lambda f: [line["files"].clear() for line in f.lines if line["kind"] == "inventory"],

@@ -50,9 +50,10 @@ def main():
     parser.add_argument("first", type=int, help="the first seed")
     parser.add_argument("count", type=int, nargs="?", help="how many seeds; without it, replay the first")
     parser.add_argument("--cores", type=int, default=os.cpu_count())
+    parser.add_argument("--as-first-release", action="store_true", help="replay it with the faults of 0.1")
     options = parser.parse_args()
     if options.count is None:
-        simulate(options.first, print)
+        simulate(options.first, print, options.as_first_release)
     elif not run_seeds(range(options.first, options.first + options.count), options.cores):
         sys.exit(1)
 

@@ -357,6 +357,11 @@ KINDS = [
     for name, kind in vars(Faults).items()
     if name[0] != "_" and name not in ("strike", "inflict", "heal", "failover_with_kept_runs")
 ]
+ADDED_SINCE_FIRST_RELEASE = [
+    *(Faults.task_raises, Faults.short_of_memory, Faults.sick_machine, Faults.harmful_run),
+    *(Faults.lost_rack, Faults.holders_stay_away, Faults.leader_cut_from_nodes),
+]
+FIRST_RELEASE_KINDS = [kind for kind in KINDS if kind not in ADDED_SINCE_FIRST_RELEASE]
 # None of these is a reason to roll a run back.
 GENTLE_KINDS = [
     *(Faults.lose_leader, Faults.no_quorum, Faults.flaky_store, Faults.clock_jump),

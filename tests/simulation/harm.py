@@ -29,6 +29,11 @@ class Poison:
     site: int = 2
     clock: int | None = DEPTH // 2
 
+    @property
+    def reason(self):
+        """How the run's verdict must begin."""
+        return REASONS[self.harm]
+
     def is_met_by(self, task, result):
         if self.clock is None:
             return task.label == "reading" and task.spot.first_site == self.site
@@ -58,7 +63,7 @@ class Poisoner(Researcher):
             yield 3 * POLL_S
             run = self._cluster.observer.ledger.runs[self.run]
             require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
-            if run.phase == "failed" and run.reason.startswith(REASONS[self._poison.harm]):
+            if run.phase == "failed" and run.reason.startswith(self._poison.reason):
                 self._world.tally[f"harmful runs that failed: {self._poison.harm}"] += 1
                 return
             if run.phase == "failed":  # The observer has made sure that faults took all copies of an input.

@@ -155,7 +155,8 @@ class Observer:
         if run.phase == "failed" and was != "failed":
             copies = saved_before.copies
             is_lost = any(name not in copies or self._is_gone(name, copies) for name in run.input_names)
-            is_harmful = run.spec.key in self.poisons
+            poison = self.poisons.get(run.spec.key)
+            is_harmful = poison is not None and run.reason.startswith(poison.reason)
             require(is_lost or is_harmful, "only speed may degrade", f"{run.id} failed: {run.reason}")
         if run.phase == "active" and was == "staging":
             unsaved = set(run.input_names) - self.ledger.saved[run.id].copies.keys()

@@ -14,7 +14,7 @@ from bondchain.protocol.files import folder_of
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Tuning, files_of
 from tests.simulation.cluster import Cluster, Shape
-from tests.simulation.faults import GENTLE_KINDS, KINDS, Faults
+from tests.simulation.faults import FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
 from tests.simulation.people import Researcher
 from tests.simulation.workloads import (
@@ -65,8 +65,12 @@ def node_count_of(seed):
     return 1000 if seed % 25_000 == 1000 else 96 if seed % 500 == 96 else None
 
 
-def simulate(seed, trace=None):
-    """Raises Breach, or whatever the code under test raises. Returns a tally of what happened."""
+def simulate(seed, trace=None, as_first_release=False):
+    """Raises Breach, or whatever the code under test raises. Returns a tally of what happened.
+
+    With `as_first_release`, a seed below a million draws the cluster, the runs and the kinds of fault that it
+    drew in release 0.1: no racks, no short bound on unsaved work, and none of the faults added since.
+    """
     world, node_count = World(seed, trace), node_count_of(seed)
     draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
     draw = draw_workload_for_stretches if seed >= STRETCHES_FROM else draw
@@ -74,7 +78,7 @@ def simulate(seed, trace=None):
     draw = draw_ladder_workload if seed >= LADDERS_FROM else draw
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
-    shape.rack_count = (0, 0, 1, 2, 2, 3, 4)[seed % 7]
+    shape.rack_count = 0 if as_first_release else (0, 0, 1, 2, 2, 3, 4)[seed % 7]
     knobs = {name: world.pick(*values) for name, values in KNOBS.items() if world.chance(0.4)}
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {knobs}, forced moves a second: {moves_per_s}")
@@ -83,11 +87,11 @@ def simulate(seed, trace=None):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         faults, trouble_s = Faults(cluster), world.between(8, 30)
-        researchers = _draw_researchers(cluster, node_count, trouble_s, draw)
-        _let_loose(cluster, faults, trouble_s, is_gentle)
+        researchers = _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release)
+        _let_loose(cluster, faults, trouble_s, is_gentle, FIRST_RELEASE_KINDS if as_first_release else KINDS)
         if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
             world.spawn(impose_handicap(cluster, world.between(0.3, trouble_s), trouble_s))
-        if is_gentle and seed % KEPT_RUNS_EVERY == 3 and not node_count:
+        if is_gentle and seed % KEPT_RUNS_EVERY == 3 and not (node_count or as_first_release):
             faults.inflict(Faults.failover_with_kept_runs)
         while world.now_s < trouble_s and not _is_over(researchers, world):
             world.run_for(1.0)
@@ -188,7 +192,7 @@ def _draw_shape(world, node_count, is_gentle):
     )
 
 
-def _draw_researchers(cluster, node_count, trouble_s, draw):
+def _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release):
     world, researchers = cluster.world, []
     for number in range(world.pick(1, 1, 1, 1, 2, 2, 3, 5)):
         if node_count and not number:
@@ -200,10 +204,9 @@ def _draw_researchers(cluster, node_count, trouble_s, draw):
             checkpoint_every_s=world.pick(None, 0.1, 0.5, 1.0, 2.0),
             balance=world.chance(0.3),
             run_ahead_layers=world.pick(1, 2, 4, 8, None),
-            max_unsaved_s=(300.0, 1.0, 4.0)[
-                workload.gate_count % 3
-            ],  # Short bounds bring retained values in.
         )
+        if not as_first_release:  # Short bounds bring retained values in.
+            tuning = replace(tuning, max_unsaved_s=(300.0, 1.0, 4.0)[workload.gate_count % 3])
         researcher = Researcher(cluster, workload, world.pick("ada", "bo", "cy"), tuning, world.chance(0.25))
         begin_s = world.random.uniform(0, trouble_s / 2) if number else 0.0
         cancel_after_s = world.between(0.01, trouble_s) if world.chance(0.2 if number else 0.03) else None
@@ -216,12 +219,12 @@ def _draw_researchers(cluster, node_count, trouble_s, draw):
     return researchers
 
 
-def _let_loose(cluster, faults, trouble_s, is_gentle):
+def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
     world, network = cluster.world, cluster.network
     network.loss, network.doubling, network.straggling = (
         world.pick(0, world.between(0.005, 0.05 if is_gentle else 0.2)) for _ in range(3)
     )
-    kinds = GENTLE_KINDS if is_gentle else KINDS
+    kinds = GENTLE_KINDS if is_gentle else kinds
     kinds = world.random.sample(kinds, min(len(kinds), world.pick(1, 2, 3, 4, 6, len(kinds))))
     world.after(world.between(0.1, 3), world.spawn, faults.strike(kinds, trouble_s / world.between(3, 20)))
 

@@ -40,9 +40,7 @@ def test_a_short_silence_pauses_the_run_and_a_long_one_restarts_it():
 
 def test_the_run_waits_for_both_holders_until_they_are_declared_gone():
     with scene(machine_count=4) as cluster:
-        cluster.submit(
-            depth=1000, checkpoint_every_s=70
-        )  # It would take longer to compute than the wait below.
+        cluster.submit(depth=1000, checkpoint_every_s=70)  # It takes longer to compute than the wait below.
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         holders = cluster.until(
             lambda: next(
@@ -64,6 +62,9 @@ def test_the_run_waits_for_both_holders_until_they_are_declared_gone():
             cluster.world.spawn(insist(cluster, Declare(name, "gone")))
         cluster.finish()
         assert cluster.world.tally["history: retired"]
+        assert not cluster.world.tally[
+            "checkpoints retired for being out of reach"
+        ]  # The declaration did it.
 
 
 def test_leaders_that_die_in_mid_migration_cost_no_rollback():

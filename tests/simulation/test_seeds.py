@@ -17,14 +17,19 @@ ONCE_FAILED = [
     1334, 1343, 1344, 1441, 1553, 1659, 1692, 1845, 1872, 2077, 2079, 2089, 2165, 2477, 2512, 2513, 2815,
     2854, 2856, 2879, 3454, 3507, 3524, 3541, 3662, 3706, 3854, 3863, 3920, 3955, 3980, 4163, 4232, 4399,
     4407, 4487, 4554, 4642, 4690, 4811, 4874, 4890, 4923,
-    1995, 2004670,
     5256, 6188, 6549, 7562, 9512, 10216, 10337, 13567, 13991, 14104,
     106269, 106367, 113196, 123163, 128014, 133038, 143383, 151836, 167540, 169142, 170895, 177348, 184804,
     132096, 206790, 213990,
 ]  # fmt: skip
+FAILED_SINCE_FIRST_RELEASE = [1995, 2004670]
 
 
 @pytest.mark.parametrize("seed", [*range(300), *ONCE_FAILED])
+def test_the_seeds_of_the_first_release_still_pass(seed):
+    simulate(seed, as_first_release=True)
+
+
+@pytest.mark.parametrize("seed", [*range(300), *FAILED_SINCE_FIRST_RELEASE])
 def test_faults_change_only_the_speed(seed):
     simulate(seed)
 
