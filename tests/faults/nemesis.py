@@ -8,6 +8,7 @@ import signal
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -29,6 +30,7 @@ CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can st
 RECOVER_WITHIN_S = 120.0
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
 KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
+DELETERS = 20  # Each deletion waits for a commit, so one caller would take minutes over those runs.
 CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
 
 Harm = Iterator[None]
@@ -259,8 +261,13 @@ class Nemesis:
         cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)
         if cluster.count_in_logs("resigning: the disk") > resignations:
             cluster.record.add("trouble", what="a leader resigned after a failover, with every disk sound")
-        for run in copies:
-            wait_for("a leader", lambda run=run: self._operator.delete(run)["code"] not in UNSETTLED)
+        with ThreadPoolExecutor(DELETERS) as pool:
+            list(pool.map(self._delete, (copies[k::DELETERS] for k in range(DELETERS))))
+
+    def _delete(self, runs: Sequence[str]) -> None:
+        operator = self._cluster.operator()  # Each thread needs its own.
+        for run in runs:
+            wait_for("a leader", lambda run=run: operator.delete(run)["code"] not in UNSETTLED)
 
     def _reboot(self, machine: str) -> Harm:
         self._cluster.stop(machine)
