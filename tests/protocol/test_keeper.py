@@ -78,3 +78,25 @@ def test_what_an_earlier_appointment_wanted_is_not_fetched_again(next_chores: Ch
         feed(Tick(second))
         feed(Done(job, FetchError("no answer")))
     assert under_way and not fetches
+
+
+@pytest.mark.parametrize("timeout_s", [1.5, 2.0, 3.5, 5.5])
+def test_a_source_that_timed_out_is_not_asked_again_before_another(timeout_s: float) -> None:
+    """The leader offers another source each second, which could fall into step with the time-outs."""
+    clock, jobs, asked = Clock(), list[Job](), list[str | None]()
+    keeper = Keeper(Chores((1, 1), 0), Host(clock, jobs.append, lambda: None, lambda _: None))
+    disk, hung = Shelf(0, 0), dict[int, Job]()
+    disk.obtain = lambda want: asked.append(want.address)
+    for tenth in range(100):
+        clock.advance(Tick(tenth / 10))
+        source = ("cut off", "sound")[tenth // 10 % 2]
+        keeper.follow(Chores((1, 1), 0, (Want(f"r1/input/{0:032x}-64.program", "there", source),)))
+        if tenth in hung:
+            Done(hung[tenth], FetchError("timed out")).deliver()
+        while jobs:
+            result = (job := jobs.pop()).work(disk)
+            if job.label == "obtain" and asked[-1] == "cut off":
+                hung[tenth + round(10 * timeout_s)] = job
+            else:
+                Done(job, result).deliver()
+    assert asked[:2] == ["cut off", "sound"]

@@ -20,6 +20,9 @@ from bondchain.protocol.messages import Chores, Inventory
 
 PARALLEL_CHORES = 4
 RETRY_S = 0.5
+# A source that failed is shunned for as long as it kept us waiting, up to this. By then the leader, which
+# takes the sources in turns of a second, has offered another.
+LONGEST_SHUN_S = 2.0
 SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
 HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but not for this long.
 SLOW_SCAN_FACTOR = 4  # While the disk finishes other jobs it is only slow, and a scan gets this much longer.
@@ -41,6 +44,10 @@ class _Changes(NamedTuple):
     new: list[str]
     gone: list[str]
     first_listing: Listing | None  # Built on the scan's thread, or the node would fall silent over it.
+
+
+def _source(want: Want) -> str:
+    return f"{want.name} from {want.address}"
 
 
 class Keeper:
@@ -107,7 +114,7 @@ class Keeper:
             if self._has_room_for(folder):
                 self._delete(folder)
         for want in self.chores.wants:
-            if want.name not in self._files and self._has_room_for(want.name):
+            if want.name not in self._files and self._has_room_for(want.name) and self._may(_source(want)):
                 self._obtain(want)
         if self._may("scrub"):
             self._scrub()
@@ -211,13 +218,18 @@ class Keeper:
         self._host.on_disk_error(error)
 
     def _obtain(self, want: Want) -> None:
+        began_s = self._clock.now_s
+
         def done(_: None) -> None:
             self._add(want.name, self._clock.now_s)
             self._note_change(want.name)
             self._announce()
 
         def failed(error: Exception) -> None:
-            if not isinstance(error, FetchError):
+            if isinstance(error, FetchError):
+                now_s = self._clock.now_s
+                self._not_before_s[_source(want)] = now_s + min(now_s - began_s, LONGEST_SHUN_S)
+            else:
                 self._host.on_disk_error(error)
 
         self._do(want.name, Job("obtain", lambda files: files.obtain(want), done, failed), 0.0)
