@@ -9,6 +9,7 @@ from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
 from tests.command import bondchain, result_of, shared_cluster, workload
 from tests.etcd_cluster import eventually
+from tests.faults.witness import irreplaceable_files, short_of_copies
 
 
 def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
@@ -18,6 +19,9 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         done = bondchain(*arguments, env=environment)
         assert done.returncode == code and "Traceback" not in done.stderr, done.stderr
         return done.stderr if code else done.stdout.strip()
+
+    def state_of(machine):
+        return dict(row.split()[:2] for row in say("machine", "list").splitlines())[machine]
 
     assert "BONDCHAIN_SERVER" in say("runs", code=2)
     assert "holds no run" in say("cluster", "down", "--dir", folder, code=2)
@@ -42,8 +46,11 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         assert "already done" in say("cancel", run, code=2)
 
         say("machine", "drain", "m1", "--dir", folder)
-        states = dict(row.split()[:2] for row in say("machine", "list").splitlines())
-        assert states["m1"] in ("draining", "drained")  # Its few small files may have been moved already.
+        assert state_of("m1") in ("draining", "drained")  # Moving its files may be quicker than this command.
+        say("machine", "drain", "m1", "--wait", "--dir", folder)
+        assert state_of("m1") == "drained"
+        other_disks = (irreplaceable_files(folder / "machines" / name) for name in ("m0", "m2"))
+        assert not short_of_copies({run: 1}, other_disks, 2)
         assert "not gone" in say("machine", "gone", "m1", "--dir", folder, code=2)
         assert "no machine m9" in say("machine", "drain", "m9", "--dir", folder, code=2)
         say("machine", "serve", "m1", "--dir", folder)

@@ -23,6 +23,7 @@ from tests.faults.witness import short_of_copies
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
 BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
+LONG_CUT = "long cut between the leader and the nodes"  # A kind of fault that leaves the nodes alone.
 ENDED = ("done", "cancelled", "failed")
 LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
 NOT_OF_THE_ANSWER = ("settings", "timing", "counts")  # Every other field of a result must be the reference's.
@@ -252,6 +253,14 @@ def pauses_are_reported(trial: Trial) -> Iterator[str]:
                 yield f"{run}: failed: {status['reason']}"
 
 
+def a_hand_over_costs_no_rollback(trial: Trial) -> Iterator[str]:
+    for fault in (line for line in trial.lines["fault"] if line.get("fault") == LONG_CUT):
+        trial.counts["hand-overs"] += 1
+        for run, event in trial.events("restart"):
+            if fault["began"] < event["time"] < fault["time"] and event["reason"].startswith("no answer"):
+                yield f"{run}: restarted for {event['reason']}, though only the leader was cut off"
+
+
 def a_submission_is_one_run(trial: Trial) -> Iterator[str]:
     pairs = {(call["who"], call["key"], call["body"]["run"]) for call in trial.answers["submit", ""]}
     if not len(pairs) == len({pair[:2] for pair in pairs}) == len({pair[2] for pair in pairs}):
@@ -317,6 +326,7 @@ CHECKS = (
     each_site_has_one_owner,
     history_only_grows,
     pauses_are_reported,
+    a_hand_over_costs_no_rollback,
     a_submission_is_one_run,
     confirmed_runs_end_once,
     no_wrong_refusal,

@@ -7,6 +7,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -18,10 +19,11 @@ from bondchain.runtime import keys
 from bondchain.runtime.config import Config
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
-from tests.faults.record import Record
+from tests.faults.record import Line, Record
 from tests.faults.witness import irreplaceable_files, short_of_copies
 
 T = TypeVar("T")
+MOST_CALLERS = 20
 
 
 def wait_for(what: str, look: Callable[[], T | None], within_s: float = 240.0) -> T:
@@ -93,6 +95,17 @@ class Cluster:
     def operator(self) -> Caller:
         return Caller("operator", self.servers, self.token, self.ca, self.record)
 
+    def call_for_each(self, runs: Sequence[str], call: Callable[[Caller, str], Line]) -> list[Line]:
+        """Side by side, as the operator. On a busy host, one caller takes minutes over hundreds of runs."""
+
+        def call_for(share: Sequence[str]) -> list[Line]:
+            operator = self.operator()
+            return [call(operator, run) for run in share]
+
+        shares = [runs[k::MOST_CALLERS] for k in range(min(MOST_CALLERS, len(runs)))]
+        with ThreadPoolExecutor(MOST_CALLERS) as pool:
+            return [line for lines in pool.map(call_for, shares) for line in lines]
+
     def start(self, *machines: str) -> None:
         """The processes die with the thread that calls this."""
         for name in (name for name in machines if name not in self._running):
@@ -138,7 +151,7 @@ class Cluster:
         pending = {run["run"] for run in listing["body"]}
 
         def are_there() -> bool:
-            calls = [operator.status(run) for run in pending]
+            calls = self.call_for_each(sorted(pending), Caller.status)
             point_counts = {call["run"]: call["body"]["point_count"] for call in calls if call["code"] == 200}
             disks = (irreplaceable_files(self.files(name)) for name in self.hosts if name != without)
             pending.difference_update(point_counts.keys() - set(short_of_copies(point_counts, disks, copies)))

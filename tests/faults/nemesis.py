@@ -8,7 +8,6 @@ import signal
 import ssl
 import time
 from collections.abc import Callable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -18,6 +17,7 @@ import psutil
 
 from tests.faults import namespaces
 from tests.faults.caller import UNSETTLED, Caller
+from tests.faults.check import LONG_CUT
 from tests.faults.cluster import Cluster, wait_for
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
@@ -30,7 +30,6 @@ CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can st
 RECOVER_WITHIN_S = 120.0
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
 KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
-DELETERS = 20  # Each deletion waits for a commit, so one caller would take minutes over those runs.
 CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
 
 Harm = Iterator[None]
@@ -80,7 +79,7 @@ class Nemesis:
             "a node short of memory": lambda: self._squeeze(worker(), self._any(NODE_PORTS)),
             "a task raises": self._raise_in_a_task,
             "a run that kills its nodes": lambda: self._poison(self._any(["kill", "crash"])),
-            "long cut between the leader and the nodes": self._long_cut,
+            LONG_CUT: self._long_cut,
             "failover with thousands of kept files": self._fail_over_with_kept_files,
             "drain a machine": lambda: self._drain(worker()),
             "reboot a machine": lambda: self._reboot(worker()),
@@ -227,7 +226,7 @@ class Nemesis:
             restarts = attempt - max(1, before.get(other, 1))
             if other != run and restarts > 2:
                 self._cluster.record.add("trouble", what=f"{other} restarted {restarts} times beside {run}")
-        wait_for("a leader", lambda: self._poisoner.delete(run)["code"] not in UNSETTLED)
+        _delete(self._poisoner, run)
 
     def _switch_off(self, *machines: str) -> Harm:
         self._cluster.kill(*machines)
@@ -261,13 +260,7 @@ class Nemesis:
         cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)
         if cluster.count_in_logs("resigning: the disk") > resignations:
             cluster.record.add("trouble", what="a leader resigned after a failover, with every disk sound")
-        with ThreadPoolExecutor(DELETERS) as pool:
-            list(pool.map(self._delete, (copies[k::DELETERS] for k in range(DELETERS))))
-
-    def _delete(self, runs: Sequence[str]) -> None:
-        operator = self._cluster.operator()  # Each thread needs its own.
-        for run in runs:
-            wait_for("a leader", lambda run=run: operator.delete(run)["code"] not in UNSETTLED)
+        cluster.call_for_each(copies, _delete)
 
     def _reboot(self, machine: str) -> Harm:
         self._cluster.stop(machine)
@@ -381,6 +374,10 @@ class Nemesis:
                     offset = draw.randrange(used)
                     byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << draw.randrange(8)
                     os.pwrite(file.fileno(), bytes([byte]), offset)
+
+
+def _delete(caller: Caller, run: str) -> Line:
+    return wait_for("a leader", lambda: (line := caller.delete(run))["code"] not in UNSETTLED and line)
 
 
 def _signal(pid: int | None, number: int) -> None:

@@ -78,6 +78,11 @@ def retire_though_all_were_back(f: Forgery) -> None:
     f.lines.append({"kind": "back", "time": f.end - 6})
 
 
+def roll_back_in_a_long_cut(f: Forgery) -> None:
+    f.events("restart")[0]["reason"] = "no answer from m1-0"
+    f.lines.append({"kind": "fault", "fault": check.LONG_CUT, "began": 0, "time": f.end, "damages": []})
+
+
 LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "one copy": (check.manifests_are_whole, lambda f: f.shard["copies"].pop()),
     "two copies on one machine": (
@@ -117,6 +122,7 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         check.answers_are_the_references,
         lambda f: f.result["counts"].update(single_precision_gates=-1),
     ),
+    "a rollback for a hand-over": (check.a_hand_over_costs_no_rollback, roll_back_in_a_long_cut),
     "a result with no copies": (
         check.nothing_saved_is_lost,
         lambda f: [line["files"].clear() for line in f.lines if line["kind"] == "inventory"],
