@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -275,3 +276,25 @@ def test_a_member_that_finds_a_leader_while_it_consults_the_others_keeps_its_vot
     monkeypatch.setattr(etcd_member, "_status", lambda _: next(statuses))
     member._watch()
     assert member._phase is phase
+
+
+def test_a_learner_whose_voters_lose_their_quorum_makes_way_for_them(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call, asked_for_promotion = EtcdClient.call, list[object]()
+
+    def refuse_promotion(client: EtcdClient, path: str, *arguments: Any, **options: Any) -> Any:
+        if path == "cluster/member/promote":
+            asked_for_promotion.append(arguments)
+            raise StoreError("it has not caught up")
+        return call(client, path, *arguments, **options)
+
+    monkeypatch.setattr(EtcdClient, "call", refuse_promotion)
+    cluster.kill("c0")
+    cluster.start("c0")
+    eventually(lambda: asked_for_promotion)
+    cluster.kill("c2")
+    monkeypatch.undo()
+    cluster.start("c2")
+    cluster.wait_until_serving()
+    assert cluster.contents() == {"early": CONFIRMED}

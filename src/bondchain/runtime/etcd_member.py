@@ -109,12 +109,13 @@ class EtcdMember:
                 seats = {self._name_of(member): member["id"] for member in members}
         return Report(name, phase, disk, time.monotonic() < self._damaged_until, seats)
 
-    def _consult(self) -> tuple[Decision, list[Report]]:
+    def _consult(self, *, aloud: bool = True) -> tuple[Decision, list[Report]]:
         reports = [self._report(), *survey(self._config, self._others)]
         given_up, until = self._override or (None, 0.0)
         names = [each.name for each in self._config.coordinators]
         decision = decide(self._me.name, names, reports, given_up if time.monotonic() < until else None)
-        self._say(decision.reason)
+        if aloud:
+            self._say(decision.reason)
         return decision, reports
 
     # Starting.
@@ -191,6 +192,9 @@ class EtcdMember:
             if must_stop and "leader" not in _status(self._own_client):
                 self._stop("has no vote and no leader")
             return
+        if status.get("isLearner") and self._holds_up_a_restart():
+            self._stop("has no vote, and the voters have lost their quorum")
+            return
 
         self._led_at = time.monotonic()
         if self._led_at >= self._next_check_at and not self._values_are_intact():
@@ -209,6 +213,11 @@ class EtcdMember:
                 self._unseat_silent_voter()
             else:
                 self._silent_since.clear()
+
+    def _holds_up_a_restart(self) -> bool:
+        """A learner calls no elections, so it goes on naming a leader that is long gone. Ask the others."""
+        is_lingering = time.monotonic() > self._started_at + _ELECTION_S
+        return is_lingering and self._consult(aloud=False)[0].step is Step.STOP
 
     def _note_exit(self, exit_code: int) -> None:
         if self._phase is Phase.RESUMING and exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM):
