@@ -57,3 +57,10 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | A keeper whose appointment had ended went on fetching for ever, since each of its jobs started the next, and held half of the node's disk threads | Driving a node's state machine by hand | `test_keeper.py`, "not fetched again" |
 | A founding member of the store that was slow to start was told to stop for having no log. By the time that verdict came it had a leader, but it stopped all the same, and gave up its seat to join again. A rack that was lost in those seconds took the quorum along. It now looks again before it stops | The campaign's "lose a rack", seed 41, on a crowded host; the cause is inferred from the logs | `test_etcd_member.py`, "keeps its vote" |
 | Three passing exceptions, on two machines within 2 s, happened to hit one reading, and a healthy run was failed for them. An exception costs other runs nothing, so there is no hurry: it now takes five, with 7 s of waiting between them | Simulator seed 2004670 at commit 5f91049 | `test_blame.py`, "a few exceptions" |
+
+## The independent check before release 0.2
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| The store had no quorum for minutes, with every machine up. A member was still a learner when one of the two voters was killed. The voters wait for a learner to stop before they restart, and a learner stops when it has no leader. But it calls no elections, so it went on naming the dead one. Only the limit of five minutes on catching up would have ended that. A learner that lingers now asks the other guards. Release 0.1 has the same code | Campaign seed 21100: a store member paused for 40 s, and then the leader's machine killed | `test_etcd_member.py`, "makes way for them" |
+| A machine asked three times in a row for a circuit from the one holder that it could not reach, and the run was restarted for it. The leader offers another source each second, and that fell into step with the time-out. A source that failed is now shunned until another has had its turn | Reading the restarts of campaign seed 21001, in a long cut; the cause is inferred from the logs. It broke no promise | `test_keeper.py`, "not asked again before another" |
