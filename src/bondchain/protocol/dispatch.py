@@ -1,7 +1,7 @@
 """Turning what is committed into orders for each node. They go out when they change, and as a heartbeat."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, islice
 
 from msgspec.structs import replace
@@ -20,6 +20,19 @@ SHORTEST_REPORT_S = 0.08
 REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
 WANTS_PER_ORDER = 64
 SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
+
+
+def wants_to_send(wants: Sequence[Want], now_s: float) -> tuple[Want, ...]:
+    """As many as fit in one order. The most urgent get half of the room, and the rest take turns of a second.
+
+    Otherwise a few wants that can never be met, as of an upload that is gone, would starve all behind them.
+    """
+    if len(wants) <= WANTS_PER_ORDER:
+        return tuple(wants)
+    half = WANTS_PER_ORDER // 2
+    turns = range(half, len(wants), half)
+    first = turns[int(now_s) % len(turns)]
+    return (*wants[:half], *wants[first : first + half])
 
 
 class Dispatcher:
@@ -48,7 +61,7 @@ class Dispatcher:
             identity, chores = node.identity, None
             machine = roster.machines[identity.machine]
             if machine.keeper and machine.keeper.name == name:
-                wanted = tuple(wants.get(identity.machine, ())[:WANTS_PER_ORDER])
+                wanted = wants_to_send(wants.get(identity.machine, ()), now_s)
                 dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), WANTS_PER_ORDER))
                 scan_s = ledger.copy_counts[identity.machine] // SLOWEST_SCAN_FILES_PER_S
                 chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead, scan_s)
