@@ -28,6 +28,25 @@ The price is what [transport.md](transport.md) feared: a handshake of our own, t
 HKDF, counted nonces), and a second transport, with a thread at each end for each peer. TLS from the standard library would
 spare us the handshake, but takes the interpreter's lock for each 16 KiB, which is why it lost there. We did not try it again.
 
+### A review of the handshake
+Someone who had not written it read the streams as an attacker would. No way was found to read or forge a frame. Four
+things let others hold what they should not. Each is mended, and has a test in `tests/runtime`:
+
+| Finding | Cure |
+|---|---|
+| A greeting could be replayed, by whoever overheard one or listened on a stopped node's port. Each replay got a thread and 256 KiB, and kept them by sending a byte every ten seconds | The caller also proves itself over the listener's fresh key, before it gets a thread, and under one deadline. That costs no round trip |
+| Silent callers could take all of a node's file descriptors, and so its disk too | At most 1,024, or an eighth of the limit. The oldest goes first |
+| The listener proved nothing. An impostor could not read packets, but could swallow them while the link looked healthy | Its answer carries a proof |
+| A paused fetcher held a thread and an open file for as long as it was paused | Two minutes for each frame |
+
+These held, by argument and by the tests that were there. Keys are fresh for each connection and direction, so counted
+nonces never repeat, and a reflected frame does not open. A frame's length is bounded before anything is allocated, and
+its tag covers it. A stream that is cut short yields no message, and no file, since a file's name holds its size and hash.
+A worker never waits for a peer: it writes outside the node's lock, without blocking, and connects nowhere.
+
+Left as it is: a stream proves membership and not which member, so whoever controls the network can lead it to another node,
+just as they could drop it. A large enough flood can still delay callers. ZeroMQ's port has no cap on strangers' sockets, only its own deadline.
+
 ## Fewer crossings on a chain of gates
 All of these move one site for each cut and layer. All are in 6c5f46f, behind the constant `EXCHANGE` in `segment.py`,
 and all gave the same bits on every circuit below.

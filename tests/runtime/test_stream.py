@@ -1,4 +1,7 @@
 import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
 from queue import SimpleQueue
 
 import pytest
@@ -58,19 +61,63 @@ def test_a_stranger_gets_no_answer():
         call(b"another key", listen()[0], b"record")
 
 
-def test_a_greeting_that_was_overheard_is_not_enough(monkeypatch):
-    (address, heard), greeting = listen(), stream._greeting
-    monkeypatch.setattr(stream, "_greeting", lambda _, public: greeting(SECRET, public))
-    caller = call(b"another key", address, b"record", 60)
-    with caller.socket, pytest.raises(ConnectionError):
-        caller.receive()
-    assert heard.empty()
+def connect(address: str) -> socket.socket:
+    return socket.create_connection((HOST, int(address.rpartition(":")[2])), 60)
+
+
+def is_sent_away(link: socket.socket) -> bool:
+    with suppress(ConnectionError):
+        return link.recv(1) == b""
+    return True
+
+
+@pytest.mark.parametrize("attack", ["replayed", "reflected"])
+def test_a_handshake_that_was_overheard_earns_no_thread(attack, monkeypatch):
+    (address, _), served = listen(), threading.Event()
+    monkeypatch.setattr(Listener, "_serve", lambda _, link, *keys: (served.set(), link.close()))
+    public = bytes(range(32))
+    overheard = stream._confirmation(SECRET, public, bytes(range(1, 33)))
+    with connect(address) as link:
+        link.sendall(stream._greeting(SECRET, public))
+        answer = link.recv(64)
+        link.sendall(overheard if attack == "replayed" else answer[32:])
+        assert len(answer) == 64 and is_sent_away(link) and not served.is_set()
+
+
+@pytest.mark.parametrize("attack", ["another key", "replayed", "reflected"])
+def test_a_caller_tells_an_impostor_nothing(attack):
+    with socket.create_server((HOST, 0)) as impostor, ThreadPoolExecutor() as threads:
+        calling = threads.submit(call, SECRET, f"{HOST}:{impostor.getsockname()[1]}", b"record", 60)
+        with impostor.accept()[0] as link:
+            greeting, public = link.recv(100)[len(stream.MAGIC) :], bytes(range(32))
+            answers = {
+                "another key": stream._answer(b"another key", greeting[:32], public),
+                "replayed": stream._answer(SECRET, bytes(range(1, 33)), public),
+                "reflected": greeting,
+            }
+            link.sendall(answers[attack])
+            with pytest.raises(ConnectionError, match="does not hold the cluster's key"):
+                calling.result()
+            assert is_sent_away(link)
+
+
+def test_strangers_hold_only_so_many_sockets_and_keep_nobody_out(monkeypatch):
+    monkeypatch.setattr(stream, "MOST_STRANGERS", 8)
+    monkeypatch.setattr(stream, "GREETING_S", 3600.0)
+    address, heard = listen()
+    with ExitStack() as stack:
+        flood = [stack.enter_context(connect(address)) for _ in range(40)]
+        assert all(map(is_sent_away, flood[:-8]))
+        caller = call(SECRET, address, b"record", 60)
+        with caller.socket:
+            caller.send(b"one")
+            assert heard.get(timeout=60) == b"one"
 
 
 def test_silent_callers_block_nobody_and_are_sent_away(monkeypatch):
     monkeypatch.setattr(stream, "GREETING_S", 2.0)
     address, heard = listen()
-    with socket.create_connection((HOST, int(address.rpartition(":")[2])), 60) as silent:
+    with connect(address) as silent:
         silent.sendall(stream.MAGIC)
         caller = call(SECRET, address, b"record")
         with caller.socket:

@@ -1,3 +1,5 @@
+import threading
+from contextlib import closing
 from functools import partial
 
 import numpy as np
@@ -7,7 +9,7 @@ from bondchain.protocol.files import Want
 from bondchain.protocol.keeper import FetchError
 from bondchain.runtime import transfer
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.stream import Listener
+from bondchain.runtime.stream import Listener, Stream
 from bondchain.runtime.transfer import fetch_file, file_service
 
 HOST, SECRET = "127.0.0.1", b"the cluster's key"
@@ -43,3 +45,19 @@ def test_a_crowd_shares_one_check_and_damage_is_never_copied(tmp_path, monkeypat
     assert not here.scan(())
     was_checked_again = not source.exists()
     assert was_checked_again == (trust_per_check_s == 0)
+
+
+def test_a_fetcher_that_is_paused_does_not_hold_a_thread_for_ever(tmp_path, monkeypatch):
+    monkeypatch.setattr(transfer, "SERVING_PATIENCE_S", 0.5)
+    listener, there, has_left = Listener(SECRET, HOST, HOST, 0), FileSystem(tmp_path), threading.Event()
+    name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA * 5))
+
+    def service(stream: Stream) -> None:
+        with pytest.raises(TimeoutError):
+            file_service(there)(stream)
+        has_left.set()
+
+    listener.start({transfer.SERVICE: service})
+    with closing(fetch_file(SECRET, listener.address, name)) as frames:
+        next(frames)
+        assert has_left.wait(60)

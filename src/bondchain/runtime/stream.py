@@ -4,25 +4,29 @@ ZeroMQ's CURVE copies each byte several times, on one thread, with a cipher that
 processor. Here the thread that has the bytes seals them with AES-GCM straight from their array, and the
 thread that wants them opens them straight into theirs. journal/exchange.md has the measurements.
 
-    caller -> listener    MAGIC, a fresh X25519 public key, and an HMAC of both under the cluster's key
-    listener -> caller    a fresh X25519 public key
-    caller -> listener    frames, of which the first names the *service* that is wanted
+    caller -> listener    the *greeting*: MAGIC, a fresh X25519 public key, and a proof over that key
+    listener -> caller    a fresh X25519 public key, and a proof over both keys
+    caller -> listener    a proof over both keys; then frames, of which the first names the *service* it wants
+
+A *proof* is an HMAC under the cluster's key. The first could have been overheard, and earns only an answer.
+The other two cover a key that their reader has just made, so they cannot be replayed. Until a caller has
+given both of its own, it gets no thread, and holds one of a limited number of sockets for a limited time.
 
 Each direction has its own AES key, which HKDF derives from the X25519 secret, both public keys and the
 cluster's key. A *frame* is a length of four bytes and so many sealed bytes. Its nonce is its number in the
 stream. So a frame that is forged, altered, replayed or out of order fails to open, which ends the connection.
-The HMAC only keeps strangers from being given a thread.
 """
 
 import hmac
 import itertools
-import logging
+import resource
 import selectors
 import socket
 import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from dataclasses import dataclass, field
 
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -37,12 +41,11 @@ from bondchain.runtime.supervisor import crash_on_error
 MAGIC = b"bondch\x00\x01"
 FRAME_BYTES = 2**18  # Small enough to stay in cache, and for sealing, sending and opening to overlap.
 CONNECT_S = 2.0
-GREETING_S = 10.0  # For a caller to show that it holds the key.
+GREETING_S = 10.0  # For a caller to show that it holds the key, however it spreads its bytes.
+MOST_STRANGERS = 1024  # Callers that have not shown it yet. Beyond, the one that came first is sent away.
 UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
-_KEY_BYTES, _LENGTH_BYTES, _TAG_BYTES, _NONCE_BYTES = 32, 4, 16, 12
-_GREETING_BYTES = len(MAGIC) + 2 * _KEY_BYTES
-
-log = logging.getLogger(__name__)
+_KEY_BYTES, _PROOF_BYTES, _LENGTH_BYTES, _TAG_BYTES, _NONCE_BYTES = 32, 32, 4, 16, 12
+_GREETING_BYTES = len(MAGIC) + _KEY_BYTES + _PROOF_BYTES
 
 
 class Stream:
@@ -103,15 +106,36 @@ def call(secret: bytes, address: str, service: bytes, patience_s: float | None =
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
         connection.settimeout(patience_s or UNACKNOWLEDGED_MS / 1000)
         own = X25519PrivateKey.generate()
-        connection.sendall(_greeting(secret, own.public_key().public_bytes_raw()))
-        answer = bytes(_fill(connection, memoryview(bytearray(_KEY_BYTES))))
-        stream = Stream(connection, *_derive_keys(secret, own, answer))
-        stream.send(service)
+        public = own.public_key().public_bytes_raw()
+        connection.sendall(_greeting(secret, public))
+        answer = bytes(_fill(connection, memoryview(bytearray(_KEY_BYTES + _PROOF_BYTES))))
+        listeners_public = answer[:_KEY_BYTES]
+        if not hmac.compare_digest(answer, _answer(secret, public, listeners_public)):
+            raise ConnectionError(f"{address} does not hold the cluster's key")
+        stream = Stream(connection, *_derive_keys(secret, own, listeners_public))
+        connection.sendall(_confirmation(secret, public, listeners_public) + stream.seal(service))
         connection.settimeout(patience_s)
     except BaseException:
         connection.close()
         raise
     return stream
+
+
+@dataclass
+class _Stranger:
+    """A caller that has not yet shown that it holds the key."""
+
+    deadline_s: float
+    heard: bytearray = field(default_factory=bytearray)
+    own_key: X25519PrivateKey | None = None  # Ours for this connection, once its greeting has been answered.
+
+    @property
+    def public(self) -> bytes:
+        return bytes(self.heard[len(MAGIC) :][:_KEY_BYTES])
+
+    @property
+    def owed_bytes(self) -> int:
+        return _GREETING_BYTES + (_PROOF_BYTES if self.own_key else 0) - len(self.heard)
 
 
 class Listener:
@@ -128,7 +152,9 @@ class Listener:
         self._socket.setblocking(False)
         self.address = host_port(host, self._socket.getsockname()[1])
         self._secret, self._selector = secret, selectors.DefaultSelector()
-        self._greetings: dict[socket.socket, tuple[float, bytearray]] = {}  # With deadlines, oldest first.
+        self._strangers: dict[socket.socket, _Stranger] = {}  # Oldest first.
+        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for the disk and peers.
+        self._most_strangers = min(MOST_STRANGERS, most_files // 8)
         self._services: Mapping[bytes, Service] = {}
 
     def start(self, services: Mapping[bytes, Service]) -> None:
@@ -137,17 +163,23 @@ class Listener:
         threading.Thread(target=crash_on_error(self._admit), name="doorman", daemon=True).start()
 
     def _admit(self) -> None:
+        """Each round accepts one caller and hears all the others, so a flood cannot keep one unheard."""
         while True:
-            for key, _ in self._selector.select(GREETING_S):
+            for key, _ in self._selector.select(GREETING_S / 4):
                 assert isinstance(key.fileobj, socket.socket)
                 if key.fileobj is self._socket:
                     self._accept()
-                else:
+                    continue
+                try:
                     self._hear(key.fileobj)
-            while (oldest := next(iter(self._greetings), None)) and self._greetings[oldest][
-                0
-            ] < time.monotonic():
-                self._forget(oldest).close()
+                except (OSError, RuntimeError, MemoryError):  # With no room for a thread, it will call again.
+                    self._send_away(key.fileobj)
+            while self._strangers and self._must_make_room():
+                self._send_away(next(iter(self._strangers)))
+
+    def _must_make_room(self) -> bool:
+        oldest = next(iter(self._strangers.values()))
+        return len(self._strangers) > self._most_strangers or oldest.deadline_s < time.monotonic()
 
     def _accept(self) -> None:
         try:
@@ -156,45 +188,65 @@ class Listener:
             time.sleep(0.01)  # Perhaps no file descriptor is free.
             return
         connection.setblocking(False)
-        self._greetings[connection] = time.monotonic() + GREETING_S, bytearray()
+        self._strangers[connection] = _Stranger(time.monotonic() + GREETING_S)
         self._selector.register(connection, selectors.EVENT_READ)
 
     def _hear(self, connection: socket.socket) -> None:
-        _, greeting = self._greetings[connection]
-        more = b""
-        with suppress(OSError):
-            more = connection.recv(_GREETING_BYTES - len(greeting))
-        greeting += more
-        if more and len(greeting) < _GREETING_BYTES and MAGIC.startswith(greeting[: len(MAGIC)]):
+        """Take the handshake as far as the bytes that have come allow. It never waits."""
+        stranger = self._strangers[connection]
+        more = connection.recv(stranger.owed_bytes)
+        stranger.heard += more
+        if not more or not MAGIC.startswith(stranger.heard[: len(MAGIC)]):
+            raise ConnectionError("it has hung up, or speaks another protocol")
+        if stranger.owed_bytes:
             return
+        own = stranger.own_key
+        expected = _greeting(self._secret, stranger.public)
+        if own:
+            expected += _confirmation(self._secret, stranger.public, own.public_key().public_bytes_raw())
+        if not hmac.compare_digest(stranger.heard, expected):
+            raise ConnectionError("it does not hold the cluster's key")
+        if own:
+            self._forget(connection)
+            arguments = connection, own, stranger.public
+            threading.Thread(None, crash_on_error(self._serve), "stream", arguments, daemon=True).start()
+        else:
+            own = stranger.own_key = X25519PrivateKey.generate()
+            connection.sendall(_answer(self._secret, stranger.public, own.public_key().public_bytes_raw()))
+
+    def _forget(self, connection: socket.socket) -> None:
+        if self._strangers.pop(connection, None):
+            self._selector.unregister(connection)
+
+    def _send_away(self, connection: socket.socket) -> None:
         self._forget(connection)
-        public = bytes(greeting[len(MAGIC) :][:_KEY_BYTES])
-        if hmac.compare_digest(greeting, _greeting(self._secret, public)):
-            with suppress(RuntimeError, MemoryError):  # If there is no room for a thread, it will call again.
-                serve = crash_on_error(self._serve)
-                threading.Thread(target=serve, args=[connection, public], name="stream", daemon=True).start()
-                return
         connection.close()
 
-    def _forget(self, connection: socket.socket) -> socket.socket:
-        self._selector.unregister(connection)
-        del self._greetings[connection]
-        return connection
-
-    def _serve(self, connection: socket.socket, callers_public: bytes) -> None:
+    def _serve(self, connection: socket.socket, own: X25519PrivateKey, callers_public: bytes) -> None:
         with connection, suppress(OSError, MemoryError):
             _tune(connection)
             connection.settimeout(GREETING_S)
-            own = X25519PrivateKey.generate()
-            connection.sendall(own.public_key().public_bytes_raw())
             stream = Stream(connection, *_derive_keys(self._secret, own, callers_public))
             if service := self._services.get(bytes(stream.receive())):
                 connection.settimeout(None)
                 service(stream)
 
 
-def _greeting(secret: bytes, public: bytes) -> bytes:
-    return MAGIC + public + hmac.digest(secret, MAGIC + public, "sha256")
+def _proof(secret: bytes, purpose: bytes, keys: bytes) -> bytes:
+    """No proof can stand in for one with another purpose, so it is useless to send one back."""
+    return hmac.digest(secret, MAGIC + purpose + keys, "sha256")
+
+
+def _greeting(secret: bytes, callers: bytes) -> bytes:
+    return MAGIC + callers + _proof(secret, b"greeting", callers)
+
+
+def _answer(secret: bytes, callers: bytes, listeners: bytes) -> bytes:
+    return listeners + _proof(secret, b"answer", callers + listeners)
+
+
+def _confirmation(secret: bytes, callers: bytes, listeners: bytes) -> bytes:
+    return _proof(secret, b"confirmation", callers + listeners)
 
 
 def _derive_keys(secret: bytes, own: X25519PrivateKey, others_public: bytes) -> tuple[bytes, bytes]:

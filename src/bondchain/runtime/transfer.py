@@ -12,6 +12,7 @@ from bondchain.runtime.stream import FRAME_BYTES, Service, Stream, call
 
 SERVICE = b"file"
 PATIENCE_S = 5.0
+SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
 TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked again for so many seconds.
 
 
@@ -28,6 +29,7 @@ def file_service(system: FileSystem) -> Service:
         yield b""
 
     def serve(stream: Stream) -> None:
+        stream.socket.settimeout(SERVING_PATIENCE_S)
         for frame in frames_of(stream.receive().decode(errors="replace")):
             stream.send(frame)
 
