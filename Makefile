@@ -30,6 +30,7 @@ $(BIN)/uv:
 .venv/.setup: $(BIN)/uv pyproject.toml requirements.txt $(NATIVE)
 	@echo Installing bondchain into .venv
 	@$(call install,.,--compile-bytecode --reinstall-package bondchain)
+	@$(BIN)/python -m compileall -q src  # Python may be told not to cache bytecode, and each process would compile it.
 	@touch $@
 
 .venv/.dev: .venv/.setup

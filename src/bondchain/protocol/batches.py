@@ -18,6 +18,7 @@ LONGEST_BATCH_S = 0.01
 
 SHARED_BELOW_S = 1e-5  # A gate's cost, divided by the node's threads.
 PYTHON_S = 15e-6  # For each site of a row.
+LONGEST_ROW_SITES = 2048  # The node answers nobody while it takes a row or puts it back.
 STRETCH_S = 0.002  # The kernel ends a shared row once a stretch takes five times as long.
 
 
@@ -44,6 +45,7 @@ def own_batch(cost_s: float, sites_per_thread: int, is_alone: bool, is_at_cut: b
 
 def shared_batch(site_count: int, threads: int, is_alone: bool) -> Batch:
     """For all threads. It lasts several times as long as its sites take to pass through Python."""
+    site_count = min(site_count, LONGEST_ROW_SITES)
     lasts_s = (8 if is_alone else 2) * PYTHON_S * max(site_count, 100)
     return Batch(threads * lasts_s, site_count, 64 if is_alone else 16)
 

@@ -99,7 +99,9 @@ class RunReport(Struct, frozen=True, eq=False):
     version: int
     loaded: bool
     horizon: int
-    sites: Array  # A row for each site here: index, clock, layer reached, layer of next gate, left bond.
+    # A row for each site here, or for a page of them (site_table.py): index, clock, layer reached, layer of
+    # the next gate, left bond.
+    sites: Array
     discarded: Array  # For the same sites.
     pessimistic_logs: Array  # Their terms in the logarithm of the pessimistic fidelity.
     fills: Array  # The share of each one's entries that its blocks hold: see mps/cost.py.

@@ -3,11 +3,8 @@
 from functools import partial
 
 import msgspec
-import numpy as np
 from msgspec.structs import replace
 
-from bondchain.mps.cost import precision_cost
-from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader, Request
 from bondchain.mps.site import Site, read_sites, zero_site
@@ -16,8 +13,9 @@ from bondchain.protocol.failures import Failure, Spot, classify
 from bondchain.protocol.files import Files, size_of, work_name
 from bondchain.protocol.ledger import Inputs, Shard
 from bondchain.protocol.link import Link
-from bondchain.protocol.messages import Assignment, Envelope, Packet, Parcel, RunReport, Traveller
+from bondchain.protocol.messages import Assignment, Envelope, Packet, Parcel, RunReport
 from bondchain.protocol.segment import Segment
+from bondchain.protocol.site_table import NO_SITES, SiteTable
 
 RETRY_LOAD_S = 0.04  # The files are on their way.
 
@@ -57,6 +55,7 @@ class Part:
         self.joined = self.plan.members[name].joined
         self.segment: Segment | None = None  # Until the sites are loaded, and again after a failure.
         self._links: dict[tuple[str, int], Link] = {}
+        self._site_table = SiteTable()
         self._failure: Failure | None = None
         self._load_at_s: float | None = 0.0
         self._shards = assignment.shards
@@ -112,19 +111,16 @@ class Part:
     def fail(self, error: Exception, spot: Spot | None = None) -> None:
         """Give up the attempt, and let go of its sites. The leader will start another, or end the run."""
         self._failure = self._failure or classify(error, spot, self.held_bytes())
-        self.segment, self._load_at_s = None, None
+        self.segment, self._load_at_s, self._site_table = None, None, SiteTable()
         self._host.on_news()
 
     def close(self) -> None:
         """Let go of the sites now. Left to the cycle collector, they could outlast the next load."""
-        self.segment, self._links = None, {}
+        self.segment, self._links, self._site_table = None, {}, SiteTable()
 
     def report(self) -> RunReport:
         segment, now_s = self.segment, self._host.clock.now_s
-        travellers = list(segment.travellers()) if segment else []
-        rows = [
-            (t.site.index, t.site.clock, t.site.layer, t.layer, t.site.tensor.shape[0]) for t in travellers
-        ]
+        columns = self._site_table.columns(segment, now_s) if segment else NO_SITES
         snapshot = segment.snapshot if segment else None
         links = {peer: link for (peer, _), link in self._links.items()}
         return RunReport(
@@ -133,13 +129,9 @@ class Part:
             version=self.plan.version,
             loaded=segment is not None,
             horizon=segment.horizon if segment else 0,
-            sites=np.array(rows, np.int64).reshape(-1, 5),
-            discarded=np.array([traveller.site.discarded for traveller in travellers]),
-            pessimistic_logs=np.array([pessimistic_log_of(traveller.site) for traveller in travellers]),
-            fills=np.array([traveller.site.tensor.fill for traveller in travellers]),
-            precision_costs=np.array([precision_cost(traveller.site.tensor) for traveller in travellers]),
+            **columns._asdict(),
             finished_tasks=segment.finished_tasks if segment else 0,
-            busy=segment is not None and segment.running_tasks + segment.ready_count > 0,
+            busy=segment is not None and segment.is_busy,
             empty=segment is not None and segment.empty and all(link.settled for link in links.values()),
             mark=snapshot.mark.serial if snapshot else 0,
             shards=tuple(snapshot.shards) if snapshot else (),
@@ -188,8 +180,7 @@ class Part:
             self.fail,
         )
         self._pace(segment)
-        for site in sites:
-            segment.receive(Traveller(site))
+        segment.take_loaded(sites, self.plan.start_layer)
         self._host.on_news()
 
     def _not_loaded(self, _: Exception) -> None:

@@ -3,6 +3,9 @@
 One rule does all the work: *a site goes to the node that runs its next gate*. It is the boundary exchange,
 and when the layout has changed, it is the migration. A site is at all times in one place: resting here,
 inside a task, or in a link. Pieces of a reading follow the same rule, to the owner of their site.
+
+While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load or
+a new plan, deals with the first few, and leaves the rest in a *backlog* that the following ticks work off.
 """
 
 import heapq
@@ -28,6 +31,7 @@ from bondchain.protocol.snapshots import Points, Snapshot
 # A gate that is this many steps behind the node's foremost holds up the run.
 CRITICAL_LAG = 16
 LEAST_SLACK_S = 0.05
+SITES_AT_ONCE = 1024  # Each may need a page of the program, which takes up to 0.1 ms.
 
 
 class Segment:
@@ -57,6 +61,8 @@ class Segment:
         self.reading_done = 0.0  # The share of the last reading that was done here.
         self._resting: dict[int, Traveller] = {}
         self._in_tasks: dict[int, Traveller] = {}
+        self._backlog: deque[Traveller] = deque()
+        self._old_values_backlog: deque[OldValues] = deque()
         self._parked: set[int] = set()  # Resting sites whose next gate is beyond the horizon.
         self._ready: list[tuple[int, int, int, int]] = []  # Heap: (clock, distance to a cut, layer, bond).
         self._has_shared_row = False  # One is under way, and other small gates are deferred until it ends.
@@ -71,10 +77,19 @@ class Segment:
     def travellers(self) -> Iterator[Traveller]:
         yield from self._resting.values()
         yield from self._in_tasks.values()
+        yield from self._backlog
+
+    @property
+    def site_count(self) -> int:
+        return len(self._resting) + len(self._in_tasks) + len(self._backlog)
+
+    @property
+    def is_busy(self) -> bool:
+        return bool(self.running_tasks or self.ready_count or self._backlog or self._old_values_backlog)
 
     @property
     def empty(self) -> bool:
-        holds = self._resting or self.running_tasks or self._gathering or self._ready_steps
+        holds = self._resting or self._gathering or self.is_busy
         return not holds and self.points.empty and not (self.snapshot and self.snapshot.used)
 
     @property
@@ -108,7 +123,7 @@ class Segment:
         self._gathering, self._ready_steps = {}, deque()
         for pieces in steps:
             self._place_pieces(pieces)
-        for traveller in sorted(resting.values(), key=lambda traveller: traveller.layer):
+        for traveller in self._first_few(sorted(resting.values(), key=lambda traveller: traveller.layer)):
             self._place(traveller)
         for layer, sites in self.retained.take_all() if not self._owned else ():
             self._retain(layer, sites)
@@ -116,8 +131,12 @@ class Segment:
     def raise_horizon(self, horizon: int) -> None:
         if horizon > self.horizon:
             self.horizon, parked, self._parked = horizon, self._parked, set()
-            for traveller in [self._resting.pop(index) for index in sorted(parked)]:
+            for traveller in self._first_few([self._resting.pop(index) for index in sorted(parked)]):
                 self._place(traveller)
+
+    def take_loaded(self, sites: Sequence[Site], layer: int) -> None:
+        for traveller in self._first_few([Traveller(site, layer=layer) for site in sites]):
+            self._place(traveller)
 
     def receive(self, parcel: Parcel) -> None:
         if isinstance(parcel, Carried):
@@ -129,7 +148,11 @@ class Segment:
 
     def tick(self) -> None:
         self.points.tick()
-        if snapshot := self.snapshot:
+        for _ in range(min(len(self._backlog), SITES_AT_ONCE)):
+            self._place(self._backlog.popleft())
+        if self._old_values_backlog:
+            self.receive(self._old_values_backlog.popleft())
+        if (snapshot := self.snapshot) and snapshot.is_gathering:
             snapshot.tick(any(traveller.mark < snapshot.mark.serial for traveller in self.travellers()))
 
     def next_task(self, threads: int) -> Task | None:
@@ -147,6 +170,11 @@ class Segment:
                     )
                 self._deferred.append(entry)
         return None
+
+    def _first_few(self, travellers: list[Traveller]) -> list[Traveller]:
+        """Those to place now. The others join the backlog."""
+        self._backlog += travellers[SITES_AT_ONCE:]
+        return travellers[:SITES_AT_ONCE]
 
     def _place(self, traveller: Traveller) -> None:
         site = traveller.site
@@ -210,6 +238,9 @@ class Segment:
 
     def _retain(self, layer: int, sites: Sequence[Site]) -> None:
         """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""
+        if len(sites) > SITES_AT_ONCE:
+            self._old_values_backlog.append(OldValues(layer, tuple(sites[SITES_AT_ONCE:])))
+            sites = sites[:SITES_AT_ONCE]
         if self.snapshot and self.snapshot.takes_retained(layer):
             for site in sites:
                 self._assert_at(site, layer)

@@ -31,6 +31,10 @@ class Snapshot:
         self._gathered_bytes = 0
         self._first_s = 0.0
 
+    @property
+    def is_gathering(self) -> bool:
+        return bool(self._gathered)
+
     def takes_retained(self, layer: int) -> bool:
         return self.mark.from_retained and self.mark.layer == layer
 

@@ -15,6 +15,7 @@ from bondchain.protocol.retirement import Fallback
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
+SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
 
 
 @dataclass(frozen=True)
@@ -61,7 +62,9 @@ class Watch:
             return trouble
 
         reason = f"{_listed(late)} cannot load the run's files" if late else "no node has anything to do"
-        idle_s = now_s - self._alive_s - progress.state_bytes / len(plan.members) / SLOWEST_LOAD_BYTES_PER_S
+        load_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S
+        load_s += len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S if late else 0.0
+        idle_s = now_s - self._alive_s - load_s / len(plan.members)
         if idle_s > 2 * self.patience_s:
             return self._stall(reason, late)
         return Trouble(reason, late) if idle_s > self.patience_s / 2 else None

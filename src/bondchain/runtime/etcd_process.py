@@ -23,6 +23,11 @@ if os.getppid() == int(sys.argv[1]):
     os.execv(sys.argv[2], sys.argv[2:])
 """
 
+GO_SETTINGS = {
+    "GOMAXPROCS": "4",  # The other cores are for gates.
+    "GOGC": "40",  # Collect once the heap has grown by this percentage. By default it may double.
+}
+
 
 def find_etcd() -> str:
     fix = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.3 or newer."
@@ -74,7 +79,7 @@ class EtcdProcess:
         with self.log_path.open("ab") as log:
             self._child = subprocess.Popen(
                 [sys.executable, "-ISc", _DIE_WITH_PARENT, str(os.getpid()), self._program],
-                env=environment | {"GOMAXPROCS": "4"},  # The other cores are for gates.
+                env=environment | GO_SETTINGS,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,

@@ -103,8 +103,7 @@ class NodeProcess:
             while True:
                 wait_s = ticked_s + (TICK_S if self._node.parts else IDLE_TICK_S) - time.monotonic()
                 if wait_s < 0.001:
-                    ticked_s = time.monotonic()
-                    self._feed(self._tick(ticked_s))
+                    self._feed(self._tick(time.monotonic()))
                     with self._lock:
                         self._peers.close_idle()
                     if self._tracer:
@@ -112,6 +111,7 @@ class NodeProcess:
                     if notice and notice.is_given:
                         with self._lock:
                             notice.answer(self._node.identity.name, self._node.leave())
+                    ticked_s = time.monotonic()  # From its end, or slow ticks would leave no time for orders.
                 elif message := self._inbox.receive(wait_s):
                     self._feed(message)
 
