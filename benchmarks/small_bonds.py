@@ -1,10 +1,10 @@
 """Whole jobs at small bonds against an older release, where overheads count for more than arithmetic.
 
-    python benchmarks/small_bonds.py OLD_PYTHON [--bonds 1 4] [--workloads lab] [--ways reference] [--pairs 3]
+    python benchmarks/small_bonds.py PYTHON [--bonds 1 4] [--workloads lab] [--ways reference] [--pairs 3]
 
-OLD_PYTHON is the interpreter of an environment that has the older release. The two run in turn, from the circuit
-file to every <Z>, start-up and compiling included. A cell gives the old CPU time of all processes, and the new
-over the old for CPU time and for wall time, each the least of its runs. It needs Linux.
+PYTHON is the interpreter of an environment that has the older release. The two run in turn, from the circuit
+file to every <Z>, start-up and compiling included. A cell gives the old wall time, and then the new over the
+old for wall time and for the CPU time of all processes, each the least of its runs. It needs Linux.
 """
 
 import argparse
@@ -53,7 +53,7 @@ def compare(old_python: str, arguments: list[str], pairs: int, scratch: Path) ->
     assert results[0]["gate_count"] == results[1]["gate_count"]
     assert results[0]["observables"].keys() == results[1]["observables"].keys()
     old, new = (np.min(times[release], axis=0) for release in pythons)
-    return f"{old[0]:.1f} s: {new[0] / old[0]:.2f}, {new[1] / old[1]:.2f}"
+    return f"{old[1]:.1f} s: {new[1] / old[1]:.2f}, {new[0] / old[0]:.2f}"
 
 
 def main() -> None:
@@ -70,6 +70,8 @@ def main() -> None:
     print("| Circuit | Way | Bond", " | ".join(map(str, args.bonds)), "|")
     with tempfile.TemporaryDirectory() as folder:
         scratch = Path(folder)
+        os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # Both get bytecode, however they were installed.
+        os.environ.setdefault("PYTHONPYCACHEPREFIX", str(scratch / "bytecode"))
         for name, way in itertools.product(args.workloads, args.ways):
             cells = []
             for bond in args.bonds:

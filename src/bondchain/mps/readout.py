@@ -51,6 +51,7 @@ __all__ = ["Piece", "Point", "Reader", "Request", "Step", "read"]
 SHORT_LANE_SITES = 32  # Lanes no longer than this cannot pile up, and so need not wait their turn.
 LONG_LANES_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 QUICK_DIGEST_BYTES = 2**16  # A smaller site is hashed in less time than a step of its own would take.
+SMALL_STEP_BOND = 32
 FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
 FIDELITY_CHECK_LAYERS = 8
 PROBE_CHECKS = 16  # A run with probes has these instead, to say from which layer on it has not converged.
@@ -109,6 +110,20 @@ class Reader:
 
     def input_count(self, layer: int, site: int, step: Step) -> int:
         return self._input_counts.get((site, step), 2)
+
+    def is_small(self, pieces: Sequence[Piece]) -> bool:
+        """Is it a step of a series, with so little arithmetic that it is not worth a task of its own?"""
+        step = pieces[0].step
+        if step.purpose not in (Purpose.SERIES, Purpose.WATCH):
+            return False
+        if step.kind == Kind.GATHER:
+            return pieces[0].site > 0  # The root makes the point.
+        for piece in pieces:
+            if isinstance(piece.payload, Crossed):
+                return max(piece.payload.tensor.shape) <= SMALL_STEP_BOND
+            if isinstance(piece.payload, Seam):
+                return len(piece.payload.schmidt) <= SMALL_STEP_BOND
+        return False
 
     def cost_s(self, pieces: Sequence[Piece]) -> float:
         """A model of the step's time on a typical core."""

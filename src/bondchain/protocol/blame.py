@@ -243,9 +243,9 @@ def why_isolated(suspicion: Suspicion) -> str:
 
 
 def suspect_layers(suspicion: Suspicion) -> tuple[int, int]:
-    """The start and stop of the layers whose gates the next attempt must run one at a time."""
+    """The start and stop of the layers whose gates and readings the next attempt must run one at a time."""
     spots = [
-        spot for strike in suspicion.strikes[-1:] for spot in strike.failure.spots if spot.work == "gates"
+        spot for strike in suspicion.strikes[-1:] for spot in strike.failure.spots if spot.work != "load"
     ]
     if not spots:
         return 0, 0

@@ -36,7 +36,9 @@ class Spot(Struct, frozen=True, array_like=True, gc=False):
 
     @property
     def is_batch(self) -> bool:
-        """Of several gates, any of which may have been the one under way."""
+        """Of several gates or steps, any of which may have been the one under way."""
+        if self.work == "reading":
+            return self.first_site < self.last_site
         is_one_gate = self.last_site - self.first_site == 1 and self.first_layer == self.last_layer
         return self.work == "gates" and not is_one_gate
 

@@ -4,20 +4,20 @@ One rule does all the work: *a site goes to the node that runs its next gate*. I
 and when the layout has changed, it is the migration. A site is at all times in one place: resting here,
 inside a task, or in a link. Pieces of a reading follow the same rule, to the owner of their site.
 
-While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load or
-a new plan, deals with the first few, and leaves the rest in a *backlog* that the following ticks work off.
+While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
+or a new plan, deals with the first few, and leaves the rest in a *backlog* that the following ticks work off.
 """
 
 import heapq
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import groupby
 
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Piece, Point, Reader, Step
+from bondchain.mps.readout import Piece, Point, Reader
 from bondchain.mps.site import Site
 from bondchain.protocol import batches
 from bondchain.protocol.effects import Host, Task
@@ -25,6 +25,16 @@ from bondchain.protocol.failures import Spot
 from bondchain.protocol.layout import turn_at
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
+from bondchain.protocol.pieces import (
+    BATCH_BYTES,
+    WINDOW_SITES,
+    Waiting,
+    WaitingPieces,
+    Window,
+    pieces_in,
+    run_small_steps,
+    window_of,
+)
 from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
 
@@ -68,8 +78,7 @@ class Segment:
         self._has_shared_row = False  # One is under way, and other small gates are deferred until it ends.
         self._deferred: list[tuple[int, int, int, int]] = []
         self._front_clock = 0  # The highest clock at which a gate has begun here.
-        self._gathering: dict[tuple[int, int, Step], list[Piece]] = {}
-        self._ready_steps: deque[list[Piece]] = deque()
+        self._pieces = WaitingPieces(reader)
         self._layout, self._owned = plan.layout, range(0)
         self._bonds = range(0), range(0)  # Whose gates run here, by layout.turn_at.
         self.adopt(plan)
@@ -89,25 +98,24 @@ class Segment:
 
     @property
     def empty(self) -> bool:
-        holds = self._resting or self._gathering or self.is_busy
+        holds = self._resting or self._pieces or self.is_busy
         return not holds and self.points.empty and not (self.snapshot and self.snapshot.used)
 
     @property
     def ready_count(self) -> int:
-        return len(self._ready) + len(self._ready_steps)
+        return len(self._ready) + len(self._pieces.ready)
 
     @property
     def waiting_for(self) -> str:
         """Why no task is ready, when none is under way."""
         if self._parked and self.horizon < self._program.depth:
             return "horizon"
-        return "neighbour" if len(self._parked) < len(self._resting) or self._gathering else "no work"
+        return "neighbour" if len(self._parked) < len(self._resting) or self._pieces else "no work"
 
     def held_bytes(self) -> int:
         """The sites, their retained values and the pieces of readings that are here."""
-        steps = [*self._gathering.values(), *self._ready_steps]
         site_bytes = sum(traveller.site.tensor.nbytes for traveller in self.travellers())
-        piece_bytes = sum(piece.nbytes for pieces in steps for piece in pieces)
+        piece_bytes = sum(piece.nbytes for piece in self._pieces)
         return site_bytes + self.retained.size_bytes + piece_bytes
 
     def adopt(self, plan: Plan) -> None:
@@ -118,11 +126,10 @@ class Segment:
             self.snapshot = Snapshot(self._run, plan.mark, self._host) if plan.mark else None
             if plan.mark and plan.mark.from_retained:
                 self._retain(plan.mark.layer, self.retained.take(plan.mark.layer))
-        resting, steps = self._resting, [*self._gathering.values(), *self._ready_steps]
+        resting, pieces = self._resting, self._pieces
         self._resting, self._parked, self._ready = {}, set(), []
-        self._gathering, self._ready_steps = {}, deque()
-        for pieces in steps:
-            self._place_pieces(pieces)
+        self._pieces = WaitingPieces(self._reader)
+        self._place_pieces(pieces)
         for traveller in self._first_few(sorted(resting.values(), key=lambda traveller: traveller.layer)):
             self._place(traveller)
         for layer, sites in self.retained.take_all() if not self._owned else ():
@@ -157,8 +164,10 @@ class Segment:
 
     def next_task(self, threads: int) -> Task | None:
         """Take the most urgent work that is ready. Any of the node's `threads` may come to help with it."""
-        if self._ready_steps:
-            return self._reading_task(self._ready_steps.popleft(), threads)
+        if steps := self._pieces.ready:
+            if self._reader.is_small(steps[0]) and steps[0][0].layer not in self._suspect_layers:
+                return self._small_steps_task(window_of(steps[0][0]))
+            return self._reading_task(steps.popleft(), threads)
         while self._ready:
             entry = clock, distance, layer, bond = heapq.heappop(self._ready)
             if self._waits_for(bond, layer, bond) and self._waits_for(bond + 1, layer, bond):
@@ -344,18 +353,39 @@ class Segment:
             first -= 1
         return first, last
 
-    def _place_pieces(self, pieces: list[Piece]) -> None:
+    def _place_pieces(self, pieces: Iterable[Piece]) -> None:
         for piece in pieces:
-            if piece.site not in self._owned:
+            if piece.site in self._owned:
+                self._pieces.add(piece)
+            else:
                 self._send(self._layout.owner(piece.site), Carried(piece))
-                continue
-            key = piece.layer, piece.site, piece.step
-            gathered = self._gathering.setdefault(key, [])
-            gathered.append(piece)
-            if len(gathered) == self._reader.input_count(*key):
-                self._ready_steps.append(self._gathering.pop(key))
 
-    def _reading_task(self, pieces: list[Piece], threads: int) -> Task:
+    def _small_steps_task(self, window: Window) -> Task:
+        (layer, start), reader, owned = window, self._reader, self._owned
+        sites = range(max(start, owned.start), min(start + WINDOW_SITES, owned.stop))
+        ready, waiting = self._pieces.take_window(window)
+
+        def done(outcome: tuple[Waiting, list[Piece]]) -> None:
+            self._end_task()
+            still_waiting, left_over = outcome
+            if self._owned == owned:
+                self._pieces.put_back(window, still_waiting)
+            else:
+                self._place_pieces(pieces_in(still_waiting))
+            self._place_pieces(left_over)
+
+        self.running_tasks += 1
+        return Task(
+            "reading",
+            lambda _: run_small_steps(reader, sites, ready, waiting),
+            done,
+            self._fail,
+            len(sites) * reader.cost_s(ready[0]),
+            memory_bytes=BATCH_BYTES,
+            spot=Spot(self._run, "reading", sites[0], sites[-1], layer, layer),
+        )
+
+    def _reading_task(self, pieces: Sequence[Piece], threads: int) -> Task:
         reader = self._reader
 
         def done(outcome: list[Piece] | Point) -> None:

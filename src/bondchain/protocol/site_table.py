@@ -1,8 +1,8 @@
 """What a node's reports say about each of its sites, at a cost that does not grow with the run's width.
 
 A row takes a few microseconds under the node's lock, and any piece of news makes a report. So only a narrow
-range is described afresh every time. A wide one is described a page at a time, and reports repeat a page until
-the next is due. The leader keeps the newest row that it has had of each site (progress.py).
+range is described afresh every time. A wide one is described a page at a time, and reports repeat a page
+until the next is due. The leader keeps the newest row that it has had of each site (progress.py).
 """
 
 import math
