@@ -5,6 +5,7 @@ error_bar_cost.py lab --qubits 64 --layers 100 --bond 256
 
 import argparse
 import json
+import os
 import statistics
 import tempfile
 import time
@@ -14,10 +15,13 @@ import workloads
 from job import bondchain
 
 
-def wall_s(circuit: Path, *options: object) -> float:
-    began_s = time.monotonic()
+def timed(circuit: Path, *options: object) -> dict[str, float]:
+    """CPU time is that of all the job's processes. On a busy host it is the steadier figure."""
+    began_s, before = time.monotonic(), os.times()
     bondchain("run", circuit, *options)
-    return round(time.monotonic() - began_s, 2)
+    after = os.times()
+    cpu_s = after.children_user + after.children_system - before.children_user - before.children_system
+    return {"wall_s": round(time.monotonic() - began_s, 2), "cpu_s": round(cpu_s, 2)}
 
 
 def main() -> None:
@@ -31,10 +35,13 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
         for seed in range(args.repeats):
             circuit = workloads.write(Path(folder, "circuit.qasm"), args.name, args.qubits, args.layers, seed)
-            plain.append(wall_s(circuit, "--max-bond", args.bond))
-            with_bars.append(wall_s(circuit, "--max-bond", args.bond, "--error-bars"))
-    added = statistics.median(after / before - 1 for before, after in zip(plain, with_bars, strict=True))
-    print(json.dumps(vars(args) | {"plain_s": plain, "with_bars_s": with_bars, "added": round(added, 3)}))
+            plain.append(timed(circuit, "--max-bond", args.bond))
+            with_bars.append(timed(circuit, "--max-bond", args.bond, "--error-bars"))
+    added = {
+        key: round(statistics.median(b[key] / a[key] - 1 for a, b in zip(plain, with_bars, strict=True)), 3)
+        for key in plain[0]
+    }
+    print(json.dumps(vars(args) | {"added": added, "plain": plain, "with_bars": with_bars}))
 
 
 if __name__ == "__main__":
