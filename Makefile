@@ -96,7 +96,7 @@ calibration: dev  ## Score the error bars against exact answers. Under an hour o
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
 
-ROWS ?= gates lab small hotspot peers whole uneven compile readout series transport recovery leader nodes queue
+ROWS ?= gates lab small hotspot peers whole uneven compile readout series bars transport recovery leader nodes queue
 BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
 CORES = $(shell nproc)
 bench: dev etcd $(ROWS:%=bench-%)  ## Every one-host figure of docs/performance.md: hours. Or choose: ROWS="gates lab".
@@ -125,6 +125,11 @@ bench-recovery: dev etcd
 bench-leader: dev etcd
 	$(BENCH) -m benchmarks.leader kept
 	$(BENCH) -m benchmarks.leader cut
+bench-bars: dev
+	$(BENCH) benchmarks/error_bar_cost.py lab --qubits 40 --layers 60 --bond 256
+	$(BENCH) benchmarks/error_bar_cost.py lab --qubits 28 --layers 40 --bond 512
+	$(BENCH) benchmarks/error_bar_cost.py heisenberg --qubits 64 --layers 100 --bond 256
+	$(BENCH) benchmarks/error_bar_cost.py heisenberg --qubits 40 --layers 50 --bond 1024
 bench-compile bench-readout bench-series bench-transport: dev
 	$(BENCH) benchmarks/$(@:bench-%=%).py
 

@@ -88,6 +88,13 @@ the values, and improve 90% of those in each family.
 It almost never applies, so there is no such column. On IBM's circuit it did apply, and cut the error four times. The code is in commit 7e9a97a,
 as `benchmarks/calibration/extrapolation.py`.
 
+## The cost
+
+We expected half the cap to cost an eighth, and aimed at 20% of the wall time. On one core its gates took 16% of the cap's on `lab` at bonds 256 and 512,
+and 26% and 19% on `heisenberg` at 256 and 1,024. Small blocks and short chains are far from the cube law. The probes took up to 3%. So whole jobs missed
+the aim in three cases of four, at 22% to 27%, although the rungs share their first layers. A quarter of the cap should meet it, which we did not time. But its
+bars were 11 times the error rather than 7, and covered only 93.8% of one held-out family, so `--error-bars` stays at half.
+
 ## Details
 
 - Probes are read as ordinary Pauli strings, and only near the ends of what was asked for. They are stored in single precision.
