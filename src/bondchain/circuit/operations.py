@@ -18,6 +18,7 @@ from bondchain.mps.wiring import Wiring
 
 NONE = loops.NONE  # A one-qubit gate has no second qubit, and a barrier has neither.
 BATCH = 2**18  # Calls gathered at a time. It decides the order of products, so changing it changes digests.
+FEW_RECORDS = 64  # A dictionary tells these apart in less time than NumPy takes to be called.
 
 
 class Operations(Struct, frozen=True):
@@ -142,6 +143,9 @@ def first_equal(records: Array) -> Array:
     if len(records) == 0:
         return np.empty(0, np.int32)
     words = np.ascontiguousarray(records).reshape(len(records), -1).view(np.uint32)
+    if len(words) <= FEW_RECORDS:
+        seen: dict[bytes, int] = {}
+        return np.array([seen.setdefault(row.tobytes(), at) for at, row in enumerate(words)], np.int32)
     firsts = np.arange(len(words), dtype=np.int32)
     unsettled = firsts.copy()
     # Sort by a hash, and take each record to equal the first with its hash. Those that do not go round again.

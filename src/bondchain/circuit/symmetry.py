@@ -164,7 +164,11 @@ class _Walk:
     def _cross(self, numbers: Array, frames: Array) -> Array:
         """The outcomes of one layer's gates, a row for each."""
         cases = list(zip(numbers.tolist(), *frames.T.tolist(), strict=True))
-        if unknown := [case for case in dict.fromkeys(cases) if case not in self._outcomes]:
+        unknown = [case for case in dict.fromkeys(cases) if case not in self._outcomes]
+        for number, left, right in unknown:
+            if min(left, right) == BROKEN and max(left, right) <= 0:  # There is no frame to keep or to undo.
+                self._outcomes[number, left, right] = number, BROKEN, BROKEN, 0.0
+        if unknown := [case for case in unknown if case not in self._outcomes]:
             self._work_out(unknown)
         outcomes = np.array([self._outcomes[case] for case in cases])
         dropped = float(outcomes[:, 3].sum())

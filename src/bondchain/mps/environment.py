@@ -43,9 +43,8 @@ class SiteBlocks(NamedTuple):
     def of(cls, tensor: BlockTensor) -> "SiteBlocks":
         pattern = tensor.pattern
         left, right = sectors(pattern.left_sizes), sectors(pattern.right_sizes)
-        if len(left) == len(right) == 1:
-            whole = tensor.data.reshape(tensor.shape) if tensor.fill == 1 else tensor.dense()
-            return cls(left, right, {(0, 0, 0): whole[:, 0], (0, 1, 0): whole[:, 1]})
+        if (whole := _as_one_block(tensor)) is not None:
+            return cls(left, right, _by_qubit(whole))
         if (left, right) == pattern[:2]:
             return cls(left, right, {(a, s, b): matrix for a, s, b, matrix in tensor.blocks()})
         whole, rows, columns = tensor.dense(), sector_slices(left), sector_slices(right)
@@ -65,6 +64,41 @@ def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
     environment = {(sector, sector): np.diag(weights[part].astype(complex)) for sector, part in parts}
     rescale(environment)
     return environment
+
+
+def cross_from_left(left: Environment, tensor: BlockTensor, threads: int) -> tuple[Half, Environment]:
+    """The half, and the environment beyond the site. A site without sectors takes two products, not four."""
+    if (whole := _as_one_block(tensor)) is None or not left:
+        site = SiteBlocks.of(tensor).blocks
+        half = left_half(left, site, threads)
+        return half, close_left(half, site, threads)
+    left_bond, _, right_bond = whole.shape
+    both = matmul(left[0, 0], whole.reshape(left_bond, -1), threads).reshape(whole.shape)
+    beyond = matmul(whole.reshape(-1, right_bond).conj().T, both.reshape(-1, right_bond), threads)
+    return _by_qubit(both), {(0, 0): beyond}
+
+
+def cross_from_right(right: Environment, tensor: BlockTensor, threads: int) -> tuple[Half, Environment]:
+    if (whole := _as_one_block(tensor)) is None or not right:
+        site = SiteBlocks.of(tensor).blocks
+        half = right_half(site, right, threads)
+        return half, close_right(half, site, threads)
+    left_bond, _, right_bond = whole.shape
+    both = matmul(whole.reshape(-1, right_bond), right[0, 0], threads).reshape(whole.shape)
+    beyond = matmul(both.reshape(left_bond, -1), whole.reshape(left_bond, -1).conj().T, threads)
+    return _by_qubit(both), {(0, 0): beyond}
+
+
+def _as_one_block(tensor: BlockTensor) -> Array | None:
+    """The dense tensor, if both of its bonds are read as one sector."""
+    left_sizes, right_sizes, _ = tensor.pattern
+    if len(sectors(left_sizes)) > 1 or len(sectors(right_sizes)) > 1:
+        return None
+    return tensor.data.reshape(tensor.shape) if tensor.fill == 1 else tensor.dense()
+
+
+def _by_qubit(whole: Array) -> Half:
+    return {(0, 0, 0): whole[:, 0], (0, 1, 0): whole[:, 1]}
 
 
 def left_half(left: Environment, site: Half, threads: int) -> Half:

@@ -4,6 +4,7 @@ import math
 import struct
 from collections.abc import Iterable, Sequence
 from itertools import islice
+from operator import attrgetter
 
 import numpy as np
 import xxhash
@@ -17,6 +18,8 @@ from bondchain.mps.request import Quantities
 from bondchain.mps.site import TALLIES, Array, Site, stored_arrays
 
 MAX_LANE_STEPS = 2**20  # Each has two pieces waiting for it. A full table of 1,500 qubits takes 142,000.
+
+_tallies_of = attrgetter(*TALLIES)
 
 
 class Correlations(Struct, frozen=True):
@@ -62,7 +65,7 @@ class Summary(Struct, frozen=True, array_like=True, gc=False):
 
     @classmethod
     def of(cls, site: Site) -> "Summary":
-        return cls(len(site.schmidt), tuple(float(getattr(site, name)) for name in TALLIES))
+        return cls(len(site.schmidt), tuple(map(float, _tallies_of(site))))
 
 
 def tally_columns(summaries: Sequence[Summary]) -> dict[str, list[float]]:

@@ -25,6 +25,7 @@ from bondchain.mps.result import Result, Timing, assemble
 from bondchain.mps.site import Site, zero_site
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
+TINY_BYTES = 4 * 2**20  # A run that needs no more never looks: a look takes a tenth of such a run's time.
 
 OnGate = Callable[[int, Sequence[Site]], None]
 
@@ -170,7 +171,7 @@ class _MemoryWatch:
     def __init__(self, sites: Sequence[Site], reading_factor: float, cutoff: float) -> None:
         self._cutoff, self._reading_factor = cutoff, reading_factor
         self._site_bytes = [site.tensor.nbytes for site in sites]
-        self._state_bytes, self._granted_bytes = sum(self._site_bytes), 0
+        self._state_bytes, self._granted_bytes = sum(self._site_bytes), TINY_BYTES
 
     def before_gate(self, left: Site, right: Site) -> None:
         for site in left, right:

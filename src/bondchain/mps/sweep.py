@@ -27,7 +27,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps import environment
-from bondchain.mps.environment import Environment, SiteBlocks
+from bondchain.mps.environment import Environment
 from bondchain.mps.site import Array, Site
 from bondchain.mps.steps import Crossed, Kind, Piece, Purpose, Seam, Step, Wave
 
@@ -121,17 +121,13 @@ class Sweep:
     def _carry(
         self, index: int, site: Crossed, arrived: Environment, threads: int
     ) -> tuple[Crossed, Environment]:
-        blocks = SiteBlocks.of(site.tensor).blocks
         precision = np.dtype(complex)
         if self._shortcuts.single_precision and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE:
             precision = site.tensor.data.dtype
         arrived = {key: block.astype(precision, copy=False) for key, block in arrived.items()}
-        if self._is_left:
-            half = environment.left_half(arrived, blocks, threads)
-            beyond = on_right_bond = environment.close_left(half, blocks, threads)
-        else:
-            half, on_right_bond = environment.right_half(blocks, arrived, threads), arrived
-            beyond = environment.close_right(half, blocks, threads)
+        cross = environment.cross_from_left if self._is_left else environment.cross_from_right
+        half, beyond = cross(arrived, site.tensor, threads)
+        on_right_bond = beyond if self._is_left else arrived
         factor = environment.rescale(beyond)
         kept = on_right_bond if index in self._cut_bonds else {}
         return Crossed(site.tensor, site.discarded, site.basis, half, factor, kept), beyond
