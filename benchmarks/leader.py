@@ -62,12 +62,15 @@ class Bench:
     def note_memory(self) -> None:
         """The kernel's own high-water marks, so no peak is missed."""
         for name in MACHINES:
+            on_machine: Counter[str] = Counter()
             for process in self.cluster.processes(name):
                 with suppress(psutil.Error, OSError, TypeError):
                     status = Path(f"/proc/{process.pid}/status").read_text()
                     role = _role(process, name)
                     peak_mib = int(re.search(r"VmHWM:\s+(\d+)", status)[1]) >> 10
-                    self.peaks_mib[role] = max(self.peaks_mib[role], peak_mib)
+                    on_machine[role] = max(on_machine[role], peak_mib)
+            on_machine["coordinator and its etcd"] = on_machine["coordinator"] + on_machine["etcd"]
+            self.peaks_mib |= on_machine
 
     def keep_submitting(self, for_s: float) -> list[float]:
         """How long each confirmation took, retries included."""
@@ -149,7 +152,8 @@ def _fail_over(bench: Bench, watch_s: float) -> None:
         f"killed {old}: confirmed again after {first_s:.1f} s; "
         f"slowest confirmation before {max(before):.2f} s, "
         f"in the next {watch_s:.0f} s {max(after):.2f} s of {len(after)}; "
-        f"{cluster.count_in_logs('resigning') - resignations} resignations, {repairs} repairs",
+        f"{cluster.count_in_logs('resigning') - resignations} resignations, {repairs} repairs; "
+        f"before it, coordinators had peaked at {bench.peaks_mib['coordinator']} MiB",
         flush=True,
     )
 

@@ -7,6 +7,7 @@ enforces, because the node reports them from here.
 
 import ctypes
 import gc
+import platform
 import resource
 import threading
 import time
@@ -22,6 +23,7 @@ RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other progr
 UNCHECKED_BYTES = 2**29  # Measure again once jobs have been granted this much: others may have taken some.
 WAIT_FOR_ROOM_S = 1.0  # Before a job is refused. Sites that were just given up may still be on their way out.
 HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
+_M_ARENA_MAX = -8  # For mallopt.
 
 # Where the controller is mounted, its files of limit and use, and its count of cache that can be dropped.
 _CGROUP_V2 = "", "memory.max", "memory.current", "inactive_file"
@@ -53,6 +55,12 @@ def room_bytes(root: Path = Path("/"), reusable_bytes: int = 0) -> int:
     rooms = [machine.available - int(RESERVE_SHARE * machine.total), _address_room() + reusable_bytes]
     rooms += [int((1 - RESERVE_SHARE) * limit) - used for limit, used in _cgroups(root)]
     return min(rooms) - RESERVE_BYTES
+
+
+def limit_heaps(count: int) -> None:
+    """glibc gives each thread a heap, and what one of them has freed is of no use to the others."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, count)
 
 
 class Budget:

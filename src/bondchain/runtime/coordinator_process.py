@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
+from bondchain.mps.memory import limit_heaps
 from bondchain.protocol.commands import Command, NotLeader
 from bondchain.protocol.coordinator import (
     Ask,
@@ -49,6 +50,7 @@ log = logging.getLogger(__name__)
 
 class CoordinatorProcess:
     def __init__(self, config: Config, name: str) -> None:
+        limit_heaps(1)
         self.config, self.settings = config, config.coordinator(name)
         settings, curve = self.settings, load_curve(config)
         network = Network(curve)

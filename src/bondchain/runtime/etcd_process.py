@@ -25,7 +25,7 @@ if os.getppid() == int(sys.argv[1]):
 
 GO_SETTINGS = {
     "GOMAXPROCS": "4",  # The other cores are for gates.
-    "GOGC": "40",  # Collect once the heap has grown by this percentage. By default it may double.
+    "GOGC": "30",  # Collect once the heap has grown by this percentage. By default it may double.
 }
 
 

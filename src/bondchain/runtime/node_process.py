@@ -4,10 +4,8 @@ Whichever thread has an event takes the lock and hands it to the node. So a work
 sends its sites and picks up the next gate itself, and wakes nobody.
 """
 
-import ctypes
 import logging
 import os
-import platform
 import secrets
 import threading
 import time
@@ -18,7 +16,7 @@ from typing import NoReturn
 
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.gate import single_threaded
-from bondchain.mps.memory import Budget
+from bondchain.mps.memory import Budget, limit_heaps
 from bondchain.mps.native import kernel
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Spot
@@ -39,7 +37,6 @@ IDLE_TICK_S = 0.2
 DISK_THREADS = 8
 MEASURE_MEMORY_EVERY_S = 0.5
 LARGE_TASK_BYTES = 2**26
-_M_ARENA_MAX = -8
 
 log = logging.getLogger(__name__)
 
@@ -55,7 +52,7 @@ class NodeProcess:
         memory_bytes: int,
         arithmetic: str,
     ) -> None:
-        _limit_heaps(threads)
+        limit_heaps(2 * threads - 1)  # With one heap, cores that run small gates would queue for its lock.
         keys, system = load_curve(config), FileSystem(machine.data_dir)
         network = Network(keys)
         bind_address, (port, data_port) = config.bind_address(machine.host), machine.node_ports(index)
@@ -217,10 +214,3 @@ class NodeProcess:
         return sum(
             time.clock_gettime(time.pthread_getcpuclockid(worker.ident or 0)) for worker in self._workers
         )
-
-
-def _limit_heaps(threads: int) -> None:
-    """A site is made by one thread and freed by another, so with a heap for every thread glibc keeps it twice
-    over. But with one heap for all, cores that run small gates queue for its lock."""
-    if platform.libc_ver()[0] == "glibc":
-        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 2 * threads - 1)
