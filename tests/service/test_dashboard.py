@@ -179,3 +179,12 @@ def test_a_run_with_a_tolerance_shows_its_caps_and_bars(cluster, browser, tmp_pa
     browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
     browser.sees("[aria-label='Bond caps'] tr", "no smaller cap to compare with")
     browser.sees("[aria-label='Bond caps'] tr", f"{result.rungs[-1].worst[0]} = ")
+
+
+def test_a_finished_ladder_shows_its_error_bars(cluster, browser, tmp_path):
+    user, ladder = cluster.user(), Ladder((8, 16))
+    run = user.client.submit(workload("ising", tmp_path, 14, 30), submission(16, ladder=ladder))
+    bar = user.client.wait(run).error_bars["Z6"]
+    browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
+    row = browser.sees("[aria-label=Observables] tr", "Z6")
+    assert float(row.partition("± ")[2]) == pytest.approx(bar)
