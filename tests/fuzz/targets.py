@@ -16,15 +16,17 @@ from qiskit.quantum_info import Operator
 
 from bondchain.circuit.from_qiskit import load_qasm
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation
+from bondchain.mps.gate import Truncation, advance, apply_gate, matmul
 from bondchain.mps.program import Program
 from bondchain.mps.reference import run_reference
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, texts
-from tests.mps.oracles import dense
-from tests.mps.pairs import sites_of, with_spectrum
+from tests.mps.oracles import dense, program_of
+from tests.mps.pairs import bits, noise, sites_of, with_spectrum
+from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
 from tests.mps.test_single_precision import after_truncation, assert_as_good_as_double
+from tests.mps.test_update import assert_follows_the_rule
 
 COMPARED, REFUSED, NO_ANSWER = "compared", "refused", "Qiskit has no answer"
 LARGEST_ANGLE = 1e5  # Beyond it, the order in which an angle is rounded shows in the matrix.
@@ -103,10 +105,51 @@ def gates(seed: int) -> str:
     return COMPARED
 
 
-TARGETS = {
-    target.__name__: target
-    for target in (objects, exports, awkward_texts, damaged_texts, damaged_programs, gates)
-}
+def blocks(seed: int) -> str:
+    """A pair with a charge and any sectors, against the rule in NumPy, and in either precision on threads."""
+    rng = Random(seed)
+    largest = rng.choices([3, 12, 50, 130], [40, 40, 16, 4])[0]
+    sizes = [rng.randint(1, largest) for _ in range(rng.randint(2, 6))]
+    left, right, matrix = charged_gate(sizes, rng.choice([99, len(sizes)]), rng.choice([0.99, 0.97]))
+    truncation = Truncation(rng.randint(1, 2 * sum(sizes)), rng.choice([0, 1e-14, 1e-14, 1e-10, 1e-3]))
+    assert_follows_the_rule(left, right, matrix, truncation, threads=rng.choice([1, 3]))
+    gate = *after_truncation(left, right, matrix), 0, truncation
+    assert bits(apply_gate(*gate, threads=1)) == bits(apply_gate(*gate, threads=4))
+    return COMPARED
+
+
+def batches(seed: int) -> str:
+    """A row of sites in batches of any size, which the pool may share, against one gate at a time."""
+    rng = Random(seed)
+    kind, count, depth = rng.choice(list(KINDS)), rng.randint(3, 40), rng.randint(1, 12)
+    circuit = symmetric_brickwork(kind, count, depth, seed)
+    truncation = Truncation(rng.randint(1, 20), rng.choice([0, 1e-14, 1e-3]))
+    program, sites = program_of(count, circuit), evolved(kind, count, [], truncation)
+    while sum(site.clock for site in sites) < 2 * len(circuit):
+        budget_s, threads, stretch = rng.choice([0, 1e-4, 1]), rng.randint(1, 4), rng.choice([0, 4, 7, 50])
+        sites = advance(program, sites, depth, truncation, budget_s, threads, stretch)
+    assert bits(sites) == bits(evolved(kind, count, circuit, truncation))
+    return COMPARED
+
+
+def products(seed: int) -> str:
+    """Matrices of any shape, stride and precision, against NumPy."""
+    rng = Random(seed)
+
+    def matrix(rows: int, columns: int) -> np.ndarray:
+        down, across = rng.choice([1, 1, 2, -1]), rng.choice([1, 1, 3, -1])
+        whole = noise(np.random.default_rng(seed), abs(down) * rows, abs(across) * columns)
+        return whole.astype(rng.choice([np.complex64, complex]), rng.choice("CF"))[::down, ::across]
+
+    rows, depth, columns = (rng.randint(0, rng.choice([9, 60, 300])) for _ in range(3))
+    a, b = matrix(rows, depth), matrix(depth, columns)
+    tolerance = 1e-3 if a.dtype == b.dtype == np.complex64 else 1e-11
+    assert np.allclose(matmul(a, b, rng.choice([1, 3])), a.astype(complex) @ b, rtol=0, atol=tolerance)
+    return COMPARED
+
+
+FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs
+TARGETS = {target.__name__: target for target in (*FRONT_END, gates, blocks, batches, products)}
 
 
 def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:

@@ -33,24 +33,15 @@ static void weigh_columns(double *weights, Matrix m, const double *row_weights) 
     }
 }
 
-typedef struct {
-    double weight;
-    Size index;
-} Ranked;
-
-static int compare_ranked(const void *first, const void *second) {
-    const Ranked *x = first, *y = second;
-    return x->weight > y->weight ? -1 : x->weight < y->weight ? 1 : x->index - y->index;
-}
-
 /* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
  * only by rounding at about its own scale. Single precision needs that, or it would lose all below 1e-7. */
 static Size *heaviest_first(Work *work, const double *weights, Size n) {
     Size *order = (Size *)take_doubles(work, n);
-    Ranked *ranked = (Ranked *)take_doubles(work, 2 * n);
-    for (Size i = 0; i < n; i++) ranked[i] = (Ranked){weights[i], i};
-    qsort(ranked, n, sizeof(Ranked), compare_ranked);
-    for (Size i = 0; i < n; i++) order[i] = ranked[i].index;
+    for (Size i = 0; i < n; i++) { /* Sorting by insertion is nothing beside a gate's n³ steps. */
+        Size place = i;
+        for (; place > 0 && weights[order[place - 1]] < weights[i]; place--) order[place] = order[place - 1];
+        order[place] = i;
+    }
     return order;
 }
 
