@@ -14,6 +14,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [kernel.md](kernel.md) | A native kernel for the gate |
 | [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
 | [single-precision.md](single-precision.md) | Single precision where truncation hides it |
+| [native-size.md](native-size.md) | How much is C, and what less would cost |
 | [finding-symmetries.md](finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
 | [compiling.md](compiling.md) | Compile shapes, not statements |
 | [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
