@@ -68,7 +68,7 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 
 **Open: the campaign's "failover with thousands of kept files" fails on a crowded host.** It passed in seeds 21102, 21200 and 21201.
 In 21301, 21401 and 21410 the wait for copies ran out, because the status of 10, 337 and 408 runs never came. Their files were on two
-disks afterwards, but for six runs with low numbers that were not looked into. Twenty callers connect afresh and allow 0.6 s for the TLS
+disks afterwards, but for six runs that their owners had cancelled or deleted. Twenty callers connect afresh and allow 0.6 s for the TLS
 handshake and 1 s for the answer. In the last two seeds some 2,000 handshakes timed out, each was tried again, and other clients' status
 calls took about 0.3 s, against 0.1 s on a cluster beside them. Three or four clusters shared eight cores. Whether the leader is too slow
 at handshakes, or spends too much on kept runs, or merely lacked a core, has not been measured.
