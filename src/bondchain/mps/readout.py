@@ -52,6 +52,7 @@ SHORT_LANE_SITES = 32  # Lanes no longer than this cannot pile up, and so need n
 LONG_LANES_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 QUICK_DIGEST_BYTES = 2**16  # A smaller site is hashed in less time than a step of its own would take.
 SMALL_STEP_BOND = 32
+FEW_SITES = 64  # The one last reading of a shorter chain has too few steps for their overhead to matter.
 FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
 FIDELITY_CHECK_LAYERS = 8
 PROBE_CHECKS = 16  # A run with probes has these instead, to say from which layer on it has not converged.
@@ -82,7 +83,7 @@ class Reader:
         self.request = request
         quantities = parse_request(request, program.header)
         self._depth, self._threshold = program.depth, request.stop_below_fidelity
-        self._series_layers = series_layers(request, program.header)
+        self._site_count, self._series_layers = program.site_count, series_layers(request, program.header)
         self._tree = _Tree(Purpose.VERDICT, program.site_count, range(program.site_count))
         wanted = {Purpose.FINAL: quantities}
         if self._series_layers:
@@ -112,9 +113,12 @@ class Reader:
         return self._input_counts.get((site, step), 2)
 
     def is_small(self, pieces: Sequence[Piece]) -> bool:
-        """Is it a step of a series, with so little arithmetic that it is not worth a task of its own?"""
+        """Has the step so little arithmetic, and so many like it, that it is not worth a task of its own?"""
         step = pieces[0].step
-        if step.purpose not in (Purpose.SERIES, Purpose.WATCH):
+        if step.purpose == Purpose.VERDICT:
+            return False
+        may_sample = step.kind == Kind.LANE and self.request.shots > 0
+        if step.purpose == Purpose.FINAL and (may_sample or self._site_count < FEW_SITES):
             return False
         if step.kind == Kind.GATHER:
             return pieces[0].site > 0  # The root makes the point.

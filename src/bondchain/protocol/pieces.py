@@ -8,6 +8,7 @@ as they stay small and inside it, and gives back what is left.
 
 from collections import deque
 from collections.abc import Iterator
+from typing import NamedTuple
 
 from bondchain.mps.readout import Piece, Reader, Step
 
@@ -61,17 +62,22 @@ class WaitingPieces:
                 self.add(piece)
 
 
-def run_small_steps(
-    reader: Reader, sites: range, ready: list[Inputs], waiting: Waiting
-) -> tuple[Waiting, list[Piece]]:
-    """Returns what still waits, and the pieces to be placed. The arguments stay as they are, for a retry."""
-    queue, waiting, left_over, step_count = deque(ready), dict(waiting), list[Piece](), 0
+class Outcome(NamedTuple):
+    waiting: Waiting
+    left_over: list[Piece]  # To be placed.
+    progress: float  # See Reader.progress.
+
+
+def run_small_steps(reader: Reader, sites: range, ready: list[Inputs], waiting: Waiting) -> Outcome:
+    """The arguments stay as they are, since a task may be tried again."""
+    queue, waiting, left_over = deque(ready), dict(waiting), list[Piece]()
+    step_count, progress = 0, 0.0
     while queue:
         inputs = queue.popleft()
         if step_count == STEPS_IN_A_BATCH or not reader.is_small(inputs):
             left_over += inputs
             continue
-        step_count += 1
+        step_count, progress = step_count + 1, progress + reader.progress(inputs)
         made = reader.run(inputs)
         assert isinstance(made, list), "the step that makes a point is not small"
         for piece in made:
@@ -79,7 +85,7 @@ def run_small_steps(
                 left_over.append(piece)
             elif following := _complete(reader, waiting, piece):
                 queue.append(following)
-    return waiting, left_over
+    return Outcome(waiting, left_over, progress)
 
 
 def pieces_in(waiting: Waiting) -> list[Piece]:

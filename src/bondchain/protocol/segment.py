@@ -28,7 +28,7 @@ from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
 from bondchain.protocol.pieces import (
     BATCH_BYTES,
     WINDOW_SITES,
-    Waiting,
+    Outcome,
     WaitingPieces,
     Window,
     pieces_in,
@@ -365,14 +365,14 @@ class Segment:
         sites = range(max(start, owned.start), min(start + WINDOW_SITES, owned.stop))
         ready, waiting = self._pieces.take_window(window)
 
-        def done(outcome: tuple[Waiting, list[Piece]]) -> None:
+        def done(outcome: Outcome) -> None:
             self._end_task()
-            still_waiting, left_over = outcome
+            self.reading_done += outcome.progress
             if self._owned == owned:
-                self._pieces.put_back(window, still_waiting)
+                self._pieces.put_back(window, outcome.waiting)
             else:
-                self._place_pieces(pieces_in(still_waiting))
-            self._place_pieces(left_over)
+                self._place_pieces(pieces_in(outcome.waiting))
+            self._place_pieces(outcome.left_over)
 
         self.running_tasks += 1
         return Task(
