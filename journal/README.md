@@ -47,6 +47,7 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [files-by-content.md](files-by-content.md) | Files belong to machines, and are named by their content |
 | [store-lease.md](store-lease.md) | The leader's lease |
 | [handing-over.md](handing-over.md) | The coordinator that reaches the most nodes leads |
+| [silent-nodes.md](silent-nodes.md) | A node does a bounded amount of work for each event |
 | [kept-runs.md](kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |
 | [blame.md](blame.md) | A run is isolated on suspicion, and failed only on evidence; one memory budget |

@@ -42,21 +42,26 @@ Reading 41,000 runs through etcd's JSON gateway took 4.9 s, and decoding them 3.
   [handing-over.md](handing-over.md).
 
 ## Measured
-`python -m benchmarks.leader kept --watch 35`: 40,000 finished runs and 1,000 queued ones of 1,500 qubits and 3 million gates. Three
-coordinators with etcd shared three cores of a busy host, and three nodes shared one. The leader's machine was killed three times.
+`python -m benchmarks.leader kept --watch 35`: 40,000 finished runs and 1,000 queued ones of 1,500 qubits and 3 million gates. The
+leader's machine is killed three times while a client keeps submitting, and then 20 old results are checked. One trial each, on a busy host.
 
-| | First | Second | Third |
+| | At first | Nodes mended | And less memory |
 |---|---|---|---|
-| From the kill to a confirmed submission | 4.3 s | 2.6 s | 2.9 s |
-| Slowest confirmation in the next 35 s | 10.5 s | 2.2 s | 2.2 s |
+| Cores for three coordinators with etcd; for three nodes | 3; 1 | 9; 3 | 9; 3, shared with other load |
+| From the kill to a confirmed submission | 4.3, 2.6, 2.9 s | 2.8, 3.3, 2.9 s | 3.8, 3.2, 3.2 s |
+| Slowest confirmation in the next 35 s | 10.5, 2.2, 2.2 s | 0.7, 0.8, 1.2 s | 1.5, 1.8, 2.8 s |
 | Resignations | 0 | 0 | 0 |
+| Runs repaired needlessly after a failover | 700 to 4,400 | 0 | 0 |
+| Old results | unreadable for over a minute | right | right |
+| Peak of a coordinator; of an etcd member | 532; 600 MiB | 707; 427 MiB | 607; 409 MiB |
+| The most for one machine's two together | | | 969 MiB |
 
-At the end, the leader's process had peaked at 532 MiB and the followers' at 393 and 330 MiB. Their etcd members had peaked at 482 to 600 MiB.
+The first trial was stopped early, so its peaks are not those of a whole one. Its nodes, with a third of a core, 82,000 files and several
+wide runs each, fell silent again and again. [silent-nodes.md](silent-nodes.md) has the causes. The later trials also had more cores, so
+the table does not say how much is owed to the mending alone.
 
-**Not solved.** With a third of a core, 82,000 files and several wide runs each, the nodes fell silent again and again, at times for longer than
-the grace period. Runs restarted, 700 to 4,400 runs were repaired needlessly in each of those 35 s, and old results could not be read for
-over a minute, so the trial was stopped there. A profile of one node showed the scan, which each new appointment begins, and the building of
-reports, which each page of a listing asks for. Results are now also asked of silent holders; that has not been measured.
+Go lets etcd's heap double between collections. The second trial allowed 40% (`GOGC`), and the third 30%. In the third, a coordinator
+also had one heap for all its threads. Interning the names of files should save more, but Python 3.12 never frees an interned string.
 
 ## What still grows
 The ledger and the listings stay in memory, at a few kilobytes for each kept run. A follower's question makes etcd go through the

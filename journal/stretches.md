@@ -101,9 +101,9 @@ Whole jobs on 4 cores of a busy host, in turn with release 0.1. They are single 
 | `lab`, 600 qubits at bond 32: the CPU time that 30 points add | 6.2 and 7.4 s | 7.8 and 9.3 s |
 | The steps of one point for each site, in one process, at bond 4; at bond 32 | 98 µs; 133 µs | 120 µs; 159 µs |
 
-So a series without a symmetry costs about a fifth more than it did. At small bonds that is Python: a site with one sector
-takes four products where it took two, and each step declares its memory. Running several small steps in one task should
-more than win it back, and has not been tried. From bond 256 on it is the second pass, which single precision hides
+So a series without a symmetry cost about a fifth more than it had. At small bonds that was Python: a site with one sector
+took four products where it had taken two, and each step declared its memory. [small-runs.md](small-runs.md) says how that
+was won back. From bond 256 on it is the second pass, which single precision hides
 only in part, and `--precision double` not at all.
 
 *Projected, and not measured:* at bond 1,024, `lab`'s path of 32 crossings, at the 75 ms that one took on four threads in
