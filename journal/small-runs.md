@@ -62,3 +62,55 @@ the command had just compiled, as it must a stranger's: 0.3 s for a small one, 1
 import of Qiskit for the second rung of a ladder. SciPy now loads with the first gate, and the operator's programs are
 taken as they are; their pages still carry checksums. Before and after commit 5db7e39, in turn, median of five, at a
 load of 45 to 80: 2.10 s and 1.72 s for one cap, 3.78 s and 2.74 s for a ladder of three.
+
+## Against release 0.1, at small bonds
+
+The aim was never to be 5% slower than 0.1 at any bond. **From bond 64 on that holds, and at 32 nearly. Below, it does not.**
+The kernel is faster than it was, but at these bonds it is a fifth of a job or less, and the Python around it has grown.
+
+`benchmarks/small_bonds.py`: whole commands on 200 qubits, of 2 to 10 s each, start-up and compiling included. A cell is our
+wall time over 0.1's, each the better of two runs. Twelve such series ran side by side on 32 AMD cores, so a single cell may well be
+10% off. The series on three nodes did not finish in the time that we had.
+
+| Circuit | Way | Bond 1 | 2 | 4 | 8 | 16 | 32 | 64 |
+|---|---|---|---|---|---|---|---|---|
+| `lab` | reference | 0.89 | 1.03 | 1.03 | 1.07 | 0.99 | 1.04 | 0.81 |
+| | 1 node | 1.09 | 1.19 | 1.06 | 1.22 | 1.08 | 0.93 | 0.83 |
+| | 3 nodes | 1.14 | 1.16 | 1.29 | 1.09 | 1.07 | 1.07 | 0.93 |
+| `heisenberg` | reference | 0.85 | 1.14 | 1.03 | 1.07 | 0.88 | 0.68 | 0.45 |
+| | 1 node | 1.03 | 0.89 | 0.95 | 0.90 | 1.00 | 0.83 | 0.60 |
+| | 3 nodes | 1.09 | 1.00 | 1.43 | 1.07 | 0.96 | 1.05 | 0.78 |
+| `parity` | reference | 1.06 | 1.14 | 1.12 | 1.11 | 1.04 | 0.78 | 0.49 |
+| | 1 node | 1.03 | 0.97 | 1.22 | 1.05 | 0.99 | 0.88 | 0.64 |
+| | 3 nodes | 1.09 | 1.12 | 1.09 | 1.16 | 1.12 | 1.02 | 0.94 |
+| `lab`, 21 points | reference | 1.15 | 1.39 | 1.20 | 0.96 | 1.05 | 0.93 | 0.79 |
+| | 1 node | 1.14 | 0.98 | 1.01 | 0.88 | 0.95 | 0.86 | 0.92 |
+| `heisenberg`, 21 points | reference | 1.13 | 1.23 | 1.14 | 1.13 | 1.17 | 1.23 | 0.61 |
+| | 1 node | 0.95 | 1.16 | 1.22 | 1.20 | 1.07 | 1.08 | 0.85 |
+| `parity`, 21 points | reference | 1.12 | 1.58 | 1.31 | 1.22 | 1.30 | 1.09 | 0.67 |
+| | 1 node | 1.30 | 1.34 | 1.50 | 1.26 | 1.14 | 1.06 | 0.91 |
+
+`benchmarks/tiny_runs.py` on the same host: 9.4 ms for `bondchain.run` where 0.1 takes 7.9, and 12.8 ms for the Estimator where it
+takes 9.7. Before the changes below, on a busy host, both took more than twice as long as in 0.1.
+
+### What was won back
+
+- **The search for a symmetry** was a third of a tiny run. It worked out new frames for gates that could conserve nothing, since a
+  wire of theirs was broken already. It now passes over those.
+- **A task for each step of a reading** cost about as much as the step. Collecting the steps that are ready would not help, as in a
+  sweep each makes the next one ready. So a task takes all that waits in a window of 32 sites, and follows the steps
+  (`protocol/pieces.py`). With 81 points at bond 4 on one busy node, a job's CPU time fell from 11.0 and 12.8 s to 8.8 and 10.6 s;
+  0.1 took 9.8 and 9.0 s. After a failure there, the steps run one at a time, so blame still finds the site.
+- Smaller ones, not timed one by one: two products and not four to cross a site without sectors; no look at the free memory for a
+  run under 4 MiB; a dictionary in place of a sort for a few gates; and bytecode written by `make setup`. The table leaves the
+  last out, as it gives both releases their bytecode.
+- After the table was made: a profile of `parity` with a series had about a fifth of its readings' time in filling small dense tensors block by
+  block. That is now one assignment through a mask.
+
+### What is left
+
+- **The balancer can spread gates of a few microseconds over several nodes**, where 0.1 stayed on one. The cells of 1.16, 1.29 and
+  1.43 on three nodes took twice 0.1's CPU time, and a run that we looked at on a busy host had 27 layouts against 0.1's one. We think
+  that measured times, which include Python's, make such gates look worth a cut, whose price leaves out the long batches that it ends.
+- A site in another frame has a page of the program read again, and its Pauli matrices turned, at every point.
+- A command and its processes import 114 modules of ours, where they imported 80.

@@ -102,7 +102,7 @@ Whole jobs on 4 cores of a busy host, in turn with release 0.1. They are single 
 | The steps of one point for each site, in one process, at bond 4; at bond 32 | 98 µs; 133 µs | 120 µs; 159 µs |
 
 So a series without a symmetry cost about a fifth more than it had. At small bonds that was Python: a site with one sector
-took four products where it had taken two, and each step declared its memory. [small-runs.md](small-runs.md) says how that
+took four products where it had taken two, and each step declared its memory. [small-runs.md](small-runs.md) says how much of that
 was won back. From bond 256 on it is the second pass, which single precision hides
 only in part, and `--precision double` not at all.
 

@@ -29,6 +29,7 @@ Array = np.ndarray
 Place = tuple[int, int, int]  # Of a block: its left sector, the qubit's value, and its right sector.
 
 TABLE_TYPE = np.dtype("<i4")
+SMALL_ENTRIES = 2**13  # Up to here, going through the blocks one by one costs more than copying them.
 
 
 class Pattern(NamedTuple):
@@ -65,6 +66,15 @@ def read_pattern(table: bytes) -> Pattern:
     if min(sizes) < 1 or not are_inside or any(first >= second for first, second in pairwise(places)):
         raise ValueError("a table of blocks has an empty sector, or a block out of range or out of order")
     return Pattern(sizes[:left_count], sizes[left_count:], places)
+
+
+@lru_cache(maxsize=2048)
+def _stored_entries(table: bytes) -> Array:
+    """True for each entry of the dense tensor that lies in a block."""
+    left_sizes, right_sizes, places = read_pattern(table)
+    has_block = np.zeros((len(left_sizes), 2, len(right_sizes)), bool)
+    has_block[tuple(zip(*places, strict=True))] = True
+    return has_block.repeat(left_sizes, axis=0).repeat(right_sizes, axis=2)
 
 
 def sector_slices(sizes: Sequence[int]) -> list[slice]:
@@ -144,6 +154,9 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
         if self.fill == 1:
             return self.data.astype(complex, copy=False).reshape(self.shape)
         array = np.zeros(self.shape, complex)
+        if array.size <= SMALL_ENTRIES:
+            array[_stored_entries(self.table)] = self.data
+            return array
         rows, columns = sector_slices(self.pattern.left_sizes), sector_slices(self.pattern.right_sizes)
         for left, qubit, right, matrix in self.blocks():
             array[rows[left], qubit, columns[right]] = matrix
