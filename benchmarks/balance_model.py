@@ -41,6 +41,7 @@ from bondchain.protocol.speeds import Stopwatch
 MIB = 2**20
 TICK_S, COMMIT_S, TASK_S = 0.04, 0.015, 1e-4
 PARCEL_CPU_S, CPU_S_PER_MIB, LATENCY_S, WIRE_S_PER_MIB = 1e-4, 4e-4, 3e-4, 1.5e-3
+LINK_S_PER_MIB = 5.5e-3  # As traced between virtual machines.
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,11 @@ class Case:
     qubits: int = 1500
     balance: bool = True
     seed: int = 0
+
+    @property
+    def has_links(self) -> bool:
+        """The cases with 32 nodes stand for one host."""
+        return self.nodes > 32
 
 
 CASES = {
@@ -233,7 +239,7 @@ class Cluster:
     def report(self) -> tuple[list[int], list[int], list[Worker]]:
         case = self.case
         workers = [
-            Worker(name, name, case.threads, case.threads * 2**32, machine.stopwatch.timings)
+            Worker(name, name, case.threads, case.threads * 2**32, machine.stopwatch.timings, name * case.has_links)
             for name, machine in self.machines.items()
         ]
         if self.now_s >= case.drained_at_s:
@@ -293,7 +299,7 @@ class Cluster:
         size_mib = parcel.site.tensor.nbytes / MIB
         cpu_s = PARCEL_CPU_S + CPU_S_PER_MIB * size_mib
         sender.debt_s += cpu_s
-        sender.wire_free_s = max(sender.wire_free_s, self.now_s) + PARCEL_CPU_S + WIRE_S_PER_MIB * size_mib
+        sender.wire_free_s = max(sender.wire_free_s, self.now_s) + PARCEL_CPU_S + (LINK_S_PER_MIB if self.case.has_links else WIRE_S_PER_MIB) * size_mib
         self.after(sender.wire_free_s - self.now_s + LATENCY_S, self.arrive, receiver, parcel, cpu_s)
 
     def arrive(self, machine: Machine, parcel: Traveller, cpu_s: float) -> None:

@@ -29,6 +29,8 @@ LEAST_WORK_S = 0.25  # A core that would get less than this is not worth startin
 BUSY_ENOUGH = 0.75  # When the critical path sets the pace, a node that is no busier does not hold it up.
 SPARSEST = 0.3  # Nodes are left out rather than be less busy than this.
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
+# Between machines it also waits for the link, on which we count for about 2 Gbit/s. A faster one loses little.
+LINK_S_PER_BYTE = 4e-9
 NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node.
 
 Row = list[int]  # Workers, by their place in the list of all, in the order in which they hold the chain.
@@ -57,9 +59,12 @@ class Options:
         self._transfers_s = transfer_cpu_s(self._sizes)
         self._rooms = _rooms(workers, chain, self._sizes)
         self._cut_costs_s = 2 * forecast.gates * self._transfers_s[1:]
-        self._enough_s = SPARSEST * forecast.span_s
+        self._enough_s = max(SPARSEST * forecast.span_s, self._costliest_pair_s())
+        is_on_one_host = len({worker.host for worker in workers}) == 1
+        link_s = 0.0 if is_on_one_host else LINK_S_PER_BYTE * self._sizes
+        self._travels_s = TRAVEL_PER_CPU * self._transfers_s + link_s
         # A site with no gates must still be received, saved and read. Spare nodes may as well share that.
-        spare_s = self._enough_s * cores.sum() - forecast.work_s.sum()
+        spare_s = SPARSEST * forecast.span_s * cores.sum() - forecast.work_s.sum()
         upkeep_s = self._transfers_s * np.clip(spare_s / self._transfers_s.sum(), 1e-3, 1)
         self._work_s = np.append(forecast.work_s, 0) + upkeep_s
 
@@ -110,6 +115,15 @@ class Options:
         cuts = partitioner.best(LEAST_WORK_S)
         assert cuts, "the rooms are stretched to fit"
         return self._option(row, self._partitioner, cuts)
+
+    def _costliest_pair_s(self) -> float:
+        """What two neighbouring bonds would take on one of the slower nodes. Cutting finer cannot help.
+
+        The two share a site, so their gates never run at once. A cut between them only adds crossings.
+        """
+        work_s, cuts_s = np.pad(self._forecast.work_s, (0, 1)), np.pad(self._cut_costs_s, (1, 1))
+        pairs_s = work_s[:-1] + work_s[1:] + cuts_s[:-2] + cuts_s[2:]
+        return float(pairs_s.max() / np.quantile(self._cores, 0.25))
 
     def _partitioner_for(self, row: Row) -> Partitioner:
         return Partitioner(self._work_s, self._cut_costs_s, self._sizes, self._cores[row], self._rooms[row])
@@ -164,7 +178,7 @@ class Options:
         else:  # Any cut at all holds the run to the pace of the round trips.
             pace_s = max(float(times_s[slowest]), BUSY_ENOUGH * self._forecast.span_s)
         owners, count = np.repeat(row, np.diff(cuts)), len(row) + 1
-        moves_s = TRAVEL_PER_CPU * self._transfers_s * (owners != self._owners)
+        moves_s = self._travels_s * (owners != self._owners)
         travel_s = (np.bincount(self._owners, moves_s, count) + np.bincount(owners, moves_s, count))[
             :-1
         ].max()

@@ -35,7 +35,8 @@ class KnownNode:
 
     def as_worker(self) -> Worker:
         who, report = self.identity, self.report
-        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings)
+        host, _, _ = who.address.rpartition(":")
+        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings, host)
 
 
 @dataclass(slots=True)

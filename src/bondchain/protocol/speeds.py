@@ -60,6 +60,7 @@ class Worker(Struct, frozen=True):
     threads: int
     memory_bytes: int  # The node's share of its machine.
     timings: Timings = NO_TIMINGS
+    host: str = ""  # Pretend machines share one, and have no link between them.
 
 
 class Speeds:
