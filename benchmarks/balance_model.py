@@ -239,7 +239,14 @@ class Cluster:
     def report(self) -> tuple[list[int], list[int], list[Worker]]:
         case = self.case
         workers = [
-            Worker(name, name, case.threads, case.threads * 2**32, machine.stopwatch.timings, name * case.has_links)
+            Worker(
+                name,
+                name,
+                case.threads,
+                case.threads * 2**32,
+                machine.stopwatch.timings,
+                name * case.has_links,
+            )
             for name, machine in self.machines.items()
         ]
         if self.now_s >= case.drained_at_s:
@@ -299,7 +306,11 @@ class Cluster:
         size_mib = parcel.site.tensor.nbytes / MIB
         cpu_s = PARCEL_CPU_S + CPU_S_PER_MIB * size_mib
         sender.debt_s += cpu_s
-        sender.wire_free_s = max(sender.wire_free_s, self.now_s) + PARCEL_CPU_S + (LINK_S_PER_MIB if self.case.has_links else WIRE_S_PER_MIB) * size_mib
+        sender.wire_free_s = (
+            max(sender.wire_free_s, self.now_s)
+            + PARCEL_CPU_S
+            + (LINK_S_PER_MIB if self.case.has_links else WIRE_S_PER_MIB) * size_mib
+        )
         self.after(sender.wire_free_s - self.now_s + LATENCY_S, self.arrive, receiver, parcel, cpu_s)
 
     def arrive(self, machine: Machine, parcel: Traveller, cpu_s: float) -> None:

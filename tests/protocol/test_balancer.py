@@ -176,7 +176,9 @@ def test_a_hot_spot_gets_a_machine_for_each_gate_that_threads_can_shorten() -> N
     state = chain(1500, 64)
     state.bonds[100:140] = 1024
     driver.run(state)
-    assert len({driver.layout.owner(site) for site in range(100, 140)}) >= 38
+    assert (
+        len({driver.layout.owner(site) for site in range(100, 140)}) >= 20
+    )  # Of 40 bonds, half run at once.
 
 
 def test_a_new_hot_spot_does_not_push_every_node_along() -> None:

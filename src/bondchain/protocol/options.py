@@ -29,8 +29,9 @@ LEAST_WORK_S = 0.25  # A core that would get less than this is not worth startin
 BUSY_ENOUGH = 0.75  # When the critical path sets the pace, a node that is no busier does not hold it up.
 SPARSEST = 0.3  # Nodes are left out rather than be less busy than this.
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
-# Between machines it also waits for the link, on which we count for about 2 Gbit/s. A faster one loses little.
-LINK_S_PER_BYTE = 4e-9
+LINK_S_PER_BYTE = 5e-9  # Between machines. We count on 1.6 Gbit/s, and a faster link loses little by that.
+# Other gates go on while sites are on a link. That hides a wait of up to this share of the time left.
+HIDDEN_SHARE = 0.1
 NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node.
 
 Row = list[int]  # Workers, by their place in the list of all, in the order in which they hold the chain.
@@ -61,8 +62,7 @@ class Options:
         self._cut_costs_s = 2 * forecast.gates * self._transfers_s[1:]
         self._enough_s = max(SPARSEST * forecast.span_s, self._costliest_pair_s())
         is_on_one_host = len({worker.host for worker in workers}) == 1
-        link_s = 0.0 if is_on_one_host else LINK_S_PER_BYTE * self._sizes
-        self._travels_s = TRAVEL_PER_CPU * self._transfers_s + link_s
+        self._links_s = self._sizes * (0.0 if is_on_one_host else LINK_S_PER_BYTE)
         # A site with no gates must still be received, saved and read. Spare nodes may as well share that.
         spare_s = SPARSEST * forecast.span_s * cores.sum() - forecast.work_s.sum()
         upkeep_s = self._transfers_s * np.clip(spare_s / self._transfers_s.sum(), 1e-3, 1)
@@ -177,14 +177,18 @@ class Options:
             pace_s = float(self._forecast.work_s.sum() / self._cores[row[slowest]]) + 1e-12
         else:  # Any cut at all holds the run to the pace of the round trips.
             pace_s = max(float(times_s[slowest]), BUSY_ENOUGH * self._forecast.span_s)
-        owners, count = np.repeat(row, np.diff(cuts)), len(row) + 1
-        moves_s = self._travels_s * (owners != self._owners)
-        travel_s = (np.bincount(self._owners, moves_s, count) + np.bincount(owners, moves_s, count))[
-            :-1
-        ].max()
-        return Option(
-            names, cuts, pace_s, float(travel_s), row[slowest], partitioner.fullness(cuts) > OVERFULL
-        )
+        owners = np.repeat(row, np.diff(cuts))
+        travel_s = TRAVEL_PER_CPU * self._busiest_mover_s(owners, self._transfers_s)
+        link_s = self._busiest_mover_s(owners, self._links_s)
+        if link_s > HIDDEN_SHARE * self._forecast.left_s:
+            travel_s += link_s
+        return Option(names, cuts, pace_s, travel_s, row[slowest], partitioner.fullness(cuts) > OVERFULL)
+
+    def _busiest_mover_s(self, owners: Array, costs_s: Array) -> float:
+        """The most that any worker would spend on the sites that it gives up and takes over."""
+        moves_s, count = costs_s * (owners != self._owners), len(self._workers) + 1
+        by_worker_s = np.bincount(self._owners, moves_s, count) + np.bincount(owners, moves_s, count)
+        return float(by_worker_s[:-1].max())
 
 
 def lay_out(names: Sequence[str], cuts: Sequence[int]) -> Layout:
