@@ -6,25 +6,41 @@
 #define SWEEPS 4 /* So many go down the band together, in one task. */
 
 typedef struct {
-    Matrix h, u, u_columns, y;
-} HermitianProduct;
+    Matrix h, band, u, stack, mixing, overlaps; /* The stack's rows are u, w, u and y. */
+    bool may_share;
+} Panel;
 
-/* One slab of the columns of y = u h, where only the upper half of h is stored. */
+/* The product of the reflectors in the rows of `u` is 1 - v u†, with v = mixing u. */
+static void find_mixing(Work work, Matrix mixing, Matrix u) {
+    Matrix overlaps = take_matrix(&work, u.rows, u.rows);
+    multiply(work, overlaps, UPPER, conjugated(u), transposed(u));
+    for (Size j = 0; j < u.rows; j++) {
+        clear(u.rows, at(mixing, j, 0)), *at(mixing, j, j).re = 1;
+        for (Size i = 0; i < j; i++)
+            add_to(u.rows, at(mixing, j, 0), scaled(get(at(overlaps, i, j), 0), -1), at(mixing, i, 0));
+    }
+}
+
+/* One slab of the columns of y = u h, where only the upper half of h is stored, and its part of y u†. */
 static void slab_task(Work work, void *job, Size index) {
-    const HermitianProduct *p = job;
-    Size start = index * SLAB, width = MIN(SLAB, p->h.rows - start), stop = start + width,
-         rest = p->h.rows - stop;
-    Matrix y = block(p->y, 0, start, p->y.rows, width), turned = take_matrix(&work, width, y.rows);
+    const Panel *p = job;
+    Size count = p->u.rows, start = index * SLAB, width = MIN(SLAB, p->h.rows - start), stop = start + width;
+    if (width <= 0) return find_mixing(work, p->mixing, p->u);
+    Size rest = p->h.rows - stop;
+    Matrix u = block(p->u, 0, start, count, width), y = block(p->stack, 3 * count, start, count, width);
     for (Size i = start; i < stop; i++) {
         for (Size j = start; j < i; j++) set(at(p->h, i, j), 0, bar(get(at(p->h, j, i), 0)));
         *at(p->h, i, i).im = 0;
     }
     if (rest) {
+        Matrix turned = take_matrix(&work, width, count);
         multiply(work, turned, SET, conjugated(block(p->h, start, stop, width, rest)),
-                 block(p->u_columns, stop, 0, rest, y.rows));
+                 transposed(block(p->u, 0, stop, count, rest)));
         copy(work, y, 1, transposed(turned));
     }
-    multiply(work, y, rest ? ADD : SET, block(p->u, 0, 0, y.rows, stop), block(p->h, 0, start, stop, width));
+    multiply(work, y, rest ? ADD : SET, block(p->u, 0, 0, count, stop), block(p->h, 0, start, stop, width));
+    multiply(work, block(p->overlaps, index * count, 0, count, count), SET, y, adjoint(u));
+    for (Size k = 0; k < 4; k += 2) copy(work, block(p->stack, k * count, start, count, width), 1, u);
 }
 
 /* Make the reflectors that clear BAND columns of H beyond the band, and move what is left into the band. */
@@ -45,44 +61,31 @@ static void reduce_panel(Matrix h, Matrix band) {
     }
 }
 
-typedef struct {
-    Matrix h, band, wu, uw;
-    bool may_share;
-} Update;
-
 /* H -= u w† + w u†. The first task does the next panel and reduces it, while the second shares the rest. */
 static void update_task(Work work, void *job, Size index) {
-    Update p = *(Update *)job;
-    Size n = p.h.rows, top = index ? MIN(BAND, n) : 0, rows = index ? n - top : MIN(BAND, n);
+    Panel p = *(Panel *)job;
+    Size n = p.h.rows, k = p.u.rows, top = index ? MIN(BAND, n) : 0, rows = index ? n - top : MIN(BAND, n);
+    Matrix wu = block(p.stack, k, top, 2 * k, rows), uw = block(p.stack, 0, top, 2 * k, n - top);
     if (index) work.may_share = p.may_share;
-    if (rows)
-        multiply(work, block(p.h, top, top, rows, n - top), SUBTRACT | UPPER,
-                 adjoint(block(p.wu, 0, top, p.wu.rows, rows)), block(p.uw, 0, top, p.uw.rows, n - top));
+    if (rows) multiply(work, block(p.h, top, top, rows, n - top), SUBTRACT | UPPER, adjoint(wu), uw);
     if (!index) reduce_panel(p.h, p.band);
 }
 
-/* Reflect H from both sides by the rows of `u`, first to last, and reduce its next panel. The product of the
- * reflectors is 1 - v u†, where v mixes the u. Then w = H v - u (v† H v) / 2. */
+/* Reflect H from both sides by the rows of `u`, first to last, and reduce its next panel. That takes
+ * w = H v - u (v† H v) / 2, which is a mixture of the rows of u and y. Only its factors are found alone. */
 static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
-    Size n = h.rows, count = u.rows;
-    Matrix uwu = take_matrix(&work, 3 * count, n), w = block(uwu, count, 0, count, n);
-    Matrix v = take_matrix(&work, count, n), v_columns = take_matrix(&work, n, count);
-    Matrix overlaps = take_matrix(&work, count, count), mixing = take_matrix(&work, count, count);
-    multiply(work, overlaps, UPPER, conjugated(u), transposed(u));
-    for (Size j = 0; j < count; j++) {
-        clear(count, at(mixing, j, 0)), *at(mixing, j, j).re = 1;
-        for (Size i = 0; i < j; i++)
-            add_to(count, at(mixing, j, 0), scaled(get(at(overlaps, i, j), 0), -1), at(mixing, i, 0));
-    }
-    multiply(work, v, SET, mixing, u);
-    copy(work, v_columns, 1, transposed(v));
-    share(work, DIVIDE_UP(n, SLAB), slab_task, &(HermitianProduct){h, v, v_columns, w});
-    multiply(work, overlaps, SET, w, conjugated(v_columns));
-    copy(work, mixing, 0.5, overlaps);
-    multiply(work, w, SUBTRACT, mixing, u);
-    copy(work, block(uwu, 0, 0, count, n), 1, u), copy(work, block(uwu, 2 * count, 0, count, n), 1, u);
-    Matrix wu = block(uwu, count, 0, 2 * count, n), uw = block(uwu, 0, 0, 2 * count, n);
-    share(work, 2, update_task, &(Update){h, band, wu, uw, work.may_share});
+    Size n = h.rows, count = u.rows, slabs = DIVIDE_UP(n, SLAB);
+    Matrix stack = take_matrix(&work, 4 * count, n), factors = take_matrix(&work, count, 2 * count);
+    Matrix mixing = block(factors, 0, count, count, count), mixed = take_matrix(&work, count, count);
+    Matrix overlaps = take_matrix(&work, slabs * count, count), total = block(overlaps, 0, 0, count, count);
+    Panel panel = {h, band, u, stack, mixing, overlaps, work.may_share};
+    share(work, slabs + 1, slab_task, &panel);
+    for (Size i = count; i < overlaps.rows; i++)
+        add_to(count, at(total, i % count, 0), (Complex){1, 0}, at(overlaps, i, 0));
+    multiply(work, mixed, SET, mixing, total), copy(work, mixed, -0.5, mixed);
+    multiply(work, block(factors, 0, 0, count, count), SET, mixed, adjoint(mixing));
+    multiply(work, block(stack, count, 0, count, n), SET, factors, block(stack, 2 * count, 0, 2 * count, n));
+    share(work, 2, update_task, &panel);
 }
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
@@ -118,9 +121,7 @@ static void reflect_block(Matrix band, Size start, Row u) {
 typedef struct {
     const Reduction *r;
     Matrix band;
-    struct {
-        _Alignas(64) _Atomic Size steps;
-    } *done; /* By the task before each one. */
+    Counter *done; /* Steps, by the task before each one. */
 } Chase;
 
 /* A sweep may do a level once the sweep before it has done the next. So sweeps follow each other down the
@@ -128,8 +129,8 @@ typedef struct {
 static void chase_task(Work work, void *job, Size index) {
     Chase c = *(Chase *)job;
     Size n = c.r->n, first = index * SWEEPS;
-    for (Size step = 0; step < DIVIDE_UP(n - first, BAND) + SWEEPS; c.done[index + 1].steps = ++step) {
-        await(&c.done[index].steps, step + 1 + SWEEPS);
+    for (Size step = 0; step < DIVIDE_UP(n - first, BAND) + SWEEPS; c.done[index + 1].value = ++step) {
+        await(&c.done[index].value, step + 1 + SWEEPS);
         for (Size sweep = first, level = step; sweep < first + SWEEPS && level >= 0; sweep++, level--) {
             Size start = sweep + 1 + level * BAND;
             if (start >= n) continue;
@@ -140,7 +141,7 @@ static void chase_task(Work work, void *job, Size index) {
                 clear_bulge(c.band, start, start + BAND, at(bulge_chain(c.r, level + 1), sweep, sweep));
         }
     }
-    c.done[index + 1].steps = 2 * n;
+    c.done[index + 1].value = 2 * n;
 }
 
 static void reduce_in_two_stages(Work *kept, Reduction *r) {
@@ -162,7 +163,7 @@ static void reduce_in_two_stages(Work *kept, Reduction *r) {
 
     Size task_count = DIVIDE_UP(n - 1, SWEEPS);
     Chase chase = {r, band, (void *)take_doubles(&work, 8 * (task_count + 1))};
-    for (Size i = 0; i <= task_count; i++) chase.done[i].steps = i ? 0 : 2 * n;
+    for (Size i = 0; i <= task_count; i++) chase.done[i].value = i ? 0 : 2 * n;
     share(work, task_count, chase_task, &chase);
     for (Size j = 0; j < n; j++) r->t.diagonal[j] = *at(band, j, j).re;
     for (Size j = 1; j < n; j++) set(r->phases, j, get(at(band, j - 1, j), 0));

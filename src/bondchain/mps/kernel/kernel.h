@@ -15,6 +15,9 @@ typedef struct {
     double *next, *end;
     bool may_share; /* Other cores may help. A task starts with this unset. */
 } Work;
+typedef struct {
+    _Alignas(64) _Atomic Size value; /* On a cache line of its own. */
+} Counter;
 typedef void Task(Work work, void *job, Size index);
 typedef struct {
     double cpu_s;  /* Useful work only, its helpers' included. */

@@ -151,13 +151,13 @@ static void reflect_strip(Pack *strip, Matrix chain, Size length) {
 typedef struct {
     const Reduction *reduction;
     const Real *rows; /* The real eigenvectors, `down` apart. */
-    Size down;
-    Matrix columns;
-} Strips;
+    Size down, width; /* The second is that of a task that applies blocks. */
+    Matrix columns, mixings;
+} WayBack;
 
 /* Turn STRIP_COLUMNS real eigenvectors into strips, one in each lane, and apply what goes by chains. */
 static void strip_task(Work work, void *job, Size index) {
-    Strips s = *(Strips *)job;
+    WayBack s = *(WayBack *)job;
     const Reduction *r = s.reduction;
     Size n = r->n, left = index * STRIP_COLUMNS;
     Size count = DIVIDE_UP(MIN(STRIP_COLUMNS, s.columns.columns - left), WIDTH);
@@ -180,12 +180,6 @@ static void strip_task(Work work, void *job, Size index) {
             store_until(at(s.columns, i, 0), left + v * WIDTH, s.columns.columns, strips[v * n + i]);
 }
 
-typedef struct {
-    const Reduction *reduction;
-    Matrix mutual, columns;
-    Size width; /* Of a task. */
-} Blocks;
-
 /* How many reflectors are applied together. */
 INLINE Size block_size(const Reduction *r) { return r->n < 1000 ? 32 : r->n < 1600 ? 64 : 8 * LANES; }
 
@@ -194,51 +188,35 @@ INLINE Matrix block_of(const Reduction *r, Size j) {
     return block(r->reflectors, j, j + r->band, MIN(block_size(r), rest), rest);
 }
 
-/* The overlaps among one block's reflectors. */
-static void mutual_task(Work work, void *job, Size index) {
-    Blocks b = *(Blocks *)job;
-    Size top = index * b.mutual.columns;
+static void mixing_task(Work work, void *job, Size index) {
+    WayBack b = *(WayBack *)job;
+    Size top = index * b.mixings.columns;
     Matrix u = block_of(b.reduction, top);
     for (Size j = 0; j < u.rows; j++) clear(j, at(u, j, 0));
-    multiply(work, block(b.mutual, top, 0, u.rows, u.rows), UPPER, conjugated(u), transposed(u));
-}
-
-/* Each reflector meets the vectors as the later ones have left them. Correct the overlaps for that. */
-static void correct_overlaps(Matrix overlaps, Matrix mutual) {
-    for (Size c = 0; c < overlaps.columns; c += 4 * WIDTH)
-        for (Size j = overlaps.rows - 2; j >= 0; j--) {
-            Pack sums[4];
-            unrolled (int v = 0; v < 4; v++) sums[v] = load(at(overlaps, j, c), v * WIDTH);
-            for (Size later = overlaps.rows - 1; later > j; later--) {
-                Pack factor = spread(get(at(mutual, j, 0), later));
-                unrolled (int v = 0; v < 4; v++)
-                    sums[v] = minus(sums[v], factor, load(at(overlaps, later, c), v * WIDTH));
-            }
-            unrolled (int v = 0; v < 4; v++) store(at(overlaps, j, c), v * WIDTH, sums[v]);
-        }
+    find_mixing(work, block(b.mixings, top, 0, u.rows, u.rows), u);
 }
 
 /* Apply all reflectors to some columns, last first, a block at a time. */
 static void blocks_task(Work work, void *job, Size index) {
-    Blocks b = *(Blocks *)job;
-    Size left = index * b.width, width = MIN(b.width, b.columns.columns - left);
-    Size size = b.mutual.columns;
-    Matrix room = take_matrix(&work, size, BLOCK_COLUMNS);
-    for (Size top = (b.mutual.rows - 1) / size * size; top >= 0; top -= size) {
+    WayBack b = *(WayBack *)job;
+    Size left = index * b.width, width = MIN(b.width, b.columns.columns - left), size = b.mixings.columns;
+    Matrix room = take_matrix(&work, 2 * size, BLOCK_COLUMNS);
+    for (Size top = (b.mixings.rows - 1) / size * size; top >= 0; top -= size) {
         Matrix u = block_of(b.reduction, top), overlaps = block(room, 0, 0, u.rows, width);
         Matrix z = block(b.columns, top + b.reduction->band, left, u.columns, width);
-        clear(u.rows * room.down, room.first); /* SET would round a narrow task's last block differently. */
+        Matrix mixed = block(room, size, 0, u.rows, width);
+        clear(room.rows * room.down, room.first); /* SET would round a narrow task's block differently. */
         multiply(work, overlaps, ADD, conjugated(u), z);
-        correct_overlaps(overlaps, block(b.mutual, top, 0, u.rows, u.rows));
-        multiply(work, z, SUBTRACT, transposed(u), overlaps);
+        multiply(work, mixed, ADD, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
+        multiply(work, z, SUBTRACT, transposed(u), mixed);
     }
 }
 
 static void transform_back(Work work, const Reduction *r, const Real *rows, Size down, Matrix columns) {
-    share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &(Strips){r, rows, down, columns});
+    WayBack way = {r, rows, down, piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS), columns};
+    share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
     if (r->n < BLOCKS_FROM) return;
-    Size width = piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS);
-    Blocks blocks = {r, take_matrix(&work, r->n - r->band, block_size(r)), columns, width};
-    share(work, DIVIDE_UP(blocks.mutual.rows, block_size(r)), mutual_task, &blocks);
-    share(work, DIVIDE_UP(columns.columns, width), blocks_task, &blocks);
+    way.mixings = take_matrix(&work, r->n - r->band, block_size(r));
+    share(work, DIVIDE_UP(way.mixings.rows, block_size(r)), mixing_task, &way);
+    share(work, DIVIDE_UP(columns.columns, way.width), blocks_task, &way);
 }
