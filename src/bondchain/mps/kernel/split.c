@@ -4,6 +4,7 @@
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 30
+#define LIKELY 32 /* Pivots whose rows are prepared together. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 
 /* The factorisation of one matrix. It takes two steps, as all of a gate's matrices are truncated together. */
@@ -35,10 +36,10 @@ static void weigh_columns(double *weights, Matrix m, const double *row_weights) 
 
 /* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
  * only by rounding at about its own scale. Single precision needs that, or it would lose all below 1e-7. */
-static Size *heaviest_first(Work *work, const double *weights, Size n) {
+static Size *heaviest_first(Work *work, const double *weights, Size n, Size wanted) {
     Size *order = (Size *)take_doubles(work, n);
     for (Size i = 0; i < n; i++) { /* Sorting by insertion is nothing beside a gate's n³ steps. */
-        Size place = i;
+        Size place = MIN(i, wanted);
         for (; place > 0 && weights[order[place - 1]] < weights[i]; place--) order[place] = order[place - 1];
         order[place] = i;
     }
@@ -49,7 +50,7 @@ static void sort_columns(Work *work, Split *s) {
     Size n = s->matrix.columns;
     double *weights = take_doubles(work, n);
     weigh_columns(weights, s->matrix, s->row_weights);
-    s->origins = heaviest_first(work, weights, n);
+    s->origins = heaviest_first(work, weights, n, n);
     Row before = take_row(work, n);
     for (Size i = 0; i < s->matrix.rows; i++) {
         Row row = at(s->matrix, i, 0);
@@ -109,24 +110,40 @@ static bool vectors_of_wide(Work work, const Split *s) {
     return true;
 }
 
+static void gram_row(Row row, Matrix gram, Size i) {
+    for (Size j = 0; j < i; j++) set(row, j, bar(get(at(gram, j, i), 0)));
+    scale_into(gram.rows - i, from(row, i), 1, at(gram, i, i));
+}
+
 /* Cholesky's method with pivots: fill the first rows of `factor` until factor† factor lacks at most `slack`
- * of the Gram matrix's trace, and set `slack` to what it lacks. Returns how many rows that took, or 0. */
+ * of the Gram matrix's trace, and set `slack` to what it lacks. Returns how many rows that took, or 0.
+ * Once the factor is long, one shared product takes its `known` rows out of those of the likeliest pivots.
+ * These then serve until none is nearly as good as the best. */
 static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *slack) {
-    Size n = gram.rows;
+    Size n = gram.rows, known = 0, *likely = NULL;
     double *lacking = take_doubles(&work, n);
+    Matrix ready = take_matrix(&work, LIKELY, n), parts = take_matrix(&work, LIKELY, factor.rows);
     for (Size j = 0; j < n; j++) lacking[j] = *at(gram, j, j).re;
     for (Size rank = 0; rank < factor.rows; rank++) {
-        Row row = at(factor, rank, 0);
-        Size pivot = 0;
+        Size pivot = 0, best = 0;
         double trace = 0;
-        for (Size j = 0; j < n; j++) {
-            trace += lacking[j];
-            if (lacking[j] > lacking[pivot]) pivot = j;
-        }
+        for (Size j = 0; j < n; j++) trace += lacking[j], pivot = lacking[j] > lacking[pivot] ? j : pivot;
         if (trace <= *slack) return *slack = MAX(trace, 1e-300), rank;
-        for (Size j = 0; j < pivot; j++) set(row, j, bar(get(at(gram, j, pivot), 0)));
-        scale_into(n - pivot, from(row, pivot), 1, at(gram, pivot, pivot));
-        for (Size i = 0; i < rank; i++)
+        for (Size c = 0; known && c < LIKELY; c++)
+            if (lacking[likely[c]] > lacking[likely[best]]) best = c;
+        if (known ? 4 * lacking[likely[best]] < lacking[pivot] : rank == 2 * LIKELY) {
+            Work rest = work;
+            known = rank, best = 0, likely = heaviest_first(&rest, lacking, n, LIKELY);
+            for (Size c = 0; c < LIKELY; c++) {
+                gram_row(at(ready, c, 0), gram, likely[c]);
+                for (Size i = 0; i < rank; i++) set(at(parts, c, i), 0, bar(get(at(factor, i, 0), likely[c])));
+            }
+            multiply(rest, ready, SUBTRACT, block(parts, 0, 0, LIKELY, rank), block(factor, 0, 0, rank, n));
+        }
+        Row row = at(factor, rank, 0);
+        if (known) pivot = likely[best], scale_into(n, row, 1, at(ready, best, 0));
+        if (!known) gram_row(row, gram, pivot);
+        for (Size i = known; i < rank; i++)
             add_to(n, row, scaled(bar(get(at(factor, i, 0), pivot)), -1), at(factor, i, 0));
         scale_into(n, row, 1 / sqrt(lacking[pivot]), row);
         for (Size j = 0; j < n; j++) lacking[j] -= row.re[j] * row.re[j] + row.im[j] * row.im[j];
@@ -136,7 +153,7 @@ static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *sl
 
 static Matrix weighted_copy(Work *work, const Split *s) {
     Matrix weighted = take_matrix(work, s->matrix.rows, s->matrix.columns);
-    const Size *order = IS_SINGLE ? heaviest_first(work, s->row_weights, weighted.rows) : NULL;
+    Size *order = IS_SINGLE ? heaviest_first(work, s->row_weights, weighted.rows, weighted.rows) : NULL;
     for (Size to = 0; to < weighted.rows; to++) {
         Size i = order ? order[to] : to;
         scale_into(weighted.columns, at(weighted, to, 0), sqrt(s->row_weights[i]), at(s->matrix, i, 0));
