@@ -180,19 +180,17 @@ static void turn(double *to, Size to_down, const double *source, Size down, Size
         }
 }
 
-static bool find_batch(Work work, Batches *b, Size start, Size stop) {
-    const Tridiagonal *t = b->t;
-    const double *values = b->values;
-    Matrix rows = b->rows;
+static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *noise,
+                       Matrix rows, Size start, Size stop) {
     Filter filter = make_filter(&work, t, values + start, stop - start);
     Matrix x = filter.solution;
     for (Size i = 0; i < t->n; i++)
-        for (Size c = 0; c < x.columns; c += WIDTH) VEC(at(x, i, c).re) = VEC(b->noise + start + i + c);
+        for (Size c = 0; c < x.columns; c += WIDTH) VEC(at(x, i, c).re) = VEC(noise + start + i + c);
     apply_filter(filter, t);
     for (int round = 0; round < ROUNDS; round++) {
         apply_filter(filter, t);
         turn(at(rows, start, 0).re, rows.down, x.first.re, x.down, t->n, stop - start);
-        bool is_done = orthonormalise(work, b, start, stop);
+        bool is_done = orthonormalise(work, rows, values, t->close, start, stop);
         for (Size j = start; j < stop && is_done; j++)
             is_done = is_eigenvector(t, values[j], at(rows, j, 0).re, RESIDUAL_LIMIT * (1 << round));
         if (is_done) return true;
@@ -215,5 +213,7 @@ bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Si
         state = state * 6364136223846793005u + 1442695040888963407u;
         noise[i] = (int32_t)(state >> 32) * 0x1p-31;
     }
-    return in_batches(work, (Batches){real_rows, batch, find_batch, values, t, noise});
+    for (Size start = 0; start < count; start += batch)
+        if (!find_batch(work, t, values, noise, real_rows, start, MIN(start + batch, count))) return false;
+    return true;
 }

@@ -288,7 +288,7 @@ static Route run_route(Gate *g, Route route) {
     if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE)
         doubles += 2 * (g->left.entry_count + g->right.entry_count);
     Work work;
-    Size task_doubles = MAX(192 * side + 65536, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
+    Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
     g->out.route = route, route = try_route(work, g);
     end_work();

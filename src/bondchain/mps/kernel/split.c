@@ -104,7 +104,8 @@ static bool vectors_of_wide(Work work, const Split *s) {
     if (!vectors_by_gram(work, s, other)) return false;
     Matrix rows = take_matrix(&work, kept, s->wide.columns);
     multiply(work, rows, SET, transposed(other), s->wide);
-    if (!in_batches(work, (Batches){rows, 32, orthonormalise})) return false;
+    for (Size start = 0; start < kept; start += 32)
+        if (!orthonormalise(work, rows, NULL, 0, start, MIN(start + 32, kept))) return false;
     copy(work, s->vectors, 1, transposed(rows));
     return true;
 }
