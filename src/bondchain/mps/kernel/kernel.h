@@ -2,7 +2,6 @@
  * which includes the arithmetic in double precision; and single.c, which includes it in single. */
 #pragma once
 
-#include <stdatomic.h>
 #include <stdlib.h>
 
 #include "vector.h"

@@ -2,8 +2,6 @@
 
 #define TWO_STAGES_FROM 1100 /* From here on, a pass over the matrix for each column waits for memory. */
 #define BLOCKS_FROM 350      /* From here on, a strip of vectors overflows the first-level cache. */
-#define GROUPS 8             /* At most so many cores share one stage, */
-#define SHARED_ROWS (24 * LANES) /* while more than so many rows are left. */
 #define BLOCK_COLUMNS 128
 #define STRIP_COLUMNS 32
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
@@ -70,79 +68,40 @@ static void fill_tiles(Tile *tiles, Size count, Matrix h) {
     }
 }
 
-/* A pass lasts microseconds, too short for tasks. So the panels are dealt into groups, and helpers stay for
- * all passes, each with the same groups in its own cache. The owner does any group that nobody has taken. */
-typedef struct {
-    Reduction *r;
-    Tile *tiles;
-    Size count, groups;
-    Matrix parts; /* What each group adds to y. */
-    Row v, w;
-    Counter begun, helpers, taken[GROUPS], done[GROUPS]; /* All but `helpers` count passes. */
-} Passes;
-
-/* Pass j, over every `stride`-th panel. It goes to and fro, for the cache. */
-INLINE void sweep_group(const Passes *p, Size j, Size group, Size stride, Row y) {
-    Size first = ROUND_UP((j + 1) / LANES - group, stride) + group;
-    Size steps = DIVIDE_UP(p->count - first, stride);
-    for (Size i = j / LANES * LANES; i < p->count * LANES; i += WIDTH) store(y, i, (Pack){0});
-    for (Size step = 0; step < steps; step++) {
-        Size t = first + stride * (j % 2 ? step : steps - 1 - step), i = t * LANES;
-        Row u = at(p->r->reflectors, j, i), v = from(p->v, i), w = from(p->w, i);
-        sweep_panel(panel_of(p->tiles, p->count, t), p->count - t, v, w, u, from(y, i));
-    }
-}
-
-static void sweep_share(Passes *p, Size j, Size hand, Size hands) {
-    for (Size g = hand * p->groups / hands; g < (hand + 1) * p->groups / hands; g++)
-        if (atomic_compare_exchange_strong(&p->taken[g].value, &(Size){j}, j + 1))
-            sweep_group(p, j, g, p->groups, at(p->parts, g, 0)), p->done[g].value = j + 1;
-}
-
 /* LAPACK reads the matrix once to update it and once more to multiply by the next reflector. Here each update
  * waits for the next reflector, which needs only one column of it, and both are done in one pass. */
-static void passes_task(Work work, void *job, Size is_helper) {
-    Passes *p = job;
-    Reduction *r = p->r;
-    Size n = r->n, padded = p->count * LANES, shared_passes = p->groups > 1 ? n - SHARED_ROWS : 0;
-    for (Size hand = is_helper ? ++p->helpers.value : 0, j; hand && (j = p->begun.value) < shared_passes;)
-        await(&p->begun.value, j + 1), sweep_share(p, j, hand, 1 + p->helpers.value);
-    Row y = take_row(&work, padded);
-    for (Size j = 0; !is_helper; j++) {
-        Size corner = j / LANES * LANES, rest = padded - corner;
-        Tile *panel = panel_of(p->tiles, p->count, j / LANES);
-        Row u = at(r->reflectors, j, 0), v = p->v, w = p->w;
+static void reduce_in_one_stage(Work work, Reduction *r) {
+    Size n = r->n, padded = ROUND_UP(n, LANES), count = padded / LANES;
+    Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
+    Row v = take_row(&work, padded), w = take_row(&work, padded), y = take_row(&work, padded);
+    fill_tiles(tiles, count, r->reflectors);
+    clear(padded, v), clear(padded, w);
+
+    for (Size j = 0;; j++) {
+        Size corner = j / LANES * LANES;
+        Tile *panel = panel_of(tiles, count, j / LANES);
+        Row u = at(r->reflectors, j, 0);
         Pack vj = spread(get(v, j)), wj = spread(get(w, j));
         for (Size i = corner; i < padded; i += WIDTH) {
             Pack h = load(column_of(panel + (i - corner) / LANES, j - corner), i % LANES);
-            store(u, i, minus_bar(minus_bar(h, wj, load(v, i)), vj, load(w, i))), store(y, i, (Pack){0});
+            store(u, i, minus_bar(minus_bar(h, wj, load(v, i)), vj, load(w, i)));
+            store(y, i, (Pack){0});
         }
         r->t.diagonal[j] = u.re[j];
         if (j == n - 1) return;
         for (Size i = corner; i <= j; i++) set(u, i, (Complex){0, 0});
         set(r->phases, j + 1, make_reflector(n - j - 1, from(u, j + 1)));
 
-        if (j < shared_passes)
-            p->begun.value = j + 1, sweep_share(p, j, 0, 1 + p->helpers.value), sweep_share(p, j, 0, 1);
-        else
-            sweep_group(p, j, 0, 1, y);
-        for (Size g = 0; j < shared_passes && g < p->groups; g++)
-            await(&p->done[g].value, j + 1),
-                add_to(rest, from(y, corner), (Complex){1, 0}, at(p->parts, g, corner));
-        Real half = dot(rest, from(u, corner), from(y, corner)).re / 2;
-        add_to(rest, from(y, corner), (Complex){-half, 0}, from(u, corner));
-        p->v = u, p->w = y, y = w;
+        Size first = (j + 1) / LANES;
+        for (Size step = first; step < count; step++) {
+            Size t = j % 2 ? step : first + count - 1 - step, i = t * LANES; /* To and fro, for the cache. */
+            sweep_panel(panel_of(tiles, count, t), count - t, from(v, i), from(w, i), from(u, i), from(y, i));
+        }
+        Real half = dot(padded - corner, from(u, corner), from(y, corner)).re / 2;
+        add_to(padded - corner, from(y, corner), (Complex){-half, 0}, from(u, corner));
+        Row spare = w;
+        v = u, w = y, y = spare;
     }
-}
-
-static void reduce_in_one_stage(Work work, Reduction *r) {
-    Size padded = ROUND_UP(r->n, LANES), count = padded / LANES;
-    Size groups = r->n < 2 * SHARED_ROWS ? 1 : MIN(r->n / 120, GROUPS);
-    Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
-    Passes p = {r, tiles, count, groups, take_matrix(&work, groups, padded)};
-    fill_tiles(tiles, count, r->reflectors);
-    clear(padded, p.v = take_row(&work, padded)), clear(padded, p.w = take_row(&work, padded));
-    share(work, groups, passes_task, &p);
 }
 
 /* Row j of `h` holds column j of H, from the diagonal on. It is overwritten. */
