@@ -136,9 +136,10 @@ static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *sl
             known = rank, best = 0, likely = heaviest_first(&rest, lacking, n, LIKELY);
             for (Size c = 0; c < LIKELY; c++) {
                 gram_row(at(ready, c, 0), gram, likely[c]);
-                for (Size i = 0; i < rank; i++) set(at(parts, c, i), 0, bar(get(at(factor, i, 0), likely[c])));
+                for (Size i = 0; i < rank; i++) set(at(parts, c, i), 0, get(at(factor, i, 0), likely[c]));
             }
-            multiply(rest, ready, SUBTRACT, block(parts, 0, 0, LIKELY, rank), block(factor, 0, 0, rank, n));
+            multiply(rest, ready, SUBTRACT, conjugated(block(parts, 0, 0, LIKELY, rank)),
+                     block(factor, 0, 0, rank, n));
         }
         Row row = at(factor, rank, 0);
         if (known) pivot = likely[best], scale_into(n, row, 1, at(ready, best, 0));
