@@ -59,7 +59,7 @@ hyperthreads rather than memory, but a guest cannot see how its cores are placed
 All that follows ran on 8 cores of that shared Zen 5, at a load of 10 to 170, where the same gate on one thread took from 3.1 to 5.7 s.
 **We have no figure for these changes from a quiet machine**, and claim no new gain of 8 threads over one.
 
-**Where the time went**, in ms, for that gate before the changes, from clocks between its stages. One gate on one thread, and the middle of three runs on 8:
+**Where the time went**, in ms, for that gate before the changes, from clocks between its stages. One gate on one thread, and the quickest of three runs on 8:
 
 | Stage | 1 thread | 8 threads | CPU on 8 |
 |---|---|---|---|
