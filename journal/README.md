@@ -64,5 +64,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 | [api-on-starlette.md](api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](hostile-clients.md) | What one client can take from the others |
+| [crowds.md](crowds.md) | A crowd of impatient clients at a busy leader |
 | [dashboard.md](dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](slurm.md) | Living in jobs that end |

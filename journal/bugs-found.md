@@ -65,10 +65,4 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | The store had no quorum for minutes, with every machine up. A member was still a learner when one of the two voters was killed. The voters wait for a learner to stop before they restart, and a learner stops when it has no leader. But it calls no elections, so it went on naming the dead one. Only the limit of five minutes on catching up would have ended that. A learner that lingers now asks the other guards. Release 0.1 has the same code | Campaign seed 21100: a store member paused for 40 s, and then the leader's machine killed | `test_etcd_member.py`, "makes way for them" |
 | A machine asked three times in a row for a circuit from the one holder that it could not reach, and the run was restarted for it. The leader offers another source each second, and that fell into step with the time-out. A source that failed is now shunned until another has had its turn | Reading the restarts of campaign seed 21001, in a long cut; the cause is inferred from the logs. It broke no promise | `test_keeper.py`, "not asked again before another" |
 | A submission whose uploaded files were gone filled a machine's orders with wants that could not be met. Another run's files were never asked for, and it was restarted. Half of an order's room now goes round all wants | Simulator seed 7100472, which has room for four wants in an order | `tests/protocol/test_dispatch.py` |
-
-**Open: the campaign's "failover with thousands of kept files" fails on a crowded host.** It passed in seeds 21102, 21200 and 21201.
-In 21301, 21401 and 21410 the wait for copies ran out, because the status of 10, 337 and 408 runs never came. Their files were on two
-disks afterwards, but for six runs that their owners had cancelled or deleted. Twenty callers connect afresh and allow 0.6 s for the TLS
-handshake and 1 s for the answer. In the last two seeds some 2,000 handshakes timed out, each was tried again, and other clients' status
-calls took about 0.3 s, against 0.1 s on a cluster beside them. Three or four clusters shared eight cores. Whether the leader is too slow
-at handshakes, or spends too much on kept runs, or merely lacked a core, has not been measured.
+| A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_crowds.py`, and that fault, unchanged |

@@ -40,6 +40,7 @@ def test_without_a_quorum_only_stale_reads_answer(cluster: EtcdCluster) -> None:
             with pytest.raises(StoreError):
                 call()
         assert store.read("", stale=True) == {"key": b"value"}
+        assert store.read_keys(["key", "none"]) == {"key": b"value"}
         store.resign()  # etcd never hears of this.
         cluster.start("c1", "c2")
         assert eventually(lambda: store.lead("c0")) > term

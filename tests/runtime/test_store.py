@@ -48,6 +48,7 @@ def test_commits_set_and_delete_and_reads_go_by_prefix(connect: Opener) -> None:
     assert store.read("").keys() == {"run/1", "run/2", "run/é", "run0"}
     assert store.read("none") == {}
     eventually(lambda: store.read("run0", stale=True) == {"run0": b"\x00\xff"})
+    eventually(lambda: store.read_keys(["run/1", "run/", "x", "run/2"]) == {"run/1": b"", "run/2": b"2"})
 
 
 def test_one_of_many_contenders_leads_even_under_the_same_name(connect: Opener) -> None:

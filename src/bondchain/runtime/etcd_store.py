@@ -19,7 +19,7 @@ import time
 import zlib
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
 from contextlib import suppress
 from typing import Any
 
@@ -128,6 +128,17 @@ class EtcdStore:
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
         return self._read_range(_span(prefix, _end_of(prefix)) | {"limit": limit}, stale)
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        def parse(raw: bytes) -> dict[str, bytes]:
+            entries = _entries(msgspec.json.decode(raw))
+            return _unpack(_Range([entry for entry in entries if entry.mod_revision]))
+
+        ranges = [{"request_range": {"key": _DATA + key.encode(), "serializable": True}} for key in keys]
+        found: dict[str, bytes] = self._client.call(
+            "kv/txn", {"success": ranges}, needs_quorum=False, slow_after_s=1.5, timeout_s=15, parse=parse
+        )
+        return found
 
     def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""

@@ -10,7 +10,7 @@ import os
 import sqlite3
 import threading
 import time
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Collection, Iterator, Mapping, Set
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal
@@ -93,6 +93,10 @@ class SqliteStore:
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
         with self._transaction("DEFERRED") as db:
             return _select(db, prefix, limit)
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        with self._transaction("DEFERRED") as db:
+            return {key: value for key in keys if (value := _select(db, key, 1).get(key)) is not None}
 
     def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         """It does not know which keys have changed, only whether any has."""

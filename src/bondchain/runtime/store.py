@@ -1,7 +1,7 @@
 """The store: a small map that only the leader may change. Only coordinators talk to it."""
 
 import zlib
-from collections.abc import Mapping, Set
+from collections.abc import Collection, Mapping, Set
 from typing import Protocol
 
 from bondchain.runtime.config import Config
@@ -38,6 +38,9 @@ class Store(Protocol):
 
         A stale read needs no quorum.
         """
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        """Those of these keys that exist, in one stale read."""
 
     def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         """For a caller that has `keys` as they were at revision `since`: a later revision, and the changes.

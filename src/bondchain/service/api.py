@@ -16,11 +16,12 @@ from starlette.routing import Route
 from bondchain.mps.result import Result
 from bondchain.protocol.commands import NotLeader, Refused
 from bondchain.protocol.ledger import UNFINISHED, Shard
-from bondchain.protocol.status import MachineStatus, Status
+from bondchain.protocol.status import MachineStatus, Status, with_last_frame
 from bondchain.protocol.timeline import Frame
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.store import StoreError
 from bondchain.service import dashboard, schemas
+from bondchain.service.crowds import Batches
 from bondchain.service.desk import Desk
 from bondchain.service.intake import FORM, Intake
 from bondchain.service.peers import Peers
@@ -76,6 +77,8 @@ def make_app(process: CoordinatorProcess, peers: Peers) -> Starlette:
 
 
 def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
+    statuses, last_frames = Batches(desk.statuses), Batches(desk.last_frames)
+
     @api.endpoint("POST", "/runs", Refused, Busy, DiskTrouble, form=FORM)
     async def submit(caller: Caller, request: Request) -> schemas.Receipt:
         """Queue a circuit: OpenQASM 2 or 3, QPY or a compiled program. The answer comes once it is durable.
@@ -98,7 +101,12 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         if wait_s and not stale:
             desk.check_access(caller, run)
             await phases.outlast(run, UNFINISHED, wait_s)
-        return await run_in_threadpool(desk.status, caller, run, stale)
+        if stale:  # It may have to wait for the store, and must hold up nobody else.
+            found = await run_in_threadpool(desk.status, caller, run, stale)
+        else:
+            found = await statuses.get((caller, run))
+        has_left_its_nodes = found.attempt and not found.nodes
+        return with_last_frame(found, await last_frames.get(run)) if has_left_its_nodes else found
 
     @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
     def change(caller: Caller, run: RunId, body: schemas.Change) -> None:

@@ -21,6 +21,8 @@ import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 from uvicorn.server import ServerState
 
+from bondchain.service.crowds import Arrivals, has_hung_up
+
 TLS_BUFFER_BYTES = (
     2**15
 )  # For each connection. asyncio would take eight times as much, even for a silent one.
@@ -29,13 +31,16 @@ MOST_TOKEN_HOLDERS = 2048
 STRANGER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
 TOKEN_HOLDER_PATIENCE_S = 60  # The same, and for each step of a long upload or download.
 UPLOAD_STEP_BYTES = 2**16  # So the slowest upload that is waited for sends 1 KiB a second.
+# The event loop needs so many rounds to answer a newcomer's hello. If more newcomers were let in meanwhile,
+# each of those rounds would take as long as a whole handshake, for them and for everybody else.
+ROUNDS_TO_GREET = 4
 
 
 class Pool:
     """A bounded set of connections, grouped by who holds them."""
 
     def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
+        self.capacity = capacity
         self._by_holder: dict[str, dict[Connection, None]] = {}  # Each holder's, oldest first.
         self._holder_of: dict[Connection, str] = {}
 
@@ -44,7 +49,7 @@ class Pool:
 
     def add(self, connection: "Connection", holder: str) -> None:
         self.discard(connection)
-        if len(self._holder_of) >= self._capacity:
+        if len(self._holder_of) >= self.capacity:
             largest = max(self._by_holder.values(), key=len)
             oldest = next(iter(largest))
             self.discard(oldest)
@@ -71,19 +76,20 @@ class Listener:
         self.token_holders = Pool(min(MOST_TOKEN_HOLDERS, most_files // 4))
 
     async def serve(self, listening: socket.socket) -> None:
-        listening.setblocking(False)
+        arrivals = Arrivals(listening, self.strangers.capacity)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._drop_slow_clients())
             while True:
-                try:
-                    link, address = await asyncio.get_running_loop().sock_accept(listening)
-                except OSError:  # The client has gone already, or the process is out of files for now.
-                    await asyncio.sleep(0.01)
+                link, address = await arrivals.next()
+                if self.settings.ssl and has_hung_up(link):  # It could never finish a handshake.
+                    link.close()
+                    await asyncio.sleep(0)
                     continue
                 connection = Connection(self, link)
-                self.strangers.add(connection, address[0])
+                self.strangers.add(connection, address)
                 tasks.create_task(connection.begin())
-                await asyncio.sleep(0)  # In a flood, those who were accepted must get their turn too.
+                for _ in range(ROUNDS_TO_GREET):
+                    await asyncio.sleep(0)
 
     async def _drop_slow_clients(self) -> None:
         """It counts its own rounds rather than reading a clock, so a pause of ours is blamed on nobody."""

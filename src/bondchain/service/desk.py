@@ -3,7 +3,7 @@
 import io
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -20,7 +20,7 @@ from bondchain.protocol.climbing import ladder_result
 from bondchain.protocol.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.files import Want, run_of, size_of
-from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, SavedRung, Shard
+from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, SavedRung, Shard, timeline_key
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.status import (
     MachineStatus,
@@ -29,9 +29,8 @@ from bondchain.protocol.status import (
     on_one_file_system,
     run_status,
     with_duties,
-    with_last_frame,
 )
-from bondchain.protocol.timeline import Frame
+from bondchain.protocol.timeline import Frame, decode_frames
 from bondchain.runtime import records
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.store import StoreError
@@ -59,13 +58,27 @@ class Desk:
             run, saved = self._record(caller, run_id, stale)
             with self._process.view():
                 status = run_status(run, saved, roster, None, stale=self.explain(why))
-        if run.attempt and not run.plan:
-            with suppress(StoreError):
-                status = with_last_frame(status, records.frames(self._read_stale, run_id))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         others = [process for each in self._peers.all() for process in each.processes]
         return replace(status, processes=(*others, *status.processes))
+
+    def statuses(self, asked: Collection[tuple[Caller, str]]) -> dict[tuple[Caller, str], Status | Exception]:
+        """The leader's word, or its refusal, for each caller and run. It waits for nothing but the lock."""
+        found: dict[tuple[Caller, str], Status | Exception] = {}
+        for question in asked:
+            try:
+                found[question] = self.status(*question)
+            except Exception as error:
+                found[question] = error
+        return found
+
+    def last_frames(self, run_ids: Collection[str]) -> dict[str, list[Frame]]:
+        """The last frame that each of these runs has saved, if it has one and the store answers."""
+        found: dict[str, bytes] = {}
+        with suppress(StoreError):
+            found = self._process.store.read_keys([timeline_key(name) for name in run_ids])
+        return {name: decode_frames(found.get(timeline_key(name)))[-1:] for name in run_ids}
 
     def check_access(self, caller: Caller, run_id: str) -> None:
         """It never blocks."""

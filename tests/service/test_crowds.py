@@ -1,0 +1,90 @@
+"""A coordinator that is asked faster than it can answer still answers some in time."""
+
+import asyncio
+import socket
+import ssl
+import threading
+from contextlib import ExitStack, suppress
+
+import pytest
+import uvicorn
+from starlette.responses import Response
+
+from bondchain.runtime.keys import load_tls
+from bondchain.service import crowds
+from bondchain.service.connections import Listener
+from tests.faults.cluster import Cluster, loopback_hosts
+
+
+def hello() -> bytes:
+    """What a client sends first."""
+    sent = ssl.MemoryBIO()
+    with suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent, server_hostname="x").do_handshake()
+    return sent.read()
+
+
+def handshakes_in_order(tmp_path, callers: int, leavers: int) -> list[int]:
+    """All have called before the listener starts, and the last `leavers` have given up."""
+    tls = load_tls(Cluster(tmp_path, loopback_hosts(["c0", "c1", "c2"]), 1.0).config, "api")
+    settings = uvicorn.Config(Response(), ssl_certfile=tls.certificate, ssl_keyfile=tls.key, log_config=None)
+    answered = []
+
+    async def listen_for_answer(number: int, link: socket.socket) -> None:
+        link.setblocking(False)
+        with suppress(ConnectionError):
+            if await asyncio.get_running_loop().sock_recv(link, 1):
+                answered.append(number)
+
+    async def serve_all(listening: socket.socket, links: list[socket.socket]) -> None:
+        serving = asyncio.create_task(Listener(settings).serve(listening))
+        await asyncio.gather(*(listen_for_answer(number, link) for number, link in enumerate(links)))
+        serving.cancel()
+
+    with ExitStack() as stack:
+        listening = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        address = listening.getsockname()
+        links = [stack.enter_context(socket.create_connection(address)) for _ in range(callers)]
+        for link in links:
+            link.sendall(hello())
+        for link in links[callers - leavers :]:
+            link.shutdown(socket.SHUT_WR)  # To the listener it looks closed, but we would see an answer.
+        asyncio.run(serve_all(listening, links))
+    return answered
+
+
+def test_handshakes_go_to_the_newest_who_are_still_there(tmp_path, monkeypatch):
+    monkeypatch.setattr(crowds, "OVERDUE_S", 1e9)
+    assert handshakes_in_order(tmp_path, callers=8, leavers=3) == [4, 3, 2, 1, 0]
+
+
+def test_those_who_have_waited_long_go_first(tmp_path, monkeypatch):
+    monkeypatch.setattr(crowds, "OVERDUE_S", -1.0)
+    assert handshakes_in_order(tmp_path, callers=4, leavers=0) == [0, 1, 2, 3]
+
+
+def test_those_who_ask_during_a_look_up_share_the_next_and_its_failure_ends_nothing():
+    batches, has_begun, may_end = [], threading.Event(), threading.Event()
+
+    def look_up(keys: list[str]) -> dict[str, str]:
+        batches.append(keys)
+        has_begun.set()
+        may_end.wait()
+        if "bad" in keys:
+            raise ValueError
+        return {key: key.upper() for key in keys}
+
+    async def ask() -> None:
+        shared = crowds.Batches(look_up)
+        first = asyncio.create_task(shared.get("bad"))
+        await asyncio.to_thread(has_begun.wait)
+        others = asyncio.gather(*map(shared.get, "abca"))
+        await asyncio.sleep(0)
+        may_end.set()
+        assert await others == list("ABCA")
+        with pytest.raises(ValueError):
+            await first
+        assert await shared.get("a") == "A"
+
+    asyncio.run(ask())
+    assert batches == [["bad"], ["a", "b", "c"], ["a"]]
