@@ -16,7 +16,10 @@ from tests.faults.record import Line, Record
 
 NO_ANSWER = 0  # In place of an HTTP status: the request may or may not have taken effect.
 UNSETTLED = (NO_ANSWER, 429, 503, 507)  # All of these mean: ask again.
-STATUS_FIELDS = ("state", "reason", "gates_done", "gate_count", "saved_gate_index", "unreachable", "stale")
+STATUS_FIELDS = (
+    *("state", "reason", "gates_done", "gate_count", "saved_gate_index", "unreachable", "stale"),
+    *("warnings", "unsaved_s"),
+)
 
 
 class Caller:
@@ -40,8 +43,11 @@ class Caller:
             "request": {"every_layers": job.every_layers, "seed": crc32(key.encode())},
             "tuning": tuning,
         }
+        if job.tolerance:
+            submission["ladder"] = {"caps": [job.max_bond], "tolerance": job.tolerance}
         files = {"submission": ("submission", json.dumps(submission)), "circuit": ("circuit", job.qasm())}
-        return self._call("submit", "POST", "/runs", {"key": key, "job": job}, wait_s=20, files=files)
+        about = {"key": key, "job": job, "tuning": tuning}
+        return self._call("submit", "POST", "/runs", about, wait_s=20, files=files)
 
     def status(self, run: str, stale: bool = False) -> Line:
         return self._call(

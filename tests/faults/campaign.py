@@ -43,6 +43,8 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:
         namespaces.make_disk(cluster.disk(machine))
+    if cluster.config.racks:
+        cluster.record.add("racks", racks=RACKS)
     cluster.start(*MACHINES)
     watcher = tool("witness", *(f"{machine}={root}" for machine, root in roots.items()))
     access = ["--servers", ",".join(cluster.servers), "--token-file", folder / "keys" / "operator.token"]
@@ -51,7 +53,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
         Nemesis(cluster, network, traps, seed).campaign(fault_count, only)
         load.terminate()
         load.wait()
-        cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)
+        cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S, in_racks=bool(cluster.config.racks))
     except TimeoutError as error:
         cluster.record.add("trouble", what=str(error))
         subprocess.run(

@@ -18,7 +18,7 @@ from tests.faults import record
 from tests.faults.caller import NO_ANSWER, UNSETTLED
 from tests.faults.jobs import Job, digest_until, reference, state_digest
 from tests.faults.record import Line
-from tests.faults.witness import short_of_copies
+from tests.faults.witness import by_rack, short_of_copies
 
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
@@ -26,6 +26,8 @@ BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to
 LONG_CUT = "long cut between the leader and the nodes"  # A kind of fault that leaves the nodes alone.
 ENDED = ("done", "cancelled", "failed")
 LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
+UNSAVED_SLACK_S = 3.0  # A client cannot see a short pause, in which no work adds up.
+FIRST_CAP = 16  # Of a run with a tolerance.
 NOT_OF_THE_ANSWER = ("settings", "timing", "counts")  # Every other field of a result must be the reference's.
 KERNEL_COUNTS = ("block_gates", "single_precision_gates")  # And so must these counts.
 
@@ -35,6 +37,7 @@ ROUTES: dict[str, Callable[[Line], bool]] = {
     "in turned frames": lambda result: result["counts"]["block_gates"] > 0 and bool(result["final_axes"]),
     "in single precision": lambda result: result["counts"]["single_precision_gates"] > 0,
     "read in stretches": lambda result: result["readout_mismatch"] > 0,
+    "up a ladder": lambda result: bool(result["rungs"]),
 }
 
 
@@ -66,6 +69,22 @@ class Trial:
     def events(self, *kinds: str) -> Iterator[tuple[str, Line]]:
         for run, history in self.histories.items():
             yield from ((run, event) for event in history if event["event"] in kinds)
+
+    def job_at(self, run: str, event: Line) -> Job:
+        """The run with one cap whose states this run must have had at that event."""
+        job, history = self.jobs[run], self.histories[run]
+        if not job.tolerance:
+            return job
+        caps = [each["max_bond"] for each in history[: history.index(event)] if each["event"] == "rung"]
+        return job._replace(max_bond=caps[-1] if caps else FIRST_CAP, tolerance=None)
+
+    def point_counts(self) -> dict[str, int]:
+        """Of the runs that have a result, and are kept to the end."""
+        return {
+            run: len((call["body"]["series"] or {"layers": [0]})["layers"])
+            for run in self.jobs.keys() - self.deleted.keys()
+            for call in self.answers["result", run]
+        }
 
     def statuses(self, run: str) -> list[Line]:
         return [call for call in self.answers["status", run] if not call["body"]["stale"]]
@@ -101,7 +120,7 @@ def saved_files_exist(trial: Trial) -> Iterator[str]:
     first_seen = {(line["machine"], line["file"]): line["time"] for line in reversed(trial.lines["shard"])}
     gone = {(line["machine"], line["file"]): line["time"] for line in reversed(trial.lines["shard gone"])}
     for run, history in trial.histories.items():
-        turns = [event for event in history if event["event"] in ("checkpoint", "retired", *ENDED)]
+        turns = [event for event in history if event["event"] in ("checkpoint", "retired", "rung", *ENDED)]
         for event, successor in pairwise(turns):
             due, needed_until = event["time"] + SEEN_WITHIN_S + trial.skew_s, successor["time"] - trial.skew_s
             excused = trial.damaged(event["time"], successor["time"])
@@ -124,7 +143,7 @@ def saved_tensors_are_the_references(trial: Trial) -> Iterator[str]:
         if line["sites"] is None and line["machine"] not in trial.damaged(line["time"], line["time"]):
             yield f"{line['file']} appeared damaged on {line['machine']}"
     for run, event in trial.events("checkpoint"):
-        right, loaded = reference(trial.jobs[run]).sites.get(event["gate_index"]), set()
+        right, loaded = reference(trial.job_at(run, event)).sites.get(event["gate_index"]), set()
         if right is None:
             yield f"{run}: no layer begins at gate {event['gate_index']}"
             continue
@@ -147,6 +166,10 @@ def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
                 saved = [*saved[-1:], event]
             elif event["event"] == "retired":
                 saved = [each for each in saved if each["gate_index"] != event["gate_index"]]
+            elif event["event"] == "rung":  # The next cap keeps a checkpoint if it has the same state there.
+                saved = [each for each in saved if each["gate_index"] == event["gate_index"]]
+                if event["gate_index"] and not saved:
+                    yield f"{run}: a rung began at gate {event['gate_index']}, which was not saved"
             elif event["event"] == "restart":
                 trial.counts["restarts"] += 1
                 if event["gate_index"] != newest:
@@ -164,12 +187,7 @@ def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
         trial.counts["losses of both copies"] += 1
         if len(trial.damaged(trial.submissions[run]["began"], event["time"])) < 2:
             yield f"{run}: {event['reason']}, though fewer than two disks were damaged"
-    point_counts = {
-        run: len((call["body"]["series"] or {"layers": [0]})["layers"])
-        for run in trial.jobs.keys() - trial.deleted.keys()
-        for call in trial.answers["result", run]
-    }
-    for run in short_of_copies(point_counts, (line["files"] for line in trial.lines["inventory"]), 2):
+    for run in short_of_copies(trial.point_counts(), (line["files"] for line in trial.lines["inventory"]), 2):
         yield f"{run}: in the end, its circuit or its result is not on two machines"
 
 
@@ -201,20 +219,80 @@ def _retired_for_being_out_of_reach(trial: Trial, run: str, event: Line) -> Iter
         yield f"{name}, and the run did not go on from gate {event['fallback_gate_index']}"
 
 
+def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:
+    """While a run computes, status may warn instead. In the end there is no excuse."""
+    for racks in (line["racks"] for line in trial.lines["racks"]):
+        rack_of = {machine: rack for rack, machines in racks.items() for machine in machines}
+        spread_at: dict[str, float] = {}  # When each file was first said to be in two racks.
+        for _, event in trial.events("checkpoint", "repaired"):
+            for each in event.get("shards") or event["files"]:
+                if len({rack_of[copy["machine"]] for copy in each["copies"]}) > 1:
+                    spread_at.setdefault(each["file"], event["time"] - trial.skew_s)
+        for run, event in trial.events("checkpoint"):
+            trial.counts["checkpoints among racks"] += 1
+            safe_at = max(spread_at.get(shard["file"], math.inf) for shard in event["shards"])
+            for call in _statuses_while_newest(trial, run, event):
+                if call["time"] < safe_at and call["body"]["state"] == "running":
+                    trial.counts["statuses with both copies in one rack"] += 1
+                    if not any("rack" in warning for warning in call["body"]["warnings"]):
+                        yield f"{run}: gate {event['gate_index']} was in one rack, and status did not warn"
+        disks = {line["machine"]: line["files"] for line in trial.lines["inventory"]}
+        for run in short_of_copies(trial.point_counts(), by_rack(disks, racks), 2):
+            yield f"{run}: in the end, its circuit or its result is not in two racks"
+
+
+def _statuses_while_newest(trial: Trial, run: str, checkpoint: Line) -> Iterator[Line]:
+    """A later rung, or a run that went back, may save the same gate again in other files."""
+    index, since = checkpoint["gate_index"], checkpoint["time"]
+    alike = (e for e in trial.histories[run] if e["event"] == "checkpoint" and e["gate_index"] == index)
+    until = min((event["time"] for event in alike if event["time"] > since), default=math.inf)
+    for call in trial.statuses(run):
+        if call["body"]["saved_gate_index"] == index and since < call["began"] and call["time"] < until:
+            yield call
+
+
+def unsaved_work_is_bounded(trial: Trial) -> Iterator[str]:
+    """By the leader's own count, and by the time for which a client saw gates go by with no checkpoint."""
+    for run, submission in trial.submissions.items():
+        bound_s, seen_s = submission["tuning"].get("max_unsaved_s", 300.0), 0.0
+        for before, call in pairwise(trial.statuses(run)):
+            was, status = before["body"], call["body"]
+            # A new leader counts on from what the old one last wrote down, which may be less.
+            is_same_count = before["server"] == call["server"] and was["unsaved_s"] <= status["unsaved_s"]
+            if was["saved_gate_index"] != status["saved_gate_index"] or not is_same_count:
+                seen_s = 0.0
+            elif was["state"] == status["state"] == "running" and was["gates_done"] < status["gates_done"]:
+                seen_s += min(call["began"] - before["time"], 1.0)
+            warns = any("of work is not saved: " in warning for warning in status["warnings"])
+            trial.counts["warnings of unsaved work"] += warns
+            is_beyond = status["unsaved_s"] > bound_s or seen_s > bound_s + UNSAVED_SLACK_S
+            if is_beyond and status["state"] == "running" and not warns:
+                yield f"{run}: more than {bound_s:g} s of work was not saved, and status did not warn"
+
+
 def answers_are_the_references(trial: Trial) -> Iterator[str]:
     """To the bit, which is stricter than the promised 1e-8."""
     for run, job in trial.jobs.items():
         trial.counts["runs with a result"] += bool(trial.answers["result", run])
         for call in trial.answers["result", run]:
-            got, right = call["body"], reference(job).result
-            wrong = [name for name in right if name not in NOT_OF_THE_ANSWER and got[name] != right[name]]
-            wrong += [name for name in KERNEL_COUNTS if got["counts"][name] != right["counts"][name]]
-            if wrong:
+            if wrong := differences(call["body"], reference(job).result):
                 yield f"{run}: the result differs from the reference in {', '.join(wrong)}"
         for result in (call["body"] for call in trial.answers["result", run][:1]):
             for route, was_taken in ROUTES.items():
                 trial.counts[f"results {route}"] += was_taken(result)
                 trial.counts[f"restarts of those {route}"] += was_taken(result) * result["counts"]["restarts"]
+
+
+def differences(got: Line, right: Line) -> list[str]:
+    """A ladder's result holds a whole result for each rung."""
+    wrong = [
+        name for name in right if name not in (*NOT_OF_THE_ANSWER, "ladder") and got[name] != right[name]
+    ]
+    wrong += [name for name in KERNEL_COUNTS if got["counts"][name] != right["counts"][name]]
+    rungs, right_rungs = got["ladder"] or [], right["ladder"] or []
+    if len(rungs) != len(right_rungs) or any(map(differences, rungs, right_rungs)):
+        wrong.append("ladder")
+    return wrong
 
 
 def each_site_has_one_owner(trial: Trial) -> Iterator[str]:
@@ -322,6 +400,8 @@ CHECKS = (
     saved_tensors_are_the_references,
     restarts_use_the_newest_manifest,
     nothing_saved_is_lost,
+    copies_are_in_two_racks,
+    unsaved_work_is_bounded,
     answers_are_the_references,
     each_site_has_one_owner,
     history_only_grows,
@@ -340,12 +420,12 @@ def breaches(trial: Trial) -> list[str]:
 
 def audit_the_oracle(trial: Trial, count: int) -> list[str]:
     """Hold the digests that checkpoints were compared with against the command `reference --until`."""
-    saved = sorted({(run, event["gate_index"]) for run, event in trial.events("checkpoint")})
+    jobs = {(run, event["gate_index"]): trial.job_at(run, event) for run, event in trial.events("checkpoint")}
     return [
         f"`reference --until {gate_index}` disagrees with the checker about {run}"
-        for run, gate_index in random.Random(0).sample(saved, min(count, len(saved)))
-        if digest_until(trial.jobs[run], gate_index)
-        != state_digest(reference(trial.jobs[run]).sites[gate_index])
+        for run, gate_index in random.Random(0).sample(sorted(jobs), min(count, len(jobs)))
+        if digest_until(jobs[run, gate_index], gate_index)
+        != state_digest(reference(jobs[run, gate_index]).sites[gate_index])
     ]
 
 

@@ -20,7 +20,7 @@ from bondchain.runtime.config import Config
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
 from tests.faults.record import Line, Record
-from tests.faults.witness import irreplaceable_files, short_of_copies
+from tests.faults.witness import by_rack, irreplaceable_files, short_of_copies
 
 T = TypeVar("T")
 MOST_CALLERS = 20
@@ -144,8 +144,10 @@ class Cluster:
         running = self._running.get(machine)
         return psutil.Process(running.pid).children(recursive=True) if running else []
 
-    def wait_for_copies(self, copies: int, without: str = "", within_s: float = 240.0) -> None:
-        """Until the circuit and saved readings of each run so far are intact on so many machines."""
+    def wait_for_copies(
+        self, copies: int, without: str = "", within_s: float = 240.0, in_racks: bool = False
+    ) -> None:
+        """Until the circuit and saved readings of each run so far are intact on so many machines or racks."""
         operator = self.operator()
         listing = wait_for("the runs", lambda: (call := operator.runs())["code"] == 200 and call, within_s)
         pending = {run["run"] for run in listing["body"]}
@@ -153,7 +155,8 @@ class Cluster:
         def are_there() -> bool:
             calls = self.call_for_each(sorted(pending), Caller.status)
             point_counts = {call["run"]: call["body"]["point_count"] for call in calls if call["code"] == 200}
-            disks = (irreplaceable_files(self.files(name)) for name in self.hosts if name != without)
+            files = {name: irreplaceable_files(self.files(name)) for name in self.hosts if name != without}
+            disks = by_rack(files, self.config.racks) if in_racks else files.values()
             pending.difference_update(point_counts.keys() - set(short_of_copies(point_counts, disks, copies)))
             pending.difference_update(call["run"] for call in calls if call["code"] == 404)  # Deleted since.
             return not pending

@@ -17,8 +17,9 @@ from benchmarks import workloads
 from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
 from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Ladder
 from bondchain.mps.program import Program
-from bondchain.mps.reference import run_reference
+from bondchain.mps.reference import climb_reference, run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import Site, stored_arrays, zero_site
 
@@ -32,6 +33,7 @@ class Job(NamedTuple):
     max_bond: int
     seed: int = 0
     every_layers: int | None = None
+    tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
 
     def qasm(self) -> str:
         return "\n".join(workloads.statements(self.workload, self.qubits, self.layers, self.seed)) + "\n"
@@ -43,7 +45,9 @@ HARMFUL_JOB = Job("lab", qubits=13, layers=50, max_bond=8)
 
 class Reference(NamedTuple):
     result: dict[str, Any]
-    sites: dict[int, list[str]]  # Each site's digest, at each gate index where a layer begins.
+    sites: dict[
+        int, list[str]
+    ]  # Each site's digest, at each gate index where a layer begins. Not of a ladder.
 
 
 def site_digest(scalars: Mapping[str, Any], shard: Mapping[str, np.ndarray]) -> str:
@@ -86,6 +90,10 @@ def reference(job: Job) -> Reference:
         compile_file(source, compiled, Options(every_layers=job.every_layers))
         with compiled.open("rb") as file:
             program, request = Program(file), Request(every_layers=job.every_layers)
+            if job.tolerance:
+                ladder = Ladder((job.max_bond,), job.tolerance)
+                result, _ = climb_reference(program, Truncation(job.max_bond, 1e-14), request, ladder)
+                return Reference(json.loads(msgspec.json.encode(result)), {})
             starts = set(program.layer_starts.tolist())
             found = {0: digests([zero_site(index) for index in range(program.site_count)])}
             result, _ = run_reference(program, Truncation(job.max_bond, 1e-14), request, on_gate=on_gate)

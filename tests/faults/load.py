@@ -31,6 +31,7 @@ class Habits(NamedTuple):
     jobs: tuple[Job, ...]
     cancel_share: float
     longest_rest_s: float
+    max_unsaved_s: float | None = None
 
 
 RESEARCHERS = {
@@ -43,6 +44,13 @@ RESEARCHERS = {
         (Job("parity", 96, 120, 48), Job("fsim", 96, 120, 64, every_layers=30), Job("lab", 96, 60, 48)),
         0.0,
         2.0,
+    ),
+    # Ladders, and a bound on unsaved work so short that it is often passed.
+    "fay": Habits(
+        (Job("ising", 16, 30, 200, every_layers=10, tolerance=1e-4), Job("lab", 32, 800, 32, tolerance=1e-3)),
+        0.0,
+        4.0,
+        max_unsaved_s=1.0,
     ),
 }
 
@@ -71,6 +79,8 @@ class Researcher:
         caller, draw = self._caller, self._random
         job = draw.choice(self._habits.jobs)._replace(seed=self._seed)
         tuning = {"checkpoint_every_s": draw.choice([0.2, 1.0, None]), "balance": draw.random() < 0.8}
+        if self._habits.max_unsaved_s:
+            tuning["max_unsaved_s"] = self._habits.max_unsaved_s
         for _ in range(1 + (draw.random() < 0.2)):  # Again, as if the first answer had been lost.
             call = self._insist(lambda: caller.submit(key, job, **tuning))
         assert call["code"] < 300, call

@@ -20,7 +20,7 @@ from tests.faults.check import ENDED, Trial
 
 
 def standstills(trial: Trial) -> Iterator[tuple[float, float]]:
-    for run in trial.jobs:
+    for run in (run for run, job in trial.jobs.items() if not job.tolerance):  # A ladder's gates start anew.
         most, since = 0, None
         for call in trial.answers["status", run]:
             status = call["body"]

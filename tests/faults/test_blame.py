@@ -8,7 +8,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.faults.check import ANSWER_FIELDS
+from tests.faults.check import differences
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.jobs import HARMFUL_JOB, Job, reference
 from tests.faults.record import Line
@@ -50,7 +50,7 @@ class Neighbours:
     def assert_finishes(self, run: str, job: Job) -> None:
         assert (status := self.wait_for(run, "done", "failed"))["state"] == "done", status["reason"]
         result = wait_for("a result", lambda: (call := self.operator.result(run))["code"] == 200 and call)
-        assert all(result["body"][name] == reference(job).result[name] for name in ANSWER_FIELDS)
+        assert not differences(result["body"], reference(job).result)
 
 
 @contextmanager

@@ -83,6 +83,28 @@ def roll_back_in_a_long_cut(f: Forgery) -> None:
     f.lines.append({"kind": "fault", "fault": check.LONG_CUT, "began": 0, "time": f.end, "damages": []})
 
 
+def name_racks(f: Forgery, holders: list[str]) -> None:
+    """These machines share a rack, and each other has its own."""
+    others = {line["machine"] for line in f.lines if line["kind"] == "inventory"} - set(holders)
+    f.lines.append({"kind": "racks", "racks": {"shared": holders} | {name: [name] for name in others}})
+
+
+def keep_quiet_about_one_rack(f: Forgery) -> None:
+    name_racks(f, [copy["machine"] for copy in f.shard["copies"]])
+    f.drop(lambda line: line.get("op") == "result")  # So that only the checkpoint can be the breach.
+    f.later("status")["body"].update(state="running", saved_gate_index=f.saved["gate_index"])
+
+
+def end_in_one_rack(f: Forgery) -> None:
+    name_racks(f, [line["machine"] for line in f.lines if line["kind"] == "inventory"])
+    f.drop(lambda line: line.get("op") == "status")
+
+
+def compute_on_unsaved(f: Forgery) -> None:
+    for gates_done in range(400):
+        f.later("status")["body"].update(state="running", gates_done=gates_done, unsaved_s=0.0)
+
+
 LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "one copy": (check.manifests_are_whole, lambda f: f.shard["copies"].pop()),
     "two copies on one machine": (
@@ -122,6 +144,14 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         check.answers_are_the_references,
         lambda f: f.result["counts"].update(single_precision_gates=-1),
     ),
+    "no warning of one rack": (check.copies_are_in_two_racks, keep_quiet_about_one_rack),
+    "a result in one rack": (check.copies_are_in_two_racks, end_in_one_rack),
+    "no warning of unsaved work": (
+        check.unsaved_work_is_bounded,
+        lambda f: f.later("status")["body"].update(state="running", unsaved_s=301.0),
+    ),
+    "unsaved work that is not counted": (check.unsaved_work_is_bounded, compute_on_unsaved),
+    "a rung too many": (check.answers_are_the_references, lambda f: f.result.update(ladder=[{**f.result}])),
     "a rollback for a hand-over": (check.a_hand_over_costs_no_rollback, roll_back_in_a_long_cut),
     "a result with no copies": (
         check.nothing_saved_is_lost,

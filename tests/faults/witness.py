@@ -48,6 +48,11 @@ def short_of_copies(point_counts: Mapping[str, int], disks: Iterable[list[str]],
     ]
 
 
+def by_rack(disks: Mapping[str, list[str]], racks: Mapping[str, Iterable[str]]) -> list[list[str]]:
+    """The files of each rack, as if it were one disk."""
+    return [sorted({name for machine in rack for name in disks.get(machine, ())}) for rack in racks.values()]
+
+
 def watch(folder: Path, roots: Mapping[str, Path], stop: threading.Event) -> None:
     record, seen = Record(folder, "witness"), {machine: set() for machine in roots}
     for machine in roots:
