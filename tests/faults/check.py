@@ -158,16 +158,20 @@ def saved_tensors_are_the_references(trial: Trial) -> Iterator[str]:
 def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
     for run, history in trial.histories.items():
         saved: list[Line] = []
+        shared: list[Line] = []  # A ladder keeps the newest that no cap has touched, however old.
         for event in history:
-            newest = saved[-1]["gate_index"] if saved else 0
+            fallback = saved or shared
+            newest = fallback[-1]["gate_index"] if fallback else 0
             if event["event"] == "checkpoint":
                 if saved and event["gate_index"] <= newest:
                     yield f"{run}: the checkpoint at gate {event['gate_index']} follows one at {newest}"
-                saved = [*saved[-1:], event]
+                saved, shared = [*saved[-1:], event], [event] if event.get("shared") else shared
             elif event["event"] == "retired":
                 saved = [each for each in saved if each["gate_index"] != event["gate_index"]]
-            elif event["event"] == "rung":  # The next cap keeps a checkpoint if it has the same state there.
-                saved = [each for each in saved if each["gate_index"] == event["gate_index"]]
+                shared = [each for each in shared if each["gate_index"] != event["gate_index"]]
+            elif event["event"] == "rung":
+                kept = [each for each in (*saved, *shared) if each["gate_index"] == event["gate_index"]]
+                saved = shared = kept[:1]
                 if event["gate_index"] and not saved:
                     yield f"{run}: a rung began at gate {event['gate_index']}, which was not saved"
             elif event["event"] == "restart":

@@ -137,3 +137,13 @@ def test_a_leader_with_a_dead_disk_lets_another_lead():
         cluster.crippled.add(machine)
         cluster.submit(depth=10)
         cluster.finish()
+
+
+def test_a_program_whose_first_read_never_returns_is_read_again():
+    with scene() as cluster:
+        leader, lost = cluster.until(cluster.leader), []
+        do_job = leader._do_job
+        leader._do_job = lambda job: lost.append(job) if job.label == "open" and not lost else do_job(job)
+        cluster.submit(depth=10)
+        cluster.finish()
+        assert lost

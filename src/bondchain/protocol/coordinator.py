@@ -111,6 +111,7 @@ class Opening:
 
     overdue_s: float  # From then on, no nodes are set aside for it.
     next_try_s: float = 0.0
+    patience_s: float = 30.0  # For a read that does not return. It doubles, so that reads do not pile up.
 
 
 @dataclass
@@ -484,7 +485,8 @@ class Coordinator:
             if not isinstance(error, OSError | MemoryError):
                 term.containment.note(run.id, error)
 
-        opening.next_try_s = float("inf")
+        opening.next_try_s = self.clock.now_s + opening.patience_s
+        opening.patience_s *= 2
         work = partial(
             open_program, program_name=names[0], request_name=names[1], probes=run.spec.inputs.probes
         )
