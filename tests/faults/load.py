@@ -53,6 +53,7 @@ RESEARCHERS = {
         max_unsaved_s=1.0,
     ),
 }
+CLIMBERS = {who for who, habits in RESEARCHERS.items() if any(job.tolerance for job in habits.jobs)}
 
 
 class Researcher:

@@ -21,6 +21,7 @@ from tests.faults.check import LONG_CUT
 from tests.faults.cluster import Cluster, wait_for
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
+from tests.faults.load import CLIMBERS
 from tests.faults.namespaces import Network
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
@@ -248,9 +249,15 @@ class Nemesis:
 
     def _fail_over_with_kept_files(self) -> Harm:
         """No disk is harmed, so no leader may resign over one. The kept runs are deleted afterwards."""
+
+        def finished_runs() -> list[str]:
+            """But for ladders, which `add_copies` cannot copy."""
+            runs = self._runs("done") or {}
+            return [name for name, run in runs.items() if run["owner"] not in CLIMBERS]
+
         cluster, copies = self._cluster, []
         while not copies:  # The original may be deleted before it is copied.
-            original = min(wait_for("a finished run", lambda: self._runs("done"), RECOVER_WITHIN_S))
+            original = min(wait_for("a finished run", finished_runs, RECOVER_WITHIN_S))
             copies = add_copies(cluster, {original: KEPT_RUN_COUNT})
         resignations = cluster.count_in_logs("resigning: the disk")
         self._leader = wait_for("a leader", self._find_leader, RECOVER_WITHIN_S)
