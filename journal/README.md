@@ -1,28 +1,38 @@
 # The journal
 
-One file for each decision: the problem, the options with their numbers, and what we guessed wrong.
+One file for each decision: the problem, the options with their numbers, and what we guessed wrong. An entry describes the
+code as it was then; where a later decision has overtaken it, its first line says so. *The study before the design* and *the
+prototype* were experiments outside this repository, and their code was not kept. `lab`, `hotspot` and the like are
+circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at bond 1,024 on 96 machines.
 
-| Numerics | |
+| The gate | |
 |---|---|
 | [update-rule.md](update-rule.md) | A gate is a pure function of two sites |
 | [equal-bits.md](equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
-| [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
-| [error-bars.md](error-bars.md) | An error bar from two caps: the rule, its two tests, and why we do not extrapolate |
-| [outcomes.md](outcomes.md) | Where the measurement map lives, and how a run gets its seed |
-| [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [kernel.md](kernel.md) | A native kernel for the gate |
 | [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
 | [single-precision.md](single-precision.md) | Single precision where truncation hides it |
 | [native-size.md](native-size.md) | How much is C, and what less would cost |
-| [finding-symmetries.md](finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
+
+| From circuit to program | |
+|---|---|
 | [compiling.md](compiling.md) | Compile shapes, not statements |
 | [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |
+| [finding-symmetries.md](finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
+
+| Readings, and how far to trust them | |
+|---|---|
 | [readout.md](readout.md) | Read the true state, in small steps that travel like sites |
 | [stretches.md](stretches.md) | Read all stretches of the chain at once, and check every seam |
 | [sampling.md](sampling.md) | Samples in batches that follow one another down the chain |
+| [outcomes.md](outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [series.md](series.md) | What a point of a time series means, and what it costs |
+| [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
+| [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
+| [error-bars.md](error-bars.md) | An error bar from two caps: the rule, its two tests, and why we do not extrapolate |
+| [tolerance.md](tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
 
 | Speed on many cores | |
 |---|---|
@@ -60,7 +70,6 @@ One file for each decision: the problem, the options with their numbers, and wha
 |---|---|
 | [fair-shares.md](fair-shares.md) | Seats first, then shares, then nodes |
 | [busy-queue.md](busy-queue.md) | What a busy queue showed |
-| [tolerance.md](tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
 | [api-on-starlette.md](api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](checking-programs.md) | Checking every program, whoever sends it |
 | [hostile-clients.md](hostile-clients.md) | What one client can take from the others |

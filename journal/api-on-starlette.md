@@ -1,5 +1,7 @@
 # The API: one signature is both the check and the description
 
+Limits on connections, uploads and large answers came later, in [hostile-clients.md](hostile-clients.md), and inventories as differences in [kept-runs.md](kept-runs.md).
+
 ## The problem
 Everything that crosses the API is already a msgspec struct, shared with the store and the nodes. The first API was FastAPI
 with bodies decoded by hand, so its OpenAPI description said nothing about them. It also read an upload before it looked at the token.

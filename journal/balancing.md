@@ -1,6 +1,6 @@
 # The cuts follow a forecast, not the cost of the last layer
 
-This is the study for release 0.1, with the model and the rivals of 5b088a6. [measured-balancing.md](measured-balancing.md) goes on from it.
+This describes release 0.1, with the model and the rivals of 5b088a6. [measured-balancing.md](measured-balancing.md) goes on from it.
 
 ## The problem
 When bonds in one region double, its gates cost seven times as much, and every other node soon waits for it. Moving

@@ -1,5 +1,7 @@
 # Batches of small gates, and where a node's memory went
 
+Threads now also [share a long row](default-shape.md) of small gates, and sites travel over [streams](exchange.md) and not over ZeroMQ.
+
 ## The problem
 Deciding costs a node about 0.1 ms a task in Python. The native kernel does a gate at bond 4 in 4 µs and at bond 64 in
 0.55 ms, so below bond 128 the node must decide for several gates at once. But a batch also delays the neighbours: a
@@ -8,7 +10,7 @@ site that comes over a cut waits for the task under way, and then for its own.
 ## Options
 A task is a row of neighbouring sites and a time budget, and the kernel runs whatever is ready inside it.
 
-- **Six layers deep** (the first rule, at the `baseline` tag): as many sites as can advance six layers in 4 ms. It never
+- **Six layers deep** (the first rule, at commit 38b28f8): as many sites as can advance six layers in 4 ms. It never
   batched at bond 64, and at bond 8 held a boundary site for 4 ms where a layer takes 0.4.
 - **A diamond**: a row of w sites can run about w²/4 gates, so w follows from the budget. The budget is a share of
   the time that one layer takes on this node, and a gate on a cut gets only the shortest.

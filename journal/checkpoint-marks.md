@@ -1,5 +1,7 @@
 # A checkpoint is named just ahead of the fastest site, and may be missed
 
+[unsaved-work.md](unsaved-work.md) has since changed the interval, and lets a checkpoint be behind the fastest site.
+
 ## The problem
 Every site must be saved at the same gate index without stopping anything. The leader learns where the sites are
 only from reports, a tenth of a second late, while a layer takes anything from 50 µs to 10 s. Within one run it can
@@ -27,5 +29,5 @@ therefore never has to go back for a point, and points are committed in order, s
 By default a hundred times the longest write of the last checkpoint, and at least 10 s. Writing, reading back and copying
 together take about three times the write, so that keeps them under 3%, even if none of it were hidden.
 
-Since 0.2 it follows the median of the last three checkpoints, and is at most a third of the bound on unsaved work. See
+It now follows the median of the last three checkpoints, and is at most a third of the bound on unsaved work. See
 [unsaved-work.md](unsaved-work.md), which also adds a fourth option above: a layer behind the fastest site.

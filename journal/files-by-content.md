@@ -1,5 +1,7 @@
 # Files belong to machines, are named by their content, and move by one mechanism
 
+A checkpoint that stays out of reach is now [retired](retiring-checkpoints.md), and keepers [report only what has changed](kept-runs.md).
+
 ## The problem
 Four kinds of data must be on two machines: programs, shards, points and saved states. Each must be copied, checked,
 repaired, brought to where it is needed and in the end deleted, with no shared file system, and a node that wakes from

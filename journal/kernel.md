@@ -1,5 +1,7 @@
 # A native kernel for the gate
 
+This is the kernel of release 0.1. It has since gained [blocks](blocks.md), [single precision](single-precision.md) and [more use of threads](threads-in-a-gate.md); [native-size.md](native-size.md) has its size.
+
 ## The problem
 
 Gates are about 90% of a run's wall time. The first kernel (commit c645055) called LAPACK from Python, and missed

@@ -1,5 +1,7 @@
 # Read the true state, in small steps that travel like sites
 
+Long chains are now read in [stretches](stretches.md), all at once. The two sweeps described here remain for short chains, small bonds and `--exact-readout`.
+
 ## The problem
 
 Local updates leave a truncated chain only roughly canonical. In the study before the design, ⟨Z⟩ read from one

@@ -1,5 +1,7 @@
 # Sites run up to ten seconds ahead, and the lowest clock goes first
 
+A checkpoint can now also be taken behind the fastest site, so running ahead no longer adds as much to what a crash loses: see [unsaved-work.md](unsaved-work.md).
+
 ## The problem
 Sites that run ahead hide a hot spot: they use the cores that it cannot. But a checkpoint is named ahead of the fastest
 site and is whole only when the slowest gets there, so the lead adds to the work that a crash loses.

@@ -1,5 +1,7 @@
 # What a point of a time series means, and what it costs
 
+The layers of a series are now counted on the circuit, and not on the program: see [front-end.md](front-end.md).
+
 ## A layer is not a moment of the circuit
 
 A series is read at layers of the *program*, because those are the cuts at which sites can be kept without stopping.

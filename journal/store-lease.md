@@ -1,5 +1,7 @@
 # The leader's lease is a key that keeps changing
 
+Holding the lease is no longer enough to stay leader: see [handing-over.md](handing-over.md).
+
 ## The problem
 Each coordinator shares its machine with an etcd member, so one time in three the leader's death is also the death
 of etcd's leader. etcd renews every lease after an election, and the two waits then add up.

@@ -1,5 +1,7 @@
 # Threads within a host, nodes between hosts
 
+The choice made here has been replaced by that of [default-shape.md](default-shape.md), and sites now travel over [streams](exchange.md).
+
 ## The problem
 With the first kernel, one node for each core reached 95% of the limit on `lab` at bond 64. The native kernel made gates
 four times as fast and left the exchange as it was, and the same layout fell to about 80%. Tuning the batches won back
