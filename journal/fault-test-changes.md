@@ -7,7 +7,6 @@ as strict as before. New faults and new tests need no entry.
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
 | The simulator's `seeded_advance` | It passes on the kernel's new `stretch`, so seeds also run shared rows | [Shared rows](default-shape.md) | As strict: it only passes an argument on |
-| The simulator's `seeded_advance` | It passes on the kernel's new `stretch`, so seeds also run shared rows | [Shared rows](default-shape.md) | Not yet |
 | `test_planted_bugs.py` | `MOST_SEEDS` is 400 again, not 3,000, and only an `AssertionError` is passed over, not any exception | 9bbe178 loosened both. All 15 planted bugs are caught in the strict form, the last at seed 159 | Stricter |
 | The simulator's disks (`Process._disk_s`) | A job's typical time is no longer capped at 15 s | 0bf1fe5 added the cap and did not say so. The seeds of `make test` pass without it | Stricter |
 | `tests/faults/jobs.py` | The reference is compiled with the job's `every_layers`, as the cluster's program is | That option now puts barriers in the program, which changes how one-qubit gates are fused. The comparison is still to the bit; no limit, timing, workload or seed changed | As strict. The reference and the cluster share the compiler, as they always did |
