@@ -66,4 +66,4 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | A machine asked three times in a row for a circuit from the one holder that it could not reach, and the run was restarted for it. The leader offers another source each second, and that fell into step with the time-out. A source that failed is now shunned until another has had its turn | Reading the restarts of campaign seed 21001, in a long cut; the cause is inferred from the logs. It broke no promise | `test_keeper.py`, "not asked again before another" |
 | A submission whose uploaded files were gone filled a machine's orders with wants that could not be met. Another run's files were never asked for, and it was restarted. Half of an order's room now goes round all wants | Simulator seed 7100472, which has room for four wants in an order | `tests/protocol/test_dispatch.py` |
 | A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_crowds.py`, and that fault, unchanged |
-| A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. The reads that judge a ladder's rung still have no such limit | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |
+| A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. So are the reads that judge a ladder's rung, which had the same flaw | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |

@@ -2,9 +2,13 @@
 
 import pytest
 
+from bondchain.mps.ladder import Ladder
+from bondchain.mps.request import Request
 from bondchain.protocol.commands import Declare, Retune
+from bondchain.protocol.ledger import Tuning
 from tests.simulation.people import insist
 from tests.simulation.scripted import scene
+from tests.simulation.workloads import LadderWorkload, brickwork
 
 
 def test_a_point_that_rots_before_it_is_copied_is_written_again():
@@ -139,11 +143,20 @@ def test_a_leader_with_a_dead_disk_lets_another_lead():
         cluster.finish()
 
 
-def test_a_program_whose_first_read_never_returns_is_read_again():
+@pytest.mark.parametrize("label", ["open", "judge"])
+def test_a_file_whose_first_read_never_returns_is_read_again(label):
     with scene() as cluster:
         leader, lost = cluster.until(cluster.leader), []
         do_job = leader._do_job
-        leader._do_job = lambda job: lost.append(job) if job.label == "open" and not lost else do_job(job)
-        cluster.submit(depth=10)
+
+        def lose_the_first(job):
+            if job.label == label and not lost:
+                lost.append(leader.machine.jobs.pop(job))
+            else:
+                do_job(job)
+
+        leader._do_job = lose_the_first
+        workload = LadderWorkload(Ladder((4,), 0.3), 6, brickwork(6, 10), Request(), 0)
+        cluster.submit_workload(workload, Tuning())
         cluster.finish()
         assert lost

@@ -64,8 +64,14 @@ class Judge:
     """Asks the policy about one run, on another thread, after bringing its points to the leader's machine."""
 
     def __init__(
-        self, policy: Callable[[], Climber], roster: Roster, machine: str, emit: Callable[[Job], None]
+        self,
+        policy: Callable[[], Climber],
+        roster: Roster,
+        machine: str,
+        emit: Callable[[Job], None],
+        patience_s: float = 30.0,
     ) -> None:
+        self._policy, self._patience_s, self._asked_s = policy, patience_s, 0.0
         self._climber = cache(policy)  # Making it parses the request, which is no work for the leader's loop.
         self._machine, self._emit, self._clock = machine, emit, roster.clock
         self._roster, self.errands = roster, Errands(roster)
@@ -74,6 +80,12 @@ class Judge:
         self._verdict: tuple[ByCap, Climb] | None = None  # And the points that it is about.
         self._is_asking, self._not_before_s = False, 0.0
         self._error: Exception | None = None
+
+    def or_successor(self) -> "Judge":
+        """A read may never return. Its job owns our memory, so a new judge begins afresh, more patiently."""
+        if self._is_asking and self._clock.now_s - self._asked_s > self._patience_s:
+            return Judge(self._policy, self._roster, self._machine, self._emit, 2 * self._patience_s)
+        return self
 
     def conduct(self, conductor: Conductor, draft: Draft, workers: list[Worker]) -> None:
         """Go on to another rung, or else let the conductor see to this one."""
@@ -109,7 +121,7 @@ class Judge:
         if any(not self._roster.places(copy) for copy in lacking):
             self._trouble = Trouble("the next bond cap depends on readings whose machines are out of reach")
         if not lacking:
-            self._is_asking = True
+            self._is_asking, self._asked_s = True, self._clock.now_s
             done = partial(self._done, points, self._clock.now_s)
             self._emit(Job("judge", partial(self._judge, points, copies), done, self._failed))
 

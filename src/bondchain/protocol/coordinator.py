@@ -352,6 +352,7 @@ class Coordinator:
             return erase(draft.run)
         if draft.run.phase == "active" and name in term.conductors:
             if judge := term.judges.get(name):
+                judge = term.judges[name] = judge.or_successor()
                 judge.conduct(term.conductors[name], draft, workers)
             else:
                 term.conductors[name].decide(draft, workers)
