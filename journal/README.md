@@ -44,6 +44,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [threads-in-a-gate.md](threads-in-a-gate.md) | Threads in one gate |
 | [pool.md](pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
 | [balancing.md](balancing.md) | The cuts follow a forecast |
+| [ninety-six-machines.md](ninety-six-machines.md) | What traces of 768 cores showed, and what was tried on them |
+| [time-left.md](time-left.md) | The time left is work left over work done lately |
 | [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
 | [small-runs.md](small-runs.md) | Small runs stay in the caller's process |
