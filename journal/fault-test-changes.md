@@ -33,8 +33,10 @@ as strict as before. New faults and new tests need no entry.
 | The campaign's load, and `answers_are_the_references` | A fifth researcher runs long symmetric chains; the other four are as they were. Every field of a result but its settings, times and counts of restarts is compared, where six were. A campaign fails unless it has results by blocks, in frames, in single precision and read in stretches | No job had frames or stretches | Stricter: the six fields are among those compared. It removed a name that `test_blame.py` imports, so those scenes could not run for a while; they now compare every field too |
 | All that the last column above calls restored or narrowed, and the new end of `test_operate.py`'s drain | As the last column says | Made by the one who checked those rows | Each only adds a condition or restores a draw, as a second checker read them. `a_hand_over_costs_no_rollback` sees only restarts for silence, not those for other reasons |
 | `Cluster.wait_for_copies`, and the end of "failover with thousands of kept files" | Twenty callers ask for the statuses and delete the kept runs, where one did. The limit of 120 s and the condition are the same | On a crowded host one pass over 741 runs took longer than the limit. Campaign seed 21101 reported twelve runs short of copies, and the record shows that each was deleted by its owner between its status and the look at the disks | As strict about copies. It did change the workload after a failure, and the leader's slowness was part of that failure. Twenty callers proved harder than one: they found [a real bug](crowds.md), which was fixed with this test left as it was |
-| The campaign's load, and the checker | A sixth researcher runs tolerances, with a bound of 1 s on unsaved work; the other five are as they were. `copies_are_in_two_racks` and `unsaved_work_is_bounded` are new. A ladder's checkpoints are held against the reference at the cap of their rung, and a rung may begin from the checkpoint marked `shared`. With racks, the last wait for copies wants two racks. Time lost leaves ladders out | Those promises had no check under load. The first draft did not know that a ladder keeps its `shared` checkpoint however old, and wrongly called that a breach in seed 22011 | Not yet |
-| The kept runs of the simulator (`kept_runs.py`), and of the campaign | A copy of a ladder gets its own names for the points of earlier rungs too. The campaign copies no ladders | In seed 10¹⁵ + 2203 the test itself wrote records whose rungs named the original's files, and the observer refused them at the first commit. The observer and the seed are unchanged, and the seed is kept | Not yet |
+| The campaign's load, and the checker | A sixth researcher runs tolerances, with a bound of 1 s on unsaved work; the other five are as they were. `copies_are_in_two_racks` and `unsaved_work_is_bounded` are new. A ladder's checkpoints are held against the reference at the cap of their rung, and a rung may begin from the checkpoint marked `shared`. With racks, the last wait for copies wants two racks. Time lost leaves ladders out | Those promises had no check under load. The first draft did not know that a ladder keeps its `shared` checkpoint however old, and wrongly called that a breach in seed 22011 | As strict for runs with one cap. The `shared` checkpoint is kept by design (`checkpoints.py`), so that was the checker's error. **One gap is closed:** a rung ended the watch on a checkpoint's files even if it took that checkpoint over. One remains: the last count of a ladder's copies wants only as many points as its last rung has, so an earlier rung's point could stand in for a missing one. The simulator's observer looks at every rung's points |
+| The kept runs of the simulator (`kept_runs.py`), and of the campaign | A copy of a ladder gets its own names for the points of earlier rungs too. The campaign copies no ladders | In seed 10¹⁵ + 2203 the test itself wrote records whose rungs named the original's files, and the observer refused them at the first commit. The observer and the seed are unchanged, and the seed is kept | As strict. With the old `kept_runs.py` the seed fails on "two copies: of a rung's points", a record that the test wrote. The campaign copies what it did before it had ladders, so only the simulator has a failover with kept ladders |
+| `test_old_bugs.py`, "read again" (not listed when it was made) | It runs a ladder, loses the judge's read as well as the program's, and takes the lost job off the disk's queue | The judge had the same flaw | Stricter: the lost job could still be done by overtaking another. Each case fails when its own fix is taken out, and seed 10¹⁵ + 1286 fails without the program's |
+| `saved_files_exist` | The files of a checkpoint that a rung takes over must stay until the next turn in the history | The gap above. The records of seeds 22020 to 22023 pass; two of their 88 rungs took a checkpoint over, and a forged early deletion is caught in both | Not yet |
 
 ## The old seeds
 

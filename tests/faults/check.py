@@ -78,6 +78,14 @@ class Trial:
         caps = [each["max_bond"] for each in history[: history.index(event)] if each["event"] == "rung"]
         return job._replace(max_bond=caps[-1] if caps else FIRST_CAP, tolerance=None)
 
+    def checkpoint_of(self, run: str, event: Line) -> Line:
+        """For a rung, the checkpoint that it took over, if any. Otherwise the event itself."""
+        if event["event"] != "rung":
+            return event
+        earlier = reversed(self.histories[run][: self.histories[run].index(event)])
+        checkpoints = (each for each in earlier if each["event"] == "checkpoint")
+        return next((each for each in checkpoints if each["gate_index"] == event["gate_index"]), event)
+
     def point_counts(self) -> dict[str, int]:
         """Of the runs that have a result, and are kept to the end."""
         return {
@@ -123,13 +131,15 @@ def saved_files_exist(trial: Trial) -> Iterator[str]:
         turns = [event for event in history if event["event"] in ("checkpoint", "retired", "rung", *ENDED)]
         for event, successor in pairwise(turns):
             due, needed_until = event["time"] + SEEN_WITHIN_S + trial.skew_s, successor["time"] - trial.skew_s
-            excused = trial.damaged(event["time"], successor["time"])
-            for shard in event.get("shards", ()):
+            checkpoint = trial.checkpoint_of(run, event)
+            excused = trial.damaged(checkpoint["time"], successor["time"])
+            for shard in checkpoint.get("shards", ()):
                 for machine in {copy["machine"] for copy in shard["copies"]} - excused:
                     place = machine, shard["file"]
                     if gone.get(place, math.inf) < needed_until:
                         yield f"{run}: {shard['file']} left {machine} while its checkpoint was the newest"
-                    if due < needed_until and not trial.blind(machine, event["time"] - trial.skew_s, due):
+                    was_watched = not trial.blind(machine, checkpoint["time"] - trial.skew_s, due)
+                    if due < needed_until and was_watched:
                         trial.counts["copies found in time"] += 1
                         if first_seen.get(place, math.inf) > due:
                             yield f"{run}: {shard['file']} was called saved, but was not on {machine}"

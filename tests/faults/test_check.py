@@ -231,6 +231,24 @@ def test_time_lost_takes_in_the_work_that_is_done_again() -> None:
     assert list(losses.time_lost(Trial(lines))) == [("kill", 0.5, pytest.approx(3.5))]
 
 
+@pytest.mark.parametrize(("gone_at", "breach_count"), [(5, 1), (7, 0)])
+def test_the_checkpoint_that_a_rung_takes_over_must_stay(gone_at: float, breach_count: int) -> None:
+    shard = {"file": "shared", "copies": [{"machine": "m1"}]}
+    history = [
+        {"event": "checkpoint", "time": 2, "gate_index": 10, "shards": [shard]},
+        {"event": "checkpoint", "time": 3, "gate_index": 20, "shards": []},
+        {"event": "rung", "time": 4, "gate_index": 10},
+        {"event": "done", "time": 6},
+    ]
+    call = {"kind": "call", "who": "fay", "code": 200}
+    lines = [
+        call | {"op": "submit", "job": ["lab", 4, 4, 4], "body": {"run": "r1"}},
+        call | {"op": "history", "run": "r1", "body": {"same": 0, "new": history}},
+        {"kind": "shard gone", "machine": "m1", "file": "shared", "time": gone_at},
+    ]
+    assert len(list(check.saved_files_exist(Trial(lines)))) == breach_count
+
+
 def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     program = "import sys, tests.faults.check, tests.faults.load; print(*sys.modules)"
     top = Path(__file__).parents[2]
