@@ -96,10 +96,22 @@ calibration: dev  ## Score the error bars against exact answers. Under an hour o
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
 
-ROWS ?= gates lab small hotspot peers whole uneven compile readout series bars transport recovery leader nodes queue
+ROWS ?= large shapes gates lab small hotspot peers whole uneven compile readout series bars transport recovery leader nodes queue
 BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
 CORES = $(shell nproc)
 bench: dev etcd $(ROWS:%=bench-%)  ## Every one-host figure of docs/performance.md: hours. Or choose: ROWS="gates lab".
+bench-large: dev
+	for job in "hopping --layers 36" "parity --layers 40" "lab --layers 20"; do for precision in auto double; do \
+		$(BENCH) benchmarks/job.py $$job --qubits 84 --cores $(CORES) --default-shape -- --max-bond 1024 --precision $$precision; \
+	done; done
+	$(BENCH) benchmarks/job.py lab --layers 100 --cores $(CORES) --default-shape -- --max-bond 256
+bench-shapes: dev
+	for threads in 1 8 $(CORES); do \
+		for job in "hotspot --layers 80 -- --max-bond 256 --cutoff 1e-10" "windows --layers 200 -- --max-bond 256 --cutoff 1e-10" \
+			"front --layers 800 -- --max-bond 128 --cutoff 1e-10" "lab --layers 1500 -- --max-bond 8" \
+			"lab --qubits 1000 --layers 1000 -- --max-bond 24" "lab --qubits 128 --layers 60 -- --max-bond 256"; do \
+			$(BENCH) benchmarks/job.py --cores $(CORES) $$job --threads $$threads; \
+	done; done
 bench-gates: dev
 	$(BENCH) benchmarks/kernel.py gates --bonds 64 256 1024 --threads 1 8
 bench-lab: dev

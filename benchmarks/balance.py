@@ -38,6 +38,7 @@ CIRCUITS = {  # Layers, and options.
     "hotspot": (400, HOT),
     "regions": (600, HOT),
     "front": (800, ["--max-bond", "128", "--cutoff", "1e-10"]),
+    "windows": (200, HOT),
     "idle": (2000, ["--max-bond", "64"]),
     "staircase": (600, ["--max-bond", "64"]),
     "lab": (600, ["--max-bond", "64"]),
@@ -193,7 +194,7 @@ def main() -> None:
         for row in args.rows:
             match row:
                 case "uneven":
-                    for name in ("regions", "front", "idle", "staircase"):
+                    for name in ("regions", "front", "windows", "idle", "staircase"):
                         bench.compare(name, both)
                 case "slow":
                     bench.compare("lab", slowed)

@@ -5,7 +5,8 @@
 
 What follows `--` goes to `bondchain run` or `bondchain submit`. With --check, the answer is compared with
 that of a single node, which is not timed. This host gets a node for each core, unless the settings name
---nodes or --threads, or --default-shape leaves the choice to bondchain.
+--nodes or --threads, or --default-shape leaves the choice to bondchain. The release that is timed is that of
+the Python which runs this script, so another checkout's .venv/bin/python times an older one.
 
     busy       = kernel_cpu_s / cores / gates_s, which counts no spinning or waiting
     efficiency = the larger of busy and critical_path_s / gates_s
