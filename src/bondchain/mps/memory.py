@@ -20,7 +20,9 @@ from bondchain.errors import BadInput, OutOfMemory
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
-UNCHECKED_BYTES = 2**29  # Measure again once jobs have been granted this much: others may have taken some.
+# Other programs may take memory meanwhile. So measure again once jobs have been granted this many bytes or,
+# if that is more, this share of what the node could still have; and in any case after this long.
+UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
 WAIT_FOR_ROOM_S = 1.0  # Before a job is refused. Sites that were just given up may still be on their way out.
 HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
 _M_ARENA_MAX = -8  # For mallopt.
@@ -66,15 +68,15 @@ def limit_heaps(count: int) -> None:
 class Budget:
     """Admits the jobs of one node, of whichever run, as long as what they declare fits in memory together.
 
-    Measuring costs as much as a small gate. So one measurement gives an allowance, and jobs draw on it as if
-    they never freed anything. Only when it runs out is the memory measured again.
+    Measuring reads a dozen files, and meanwhile no thread can start a job. So one measurement gives an
+    allowance, and jobs draw on it as if they never freed anything, until it runs out or is too old.
     """
 
     def __init__(self, share_bytes: int) -> None:
         """`share_bytes` is this node's part of `total_bytes`."""
         self._share_bytes = share_bytes
         self._idle_bytes = _resident_bytes()
-        self._allowance_bytes = 0
+        self._allowance_bytes, self._measured_s = 0, 0.0
         self._reserved_bytes = 0  # For the jobs under way.
         self._crowded_below_bytes = (
             0  # After a refusal: the node counts as crowded until it can have this much.
@@ -85,6 +87,8 @@ class Budget:
     def reserve(self, needed_bytes: int) -> None:
         """Wait until the job fits beside the others. Raises OutOfMemory if it does not even fit alone."""
         with self._next_in_line, self._released:
+            if time.monotonic() - self._measured_s > UNCHECKED_S:
+                self._allowance_bytes = 0
             while needed_bytes > self._allowance_bytes:
                 room = room_bytes() - self._reserved_bytes
                 if room < needed_bytes and self._reserved_bytes:
@@ -92,7 +96,9 @@ class Budget:
                     continue
                 if room < needed_bytes:
                     room = self._make_room(needed_bytes)
-                self._allowance_bytes = max(needed_bytes, min(room, UNCHECKED_BYTES))
+                unchecked = max(UNCHECKED_BYTES, int(UNCHECKED_SHARE * min(room, self._share_bytes)))
+                self._allowance_bytes = max(needed_bytes, min(room, unchecked))
+                self._measured_s = time.monotonic()
             self._allowance_bytes -= needed_bytes
             self._reserved_bytes += needed_bytes
 
