@@ -16,9 +16,10 @@ from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime import keys, local
 
 NODES_START_S = 10.0
-# Below this cap, one node's threads share long rows of gates. Above, too many queue for one interpreter.
-SEVERAL_NODES_FROM_BOND = 48
-MOST_THREADS = 8  # In each of several nodes.
+# The best shape depends on the bond cap: see journal/default-shape.md.
+SEVERAL_NODES_FROM_BOND = 48  # Below, one node's threads share long rows of gates inside the kernel.
+THREADS_ABOVE_BOND = 256  # Up to here, threads hardly shorten a gate, and queue for one interpreter.
+MOST_THREADS = 8  # So many get along on one interpreter.
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 
 
@@ -43,9 +44,13 @@ class Host:
             return self.nodes, self.threads or 1
         if self.threads:
             return max(self.machines, cores // self.threads), self.threads
-        nodes = max(
-            self.machines, math.ceil(cores / MOST_THREADS) if max_bond >= SEVERAL_NODES_FROM_BOND else 1
-        )
+        if max_bond < SEVERAL_NODES_FROM_BOND or cores <= MOST_THREADS:
+            nodes = 1
+        elif max_bond <= THREADS_ABOVE_BOND:
+            nodes = cores
+        else:
+            nodes = math.ceil(cores / MOST_THREADS)
+        nodes = max(nodes, self.machines)
         return nodes, math.ceil(cores / nodes)
 
 
