@@ -46,7 +46,7 @@ def own_batch(cost_s: float, sites_per_thread: int, is_alone: bool, is_at_cut: b
 def shared_batch(site_count: int, threads: int, is_alone: bool) -> Batch:
     """For all threads. It lasts several times as long as its sites take to pass through Python."""
     site_count = min(site_count, LONGEST_ROW_SITES)
-    lasts_s = (8 if is_alone else 2) * PYTHON_S * max(site_count, 100)
+    lasts_s = (24 if is_alone else 2) * PYTHON_S * max(site_count, 100)
     return Batch(threads * lasts_s, site_count, 64 if is_alone else 16)
 
 

@@ -13,6 +13,7 @@
 #define STRONG_WEIGHT 2e-4        /* Divided by the cap. If such weights overflow, a gate discards enough. */
 #define CLOCKS_PER_MISS 32        /* A vain try in single precision costs about a third of a gate. */
 #define LONGEST_STRETCH_S 0.01    /* Beyond, bonds have grown, and gates are better shared one by one. */
+#define ROUNDS_AT_ONCE 8          /* Of stretches. Then all wait, to see if any gate was still ready. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -34,12 +35,12 @@ typedef struct {
 
 typedef struct {
     Site *row;
-    Size count, until_layer, stretch, offset;
+    Size count, until_layer, stretch, stretch_count;
     Settings settings;
     int allows_single;
     double budget_s, cost_s[3];
     _Atomic Size spent_ns, failure, failed_bond; /* A failure is a Route, and 0 is none. */
-    _Atomic bool has_run_out;
+    _Atomic Size *rounds_done, last_round;       /* The first is for each stretch. */
 } Batch;
 
 EXPORT _Atomic Size fallback_counts[2];
@@ -126,7 +127,7 @@ INLINE bool is_next_on(const Site *s, Size bond) {
 }
 
 /* Sweep over some sites until no gate is ready, one fails, or the budget is spent. Returns what it spent. */
-static double run_gates(Batch *b, Site *first, Site *end) {
+static double run_gates(Batch *b, Site *first, Site *end, double budget_s) {
     double spent_s = 0;
     Times now = thread_times();
     for (bool moved = true; moved;) {
@@ -151,33 +152,36 @@ static double run_gates(Batch *b, Site *first, Site *end) {
             tally_gate(&left->record, &right->record, &out, b->settings.max_bond, before,
                        now = thread_times());
             spent_s += cost_s(b->cost_s, out.left, out.right);
-            if (spent_s >= b->budget_s) return spent_s;
+            if (spent_s >= budget_s) return spent_s;
             moved = true;
         }
     }
     return spent_s;
 }
 
-static void stretch_task(Work work, void *job, Size index) {
+/* Tasks start in order, so those of the round before that this one waits for are already running. */
+static void stretch_task(Work work, void *job, Size task) {
     Batch *b = job;
-    Size start = MAX(0, index * b->stretch - b->offset);
-    Size stop = MIN(b->count, (index + 1) * b->stretch - b->offset);
-    double spent_s = run_gates(b, b->row + start, b->row + stop);
-    b->spent_ns += (Size)(1e9 * spent_s);
-    if (spent_s > 0 && spent_s >= b->budget_s) b->has_run_out = true;
+    Size round = task / b->stretch_count, index = task % b->stretch_count;
+    for (Size near = MAX(0, index - 1); near < MIN(index + 2, b->stretch_count); near++)
+        await(&b->rounds_done[near], round);
+    Size start = index * b->stretch - round % 2 * (b->stretch / 2), stop = MIN(b->count, start + b->stretch);
+    if (round <= b->last_round && start < stop) {
+        double spent_s = run_gates(b, b->row + MAX(0, start), b->row + stop, LONGEST_STRETCH_S);
+        bool is_spent = (b->spent_ns += (Size)(1e9 * spent_s)) > 1e9 * b->budget_s;
+        if (is_spent || spent_s >= LONGEST_STRETCH_S || b->failure) b->last_round = MIN(b->last_round, round);
+    }
+    b->rounds_done[index]++;
 }
 
 /* Cores share a long row of small gates by stretches, each of which runs until its ends need their other
- * neighbours. The next round's stretches lie across those ends. */
+ * neighbours. The next round's stretches lie across those ends, and each waits only for those it overlaps. */
 static void run_by_stretches(Batch *b) {
-    double budget_ns = 1e9 * b->budget_s;
     Work work = {.may_share = b->settings.threads > 1};
-    b->budget_s = MIN(b->budget_s, LONGEST_STRETCH_S), b->settings.threads = 1;
-    for (int vain_rounds = 0;
-         vain_rounds < 2 && b->spent_ns <= budget_ns && !b->has_run_out && !b->failure;) {
-        Size before_ns = b->spent_ns;
-        b->offset = b->offset ? 0 : b->stretch / 2;
-        share(work, DIVIDE_UP(b->count + b->offset, b->stretch), stretch_task, b);
-        vain_rounds = b->spent_ns > before_ns ? 0 : vain_rounds + 1;
+    _Atomic Size rounds_done[b->stretch_count = DIVIDE_UP(b->count + b->stretch / 2, b->stretch)];
+    b->rounds_done = rounds_done, b->last_round = ROUNDS_AT_ONCE, b->settings.threads = 1;
+    for (Size before_ns = -1; b->spent_ns > before_ns && b->last_round == ROUNDS_AT_ONCE;) {
+        before_ns = b->spent_ns, memset(rounds_done, 0, sizeof rounds_done);
+        share(work, ROUNDS_AT_ONCE * b->stretch_count, stretch_task, b);
     }
 }

@@ -71,7 +71,7 @@ static PyObject *advance(PyObject *module, PyObject *arguments) {
     if (is_read) {
         Py_BEGIN_ALLOW_THREADS
         bool took_core = b.settings.threads > 1 && take_core(b.settings.threads);
-        b.stretch >= 4 ? run_by_stretches(&b) : (void)run_gates(&b, b.row, b.row + b.count);
+        b.stretch >= 4 ? run_by_stretches(&b) : (void)run_gates(&b, b.row, b.row + b.count, b.budget_s);
         if (took_core) drop_core();
         Py_END_ALLOW_THREADS
         for (Size i = 0; i < b.count; i++) PyList_SET_ITEM(changes, i, write_site(b.row + i));
