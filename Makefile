@@ -101,14 +101,15 @@ BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
 CORES = $(shell nproc)
 bench: dev etcd $(ROWS:%=bench-%)  ## Every one-host figure of docs/performance.md: hours. Or choose: ROWS="gates lab".
 bench-large: dev
-	for job in "hopping --layers 36" "parity --layers 40" "lab --layers 20"; do for precision in auto double; do \
+	for job in "hopping --layers 33" "parity --layers 35" "lab --layers 16"; do for precision in auto double; do \
 		$(BENCH) benchmarks/job.py $$job --qubits 84 --cores $(CORES) --default-shape -- --max-bond 1024 --precision $$precision; \
 	done; done
 	$(BENCH) benchmarks/job.py lab --layers 100 --cores $(CORES) --default-shape -- --max-bond 256
 bench-shapes: dev
 	for threads in 1 8 $(CORES); do \
-		for job in "hotspot --layers 80 -- --max-bond 256 --cutoff 1e-10" "windows --layers 200 -- --max-bond 256 --cutoff 1e-10" \
+		for job in "hotspot --layers 80 -- --max-bond 256 --cutoff 1e-10" "windows --layers 120 -- --max-bond 256 --cutoff 1e-10" \
 			"front --layers 800 -- --max-bond 128 --cutoff 1e-10" "lab --layers 1500 -- --max-bond 8" \
+			"lab --qubits 512 --layers 400 -- --max-bond 64" \
 			"lab --qubits 1000 --layers 1000 -- --max-bond 24" "lab --qubits 128 --layers 60 -- --max-bond 256"; do \
 			$(BENCH) benchmarks/job.py --cores $(CORES) $$job --threads $$threads; \
 	done; done
