@@ -35,3 +35,7 @@ answer. TLS session tickets made no clear difference to the cost of a handshake,
 With a sixth of a core the whole process can stand still for most of a second, and then every impatient caller connects afresh.
 The service now recovers from that, but the slowest of the three passes used most of its 120 s. Connections that wait for a
 handshake are at most as many as the pool of strangers; beyond that the kernel's order applies again.
+
+## Only where there are handshakes
+At first every listener took the newest connection first. Without TLS that saves nothing, and a client's later request could overtake its
+earlier ones, which two tests of hostile clients noticed. A listener without TLS now serves in order.

@@ -76,7 +76,8 @@ class Listener:
         self.token_holders = Pool(min(MOST_TOKEN_HOLDERS, most_files // 4))
 
     async def serve(self, listening: socket.socket) -> None:
-        arrivals = Arrivals(listening, self.strangers.capacity)
+        # Without TLS there is no handshake to waste. One connection waits at a time, so all stay in order.
+        arrivals = Arrivals(listening, self.strangers.capacity if self.settings.ssl else 1)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._drop_slow_clients())
             while True:
