@@ -213,18 +213,19 @@ class Nemesis:
         def has_failed() -> bool:
             return answer(lambda: self._poisoner.status(run))["state"] == "failed"
 
-        def attempts() -> dict[str, int]:
+        def restart_counts() -> dict[str, int]:
+            """Each attempt but the first counts, unless it begins a rung of a ladder."""
             calls = (self._poisoner.status(each["run"]) for each in answer(self._poisoner.runs))
-            return {call["run"]: call["body"]["attempt"] for call in calls if call["code"] == 200}
+            return {call["run"]: call["body"]["restart_count"] for call in calls if call["code"] == 200}
 
         self._traps.arm("harmful gate", action, once=False)
-        before = attempts()
+        before = restart_counts()
         key = f"harmful-{self._random.getrandbits(32)}"
         run = answer(lambda: self._poisoner.submit(key, HARMFUL_JOB))["run"]
         yield
         wait_for(f"the harmful run {run} to fail", has_failed, RECOVER_WITHIN_S)
-        for other, attempt in attempts().items():
-            restarts = attempt - max(1, before.get(other, 1))
+        for other, count in restart_counts().items():
+            restarts = count - before.get(other, 0)
             if other != run and restarts > 2:
                 self._cluster.record.add("trouble", what=f"{other} restarted {restarts} times beside {run}")
         _delete(self._poisoner, run)
