@@ -67,3 +67,16 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | A submission whose uploaded files were gone filled a machine's orders with wants that could not be met. Another run's files were never asked for, and it was restarted. Half of an order's room now goes round all wants | Simulator seed 7100472, which has room for four wants in an order | `tests/protocol/test_dispatch.py` |
 | A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_crowds.py`, and that fault, unchanged |
 | A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. So are the reads that judge a ladder's rung, which had the same flaw | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |
+
+## Still open
+
+Both were found in the last minutes of the check before release 0.2. Neither test was changed.
+
+- **A checkpoint can be retired early if the leader's monotonic clock jumps** (simulator seed 650175, at 697bfe3). `Clock.advance` counts
+  a long step as 1 s, which is right for a pause but too much for a jump. After several jumps the leader had counted 12.0 s, and 8.8 s
+  had passed. A fix would leave such steps out of the wait in `retirement.py`.
+- **A restart during a hand-over** (campaign seed 22104, at 409c706). A split began 2.1 s before the long cut and ended 0.1 s before it.
+  The leader gave up a node 1.0 s into the cut, which is one grace period after the split began, and handed over 1.7 s later. So the
+  node had probably been silent since the split, and no rival could yet show that it reached it; this is inferred from the logs.
+  `a_hand_over_costs_no_rollback` allows no such restart. Either the leader should wait for fresh standings before it gives up a node,
+  or the promise holds only for nodes that answered when the cut began.

@@ -36,7 +36,7 @@ as strict as before. New faults and new tests need no entry.
 | The campaign's load, and the checker | A sixth researcher runs tolerances, with a bound of 1 s on unsaved work; the other five are as they were. `copies_are_in_two_racks` and `unsaved_work_is_bounded` are new. A ladder's checkpoints are held against the reference at the cap of their rung, and a rung may begin from the checkpoint marked `shared`. With racks, the last wait for copies wants two racks. Time lost leaves ladders out | Those promises had no check under load. The first draft did not know that a ladder keeps its `shared` checkpoint however old, and wrongly called that a breach in seed 22011 | As strict for runs with one cap. The `shared` checkpoint is kept by design (`checkpoints.py`), so that was the checker's error. **One gap is closed:** a rung ended the watch on a checkpoint's files even if it took that checkpoint over. One remains: the last count of a ladder's copies wants only as many points as its last rung has, so an earlier rung's point could stand in for a missing one. The simulator's observer looks at every rung's points |
 | The kept runs of the simulator (`kept_runs.py`), and of the campaign | A copy of a ladder gets its own names for the points of earlier rungs too. The campaign copies no ladders | In seed 10¹⁵ + 2203 the test itself wrote records whose rungs named the original's files, and the observer refused them at the first commit. The observer and the seed are unchanged, and the seed is kept | As strict. With the old `kept_runs.py` the seed fails on "two copies: of a rung's points", a record that the test wrote. The campaign copies what it did before it had ladders, so only the simulator has a failover with kept ladders |
 | `test_old_bugs.py`, "read again" (not listed when it was made) | It runs a ladder, loses the judge's read as well as the program's, and takes the lost job off the disk's queue | The judge had the same flaw | Stricter: the lost job could still be done by overtaking another. Each case fails when its own fix is taken out, and seed 10¹⁵ + 1286 fails without the program's |
-| `saved_files_exist` | The files of a checkpoint that a rung takes over must stay until the next turn in the history | The gap above. The records of seeds 22020 to 22023 pass; two of their 88 rungs took a checkpoint over, and a forged early deletion is caught in both | Not yet |
+| `saved_files_exist` | The files of a checkpoint that a rung takes over must stay until the next turn in the history | The gap above. The records of seeds 22020 to 22023 pass; two of their 88 rungs took a checkpoint over, and a forged early deletion is caught in both | Stricter: for any event but a rung it is the same code. The records of seeds 22100 to 22104 and 22200 to 22203 pass |
 | The campaign's "a run that kills its nodes" | It counts other runs' restarts by `restart_count`, where it took the number of attempts less one. For a run with one cap the two are equal. The limit of two is the same | Each rung of a ladder is a new attempt. In seeds 22100, 22102, 22103 and 22104 a ladder of three or four rungs was said to have restarted three times; the histories show no restart in three of them, and one in the fourth | As strict: the counts are equal for one cap, and for a ladder only each rung's first attempt is left out. The four records bear the reason out, with one correction: a history does have a `restart` event, "resumed", after each `rung`, though `restart_count` leaves it out. The only other is for a node that was restarted, in seed 22103 |
 
 ## The old seeds
