@@ -17,8 +17,8 @@ if platform.machine() == "x86_64":
     KERNEL_BUILDS |= {"avx2": ["-mavx2", "-mfma"], "avx512": ["-mavx512f", "-mfma"]}
 
 # The package cannot be imported before it is built, so this one file of it is run by itself.
-code_digest = runpy.run_path(str(KERNEL.parent / "code_digest.py"))["code_digest"]
-KERNEL_DIGEST = code_digest(KERNEL.glob("*.[ch]"), KERNEL_FLAGS + SAME_BITS_EVERYWHERE)
+c_digest = runpy.run_path(str(KERNEL.parent / "code_digest.py"))["c_digest"]
+KERNEL_DIGEST = c_digest(KERNEL.glob("*.[ch]"), KERNEL_FLAGS + SAME_BITS_EVERYWHERE)
 
 
 class BuildSideBySide(build_ext):

@@ -9,7 +9,6 @@ import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 import bondchain
-from bondchain.mps import fingerprint as module
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.native import kernel
 
@@ -42,7 +41,7 @@ print(fingerprint(), read(Reader(program_of(40, []), request), 0, sites))
 @pytest.fixture
 def tree(tmp_path):
     """A copy of the sources to edit."""
-    shutil.copytree(PACKAGE / "mps", tmp_path / "src/bondchain/mps", ignore=shutil.ignore_patterns("*.so"))
+    shutil.copytree(PACKAGE, tmp_path / "src/bondchain", ignore=shutil.ignore_patterns("__pycache__"))
     shutil.copy(ROOT / "setup.py", tmp_path)
     return tmp_path
 
@@ -74,20 +73,27 @@ def test_the_kernels_digest_and_the_libraries_versions_count(monkeypatch):
     assert len(prints) == 3
 
 
-@pytest.mark.parametrize(
-    ("name", "text", "matters"),
-    [
-        ("lanes.py", "SHOTS_PER_BATCH = 7\n", True),
-        ("environment.py", "LEAST_WEIGHT = 0\n", True),
-        ("environment.py", "# A remark.\n", False),
-        ("export.py", "UNUSED = 1\n", False),
-    ],
-)
-def test_the_readouts_python_counts(tree, monkeypatch, name, text, matters):
-    before = fingerprint()
-    monkeypatch.setattr(module, "__file__", str(tree / "src/bondchain/mps/fingerprint.py"))
-    append(tree / "src/bondchain/mps" / name, text)
-    assert (fingerprint() != before) == matters
+def fingerprint_of(tree):
+    code = "from bondchain.mps.fingerprint import fingerprint; print(fingerprint())"
+    return subprocess.check_output([sys.executable, "-c", code], cwd=tree / "src")
+
+
+def test_the_python_that_decides_bits_counts_wherever_it_lies_and_its_wording_does_not(tree):
+    package = tree / "src/bondchain"
+    before = fingerprint_of(tree)
+    assert before.decode().strip() == fingerprint()
+    request = package / "mps/request.py"
+    request.write_text(request.read_text().replace("rename one of them.", "give one of them another name."))
+    append(package / "mps/environment.py", "# A remark.\n")
+    append(package / "mps/export.py", "UNUSED = 1\n")
+    append(package / "mps/cost.py", "UNUSED = 1\n")
+    assert fingerprint_of(tree) == before
+
+    (elsewhere := package / "elsewhere.py").write_text("STRETCH_SITES = 16\n")
+    append(package / "mps/readout.py", "from bondchain.elsewhere import STRETCH_SITES\n")
+    moved = fingerprint_of(tree)
+    elsewhere.write_text("STRETCH_SITES = 8\n")
+    assert len({before, moved, fingerprint_of(tree)}) == 3
 
 
 @pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")

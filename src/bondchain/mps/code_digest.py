@@ -1,27 +1,118 @@
-"""A hash of C and Python files that ignores their comments, docstrings and blank lines.
+"""Hashes of what C and Python files do. Comments, docstrings, messages and line breaks are left out.
 
-It is part of the arithmetic fingerprint, so a better comment must not strand the runs that are under way.
+They are part of the arithmetic fingerprint, so better wording must not strand the runs that are under way.
+A *message* is whatever an error is raised with, and any other string that has three words in a row.
 setup.py uses this file before the package is built, so it may import only the standard library.
 """
 
+import ast
 import hashlib
 import re
-from collections.abc import Iterable
+from collections.abc import Container, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 
-# String literals are matched too, and kept, since they may hold what looks like a comment.
-_LITERAL = r""""(?:\\.|[^"\\\n])*"|'(?:\\.|[^'\\\n])*'"""
-_C_REMARKS = rf"(?s)({_LITERAL})|/\*.*?\*/|//[^\n]*"
-_PYTHON_REMARKS = rf'(?s)(?:\A|\n) *""".*?"""|(""".*?"""|{_LITERAL})|#[^\n]*'
+_PROSE = re.compile(r"[A-Za-z][a-z]+[,.:;]? [a-z]+[,.:;]? [a-z]{2}")
+_C_COMMENT = r"/\*.*?\*/|//[^\n]*"
+_C_STRINGS = r'(?:\s*?"(?:\\.|[^"\\\n])*")+'  # The compiler joins neighbouring strings into one.
+_C_TOKEN = re.compile(rf"(?s){_C_COMMENT}|{_C_STRINGS}|'(?:\\.|[^'\\\n])*'|\\\n|\n|\w+\(?|[-+&|<>=]+|\S")
 
 
-def code_digest(paths: Iterable[Path], settings: Iterable[str] = ()) -> str:
-    """`settings` are whatever else decides what the code does, such as a compiler's flags."""
-    parts = [*settings, *(_code_of(path) for path in sorted(paths))]
+def c_digest(paths: Iterable[Path], flags: Iterable[str] = ()) -> str:
+    """Of the files, and of the flags that they are compiled with."""
+    return _digest([*flags, *(" ".join(_c_tokens(path.read_text("utf-8"))) for path in sorted(paths))])
+
+
+def python_digest(package: Path, root: str, ignored: Container[str] = ()) -> str:
+    """Of the module `root` and all that it imports from the package, directly or not.
+
+    The code of the `ignored` modules is left out, but what they import still counts.
+    """
+    trees: dict[str, ast.Module] = {}
+    wanted = [root]
+    while wanted:
+        name = wanted.pop()
+        if name not in trees and (path := _path_of(package, name)):
+            trees[name] = ast.parse(path.read_bytes())
+            wanted += _imports(trees[name], package, path)
+    assert root in trees, f"there is no module {root}"
+    return _digest(_python_code(tree) for name, tree in sorted(trees.items()) if name not in ignored)
+
+
+def cached_python_digest(package: Path, root: str, ignored: Iterable[str]) -> str:
+    """Parsing would add a quarter of a second to every start, so the answer is kept beside the byte code."""
+    ignored = sorted(ignored)
+    texts = (f"{path.relative_to(package)} {path.read_text('utf-8')}" for path in package.rglob("*.py"))
+    key, cache = _digest([root, *ignored, *sorted(texts)]), package / "__pycache__" / "code_digest"
+    with suppress(OSError, ValueError):
+        digest, seal = cache.read_text().split()
+        if seal == _digest([key, digest]):
+            return digest
+    digest = python_digest(package, root, ignored)
+    with suppress(OSError):  # The installation may be read-only.
+        cache.parent.mkdir(exist_ok=True)
+        cache.write_text(f"{digest} {_digest([key, digest])}")
+    return digest
+
+
+def _digest(parts: Iterable[str]) -> str:
     return hashlib.sha256("\0".join(parts).encode()).hexdigest()[:16]
 
 
-def _code_of(path: Path) -> str:
-    remarks = _PYTHON_REMARKS if path.suffix == ".py" else _C_REMARKS
-    code = re.sub(remarks, lambda match: match[1] or " ", path.read_text(encoding="utf-8"))
-    return "\n".join(line.rstrip() for line in code.splitlines() if line.strip())
+def _c_tokens(text: str) -> Iterator[str]:
+    is_in_directive = False  # Only there does the end of a line mean anything.
+    for token in _C_TOKEN.findall(text):
+        if token == "\n":
+            if is_in_directive:
+                yield token
+            is_in_directive = False
+        elif not token.startswith(("/*", "//", "\\\n")):
+            is_in_directive |= token == "#"
+            yield "message" if _PROSE.search(token) else token.strip()
+
+
+def _path_of(package: Path, module: str) -> Path | None:
+    """None for another package's module, and for a name that is no module."""
+    top, *rest = module.split(".")
+    paths = package.joinpath(*rest, "__init__.py"), package.joinpath(*rest).with_suffix(".py")
+    return next((path for path in paths if top == package.name and path.is_file()), None)
+
+
+def _imports(tree: ast.Module, package: Path, path: Path) -> Iterator[str]:
+    """The modules that a file imports, inside its functions too."""
+    for node in ast.walk(tree):
+        if isinstance(node, ast.Import):
+            yield from (alias.name for alias in node.names)
+        elif isinstance(node, ast.ImportFrom):
+            parents = path.relative_to(package.parent).parts[: -node.level]  # None, unless it is relative.
+            source = ".".join([*parents, *filter(None, [node.module])])
+            for alias in node.names:
+                submodule = f"{source}.{alias.name}"
+                yield submodule if _path_of(package, submodule) else source
+
+
+def _python_code(node: object) -> str:
+    """A syntax tree as text. Empty fields are left out, since each version of Python adds some."""
+    match node:
+        case ast.Expr(ast.Constant()):
+            return ""  # A docstring.
+        case ast.Raise(ast.Call(error)):
+            return f"raise {_python_code(error)}"
+        case ast.Assert(condition):
+            return f"assert {_python_code(condition)}"
+        case ast.Constant() | ast.JoinedStr() if _is_prose(node):
+            return "message"
+        case ast.Constant(value):
+            return ascii(value)
+        case ast.AST():
+            fields = ((name, value) for name, value in ast.iter_fields(node) if value not in (None, []))
+            return f"{type(node).__name__}({' '.join(f'{name}={_python_code(v)}' for name, v in fields)})"
+        case list():
+            return f"[{' '.join(filter(None, map(_python_code, node)))}]"
+    return ascii(node)
+
+
+def _is_prose(node: ast.Constant | ast.JoinedStr) -> bool:
+    parts = node.values if isinstance(node, ast.JoinedStr) else [node]
+    text = "".join(str(part.value) if isinstance(part, ast.Constant) else "word" for part in parts)
+    return bool(_PROSE.search(text))

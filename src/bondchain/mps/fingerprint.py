@@ -3,7 +3,7 @@
 No quick test can take every route through the kernel, as some begin only at bonds of several hundred. So the
 fingerprint has three parts, each for one thing that bits depend on:
 
-- our code, by a hash of its text: the kernel's as it was when compiled, and this package's Python;
+- our code, by a hash: the kernel's as it was when compiled, and all the Python that the reference imports;
 - the libraries that compute for us, by their versions;
 - the processor and the compiler, by a self-test. Their names would keep apart machines that agree.
 """
@@ -16,14 +16,22 @@ import numpy as np
 import xxhash
 
 from bondchain.mps import environment
-from bondchain.mps.code_digest import code_digest
+from bondchain.mps.code_digest import cached_python_digest
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import blas_versions, kernel, single_threaded
 from bondchain.mps.site import Array, Site
 from bondchain.mps.tensor import BlockTensor
 
-# These compute no bit of a site or a point. Any other module here counts, so a new one cannot be forgotten.
-MODULES_WITHOUT_ARITHMETIC = {"cost", "export", "memory", "reference", "result", "state", "update"}
+PACKAGE = Path(__file__).parents[__name__.count(".") - 1]
+# Every run must end with the bits that this module gives, so it imports all the code that decides them.
+REFERENCE_MODULE = "bondchain.mps.reference"
+# These compute no bit of a site or a point. Any other module counts, so a new one cannot be forgotten.
+MODULES_WITHOUT_ARITHMETIC = {
+    "bondchain.errors",
+    "bondchain.mps.cost",
+    "bondchain.mps.memory",
+    "bondchain.mps.result",
+}
 # Outer bonds and a cutoff. With no cutoff, the gate is split by LAPACK.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
 
@@ -32,8 +40,7 @@ def fingerprint() -> str:
     """A hash of this installation's arithmetic on this machine."""
     import scipy
 
-    modules = Path(__file__).parent.rglob("*.py")
-    python_digest = code_digest(path for path in modules if path.stem not in MODULES_WITHOUT_ARITHMETIC)
+    python_digest = cached_python_digest(PACKAGE, REFERENCE_MODULE, MODULES_WITHOUT_ARITHMETIC)
     names = kernel.source_digest(), python_digest, np.__version__, scipy.__version__, *blas_versions()
     digest = xxhash.xxh3_64(" ".join(names).encode())
     with single_threaded():
