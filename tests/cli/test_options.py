@@ -83,6 +83,8 @@ def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circui
     where = "--dir", tmp_path / "run", "--nodes", 2
     alone = result_of("run", circuit, tmp_path, "--max-bond", 4, *where)
     assert not alone["ladder"]
+    refused = bondchain("run", circuit, "--max-bond", 4, "--error-bars", *where)
+    assert refused.returncode == 2 and "error bars need" in refused.stderr and "To fix" in refused.stderr
     longer = result_of("run", circuit, tmp_path, "--max-bond", "4,6,8", *where)
     assert longer["ladder"][0]["timing"]["gates_s"] == alone["timing"]["gates_s"]
     refused = bondchain("run", circuit, "--max-bond", "5,6,8", *where)

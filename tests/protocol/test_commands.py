@@ -1,9 +1,11 @@
 """Commands that wait together are committed together, and nobody hears an answer before that."""
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.commands import Cancel, Delete, NotLeader, Put, Refused, Submit
+from bondchain.mps.ladder import Ladder
+from bondchain.protocol.commands import Cancel, Delete, NotLeader, Put, Refused, Submit, carry_out
 from bondchain.protocol.coordinator import Ask, Commit, Committed, Coordinator, Deposed, Elected
 from bondchain.protocol.effects import Tick
 from bondchain.protocol.ledger import Inputs, Ledger, Spec
@@ -46,3 +48,27 @@ def test_if_the_commit_is_in_doubt_so_is_every_answer(asked):
     coordinator, answers, _ = asked
     coordinator.handle(Deposed())
     assert [type(answer) for answer in answers] == [NotLeader] * 7
+
+
+def resubmit(*ladders: Ladder | None) -> Ledger:
+    """Send one key with each ladder in turn. None is a plain run at cap 8."""
+    ledger = Ledger()
+    for ladder in ladders:
+        spec = submit("a", ladder.first_cap if ladder else 8).spec
+        spec = replace(spec, inputs=replace(spec.inputs, probes=ladder is not None), ladder=ladder)
+        ledger.apply(carry_out(Submit(spec, "folder"), ledger, 0.0, bool)[0])
+    return ledger
+
+
+@pytest.mark.parametrize("ladder", [Ladder((4, 8)), Ladder((8, 16)), Ladder((8, 15, 16)), Ladder((64,), 0.1)])
+def test_error_bars_cannot_rest_on_a_plain_run(ladder):
+    with pytest.raises(Refused, match="readings that error bars need"):
+        resubmit(None, ladder)
+
+
+def test_a_plain_run_may_be_a_rung_that_no_bar_rests_on():
+    assert resubmit(None, ladder := Ladder((8, 16, 32))).runs["r1"].spec.ladder == ladder
+
+
+def test_a_ladder_of_one_cap_may_be_repeated_without_the_ladder():
+    assert resubmit(Ladder((8,)), None, Ladder((8,))) == resubmit(Ladder((8,)))

@@ -57,6 +57,39 @@ def test_the_figures_show_the_results_numbers():
     assert np.array_equal(drawn["bonds"].collections[0].get_array(), result.series.bond_dimensions)
 
 
+@pytest.fixture(scope="module")
+def not_converged():
+    """A cap that is far too small in the middle of the chain, and a tolerance that it cannot meet."""
+    circuit = QuantumCircuit(48).compose(brickwork(12, 14), range(30, 42))
+    with pytest.warns(UserWarning):
+        return package.run(circuit, 4, tolerance=0.01, every_layers=1, correlations="ZZ 0 1 34 35")
+
+
+def test_page_and_table_agree_with_the_warning_and_name_the_tolerance(not_converged):
+    record = not_converged.record
+    (layer,) = re.findall(r"from about layer (\d+)", " ".join(record.warnings))
+    headline = re.search('<dl class="headline">.*?</dl>', page(record, []))[0]
+    assert f"not converged from layer {layer}<" in headline
+    assert "tolerance of 0.01</dt><dd>not met" in headline
+    table = repr(not_converged)  # Its rows end before the first qubit that has not converged.
+    assert f"the first from layer {layer}." in table and "is not met" in table and re.search(r"\d\?", table)
+
+
+def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
+    drawn = {plate.name: plate.figure.axes[0] for plate in plates(not_converged.record)}
+    series, qubits = not_converged.series, [0, 1, 34, 35]
+    (table_bars,) = not_converged.correlation_error_bars.values()
+    for name, across, up, bars in [
+        ("observables", range(48), series.layers, series.errors),
+        ("correlations", qubits, qubits, table_bars),
+    ]:
+        veils = drawn[name].collections[1].get_paths()
+        is_veiled = [[any(veil.contains_point((x, y)) for veil in veils) for x in across] for y in up]
+        assert np.array_equal(is_veiled, np.isnan(bars)) and 0 < np.mean(is_veiled) < 1
+    full_line = next(line for line in drawn["series"].lines if line.get_label().startswith("mean"))
+    assert np.array_equal(np.isnan(full_line.get_ydata()), np.isnan(series.errors).any(axis=1))
+
+
 @pytest.mark.parametrize("qubits", [1, 2, 5])
 @pytest.mark.parametrize("settings", [{}, {"max_bond": [1, 2], "every_layers": 1, "entropies": True}])
 def test_an_empty_circuit_with_a_hostile_name(qubits, settings):

@@ -181,6 +181,15 @@ def test_a_run_with_a_tolerance_shows_its_caps_and_bars(cluster, browser, tmp_pa
     browser.sees("[aria-label='Bond caps'] tr", f"{result.rungs[-1].worst[0]} = ")
 
 
+def test_a_missed_tolerance_is_said_to_be_missed(cluster, browser, tmp_path):
+    user, asked = cluster.user(), replace(submission(4), ladder=Ladder((4,), 1e-3))
+    run = user.client.submit(workload("lab", tmp_path, 20, 20), asked)
+    warnings = user.client.wait(run).warnings
+    browser.sign_in(f"{cluster.urls[0]}/#/runs/{run}", user.token)
+    browser.sees(".card .heading", "not met")
+    browser.sees(".card .notice", next(each for each in warnings if each.startswith("Not converged")))
+
+
 def test_a_finished_ladder_shows_its_error_bars(cluster, browser, tmp_path):
     user, ladder = cluster.user(), Ladder((8, 16))
     run = user.client.submit(workload("ising", tmp_path, 14, 30), submission(16, ladder=ladder))

@@ -25,12 +25,34 @@ def describe(result: Result, most_rows: int | None = None) -> str:
             f"{name:<{NAME_WIDTH}} {value: z.12f}  {bar_text(result, name)}".rstrip()
             for name, value in result.observables.items()
         ]
-    if result.tolerance_met is not None:
-        verdict = "met" if result.tolerance_met else "not met"
-        foot.append(f"The tolerance of {result.tolerance:g} is {verdict}, at cap {result.settings.max_bond}.")
+    foot += [f"Not converged: {each}." for each in not_converged(result)]
+    if result.tolerance is not None:
+        verdict, cap = tolerance_verdict(result), result.settings.max_bond
+        foot.append(f"The tolerance of {result.tolerance:g} is {verdict}, at cap {cap}.")
     sections += _extras(result)
     blocks = [_cut(lines, most_rows) for lines in sections] + [head + _cut(rows, most_rows) + foot]
     return "\n\n".join("\n".join(lines) for lines in blocks)
+
+
+def tolerance_verdict(result: Result) -> str:
+    return {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+
+
+def first_layer_not_converged(result: Result) -> int | None:
+    """The layer that the result's warning names. None if every observable ends with a bar."""
+    return min(result.not_converged_from.values(), default=None)
+
+
+def not_converged(result: Result) -> list[str]:
+    """What ends without a bar, in a few words each. A table that is cut short may show none of them."""
+    found = []
+    if (layer := first_layer_not_converged(result)) is not None:
+        count, total = len(result.not_converged_from), len(result.observables)
+        found.append(f"{count:,} of {total:,} observables, the first from layer {layer:,}")
+    for key, bars in result.correlation_error_bars.items():
+        if count := sum(row.count(None) for row in bars):
+            found.append(f"{count:,} of {len(bars) ** 2:,} entries of the table {key}")
+    return found
 
 
 def describe_climb(climb: Climb) -> list[str]:
@@ -79,8 +101,8 @@ def series_table(series: Series) -> list[str]:
     ]
 
 
-def _short_bar(bar: Bar, withheld: str = "not converged") -> str:
-    return withheld if bar is None else f"{bar:.1e}"
+def _short_bar(bar: Bar) -> str:
+    return "not converged" if bar is None else f"{bar:.1e}"
 
 
 def _totals(result: Result) -> list[str]:
@@ -138,12 +160,9 @@ def _extras(result: Result) -> list[list[str]]:
     def numbers(values: Sequence[float], style: str) -> str:
         return " ".join(format(value, style) for value in values)
 
-    sections = [
-        [f"correlations {key}", *(numbers(row, " .6f") for row in table.values)]
-        for key, table in result.correlations.items()
-    ]
+    sections = [_correlations(result, key) for key in result.correlations]
     sections += [
-        [f"error bars of {key}", *(" ".join(f"{_short_bar(bar, 'none'):>9}" for bar in row) for row in bars)]
+        [f"error bars of {key}", *(" ".join(f"{_short_bar(bar):>13}" for bar in row) for row in bars)]
         for key, bars in result.correlation_error_bars.items()
     ]
     listed = {
@@ -157,6 +176,16 @@ def _extras(result: Result) -> list[list[str]]:
         "outcomes in the classical bits, bit 0 last as in Qiskit": _counts(Counter(result.outcomes)),
     }
     return sections + [[title, *lines] for title, lines in listed.items() if lines]
+
+
+def _correlations(result: Result, key: str) -> list[str]:
+    values, bars = result.correlations[key].values, result.correlation_error_bars.get(key, [])
+    unsure = {(i, j) for i, row in enumerate(bars) for j, bar in enumerate(row) if bar is None}
+    title = f"correlations {key}" + ", with ? after each value that has not converged" * bool(unsure)
+    return [title] + [
+        "".join(f"{value: .6f}{'?' if (i, j) in unsure else ' '}" for j, value in enumerate(row)).rstrip()
+        for i, row in enumerate(values)
+    ]
 
 
 def _counts(counts: Counter[str]) -> list[str]:

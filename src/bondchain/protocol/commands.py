@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from bondchain.mps.error_bars import smaller_cap
 from bondchain.mps.ladder import Ladder
 from bondchain.protocol.ledger import (
     UNFINISHED,
@@ -139,13 +140,14 @@ def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
     if (run := ledger.find(spec.owner, spec.key)) is None:
         return Draft(Run(f"r{ledger.cluster.last_run + 1}", spec, wall_s), Saved(), wall_s)
     draft = Draft(run, ledger.saved[run.id], wall_s)
-    if not _may_go_on_as(run.spec, spec):
+    if spec.ladder and _is_same_circuit_and_request(run.spec, spec):
+        _check_can_give_error_bars(draft, spec.ladder)
+    if not (_is_same_circuit_and_request(run.spec, spec) and _asks_for_no_less(run.spec, spec)):
         raise Refused(
             f"run {run.id} has the same key or folder, but another circuit or other settings.\n"
             "  To fix: repeat its command to go on with it, or give this run its own --dir or --key."
         )
-    if run.spec.ladder != spec.ladder and run.phase != "cancelled":
-        assert spec.ladder is not None
+    if spec.ladder and spec.ladder != run.spec.ladder and run.phase != "cancelled":
         draft.update(spec=replace(run.spec, ladder=spec.ladder), climb=None)
         draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
         if run.phase == "done":
@@ -157,12 +159,29 @@ def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
     return draft
 
 
-def _may_go_on_as(old: Spec, new: Spec) -> bool:
+def _check_can_give_error_bars(draft: Draft, ladder: Ladder) -> None:
+    """A cap that was run by itself read no probes. It may join a ladder, but no bar can rest on it."""
+    has_probes = {rung.max_bond: rung.probes for rung in draft.saved.rungs}
+    has_probes[draft.run.max_bond] = draft.run.spec.inputs.probes
+    compared_caps = ladder.max_bond, smaller_cap(ladder.caps, ladder.max_bond)
+    for cap, is_probed in has_probes.items():
+        if not is_probed and (cap in compared_caps or ladder.tolerance is not None):
+            raise Refused(
+                f"run {draft.run.id} has the same key or folder, and ran bond cap {cap} without the readings "
+                "that error bars need.\n"
+                "  To fix: give this run its own --dir or --key. The earlier run stays as it is."
+            )
+
+
+def _is_same_circuit_and_request(old: Spec, new: Spec) -> bool:
+    """Whether they differ in nothing but their bond caps and tuning."""
+    truncation = replace(old.inputs.truncation, max_bond=new.inputs.truncation.max_bond)
+    inputs = replace(old.inputs, truncation=truncation, probes=new.inputs.probes)
+    return inputs == new.inputs and old.keep_state == new.keep_state
+
+
+def _asks_for_no_less(old: Spec, new: Spec) -> bool:
     """The same run may be asked for more: for further caps, or for a smaller tolerance or a larger limit."""
-    cap = new.inputs.truncation.max_bond
-    inputs = replace(old.inputs, truncation=replace(old.inputs.truncation, max_bond=cap))
-    if (replace(inputs, probes=new.inputs.probes), old.keep_state) != (new.inputs, new.keep_state):
-        return False
     before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (old, new))
     if before.tolerance is None or now.tolerance is None:
         return before.tolerance == now.tolerance and set(before.caps) <= set(now.caps)

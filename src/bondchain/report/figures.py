@@ -1,7 +1,7 @@
 """The figures of a run. Each is drawn only if the run has something to show in it."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -11,7 +11,7 @@ from typing import IO, Any
 import matplotlib
 import numpy as np
 from matplotlib.axes import Axes
-from matplotlib.collections import LineCollection
+from matplotlib.collections import LineCollection, PolyCollection
 from matplotlib.colors import CenteredNorm, LinearSegmentedColormap, LogNorm
 from matplotlib.figure import Figure
 from matplotlib.rcsetup import cycler
@@ -19,6 +19,7 @@ from matplotlib.ticker import MaxNLocator, NullLocator
 from msgspec.structs import replace
 
 from bondchain.api.record import Record
+from bondchain.api.tables import first_layer_not_converged
 from bondchain.mps.request import observable_name, parse_observable
 from bondchain.mps.site import Array
 from bondchain.protocol.timeline import Frame
@@ -29,7 +30,8 @@ BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c",
 WIDTH = 9.0  # Inches.
 FAMILY_SIZE = 4  # So many observables of one shape are drawn along the chain, rather than one by one.
 MOST_PANELS = 4
-BANDS_CAPTION = " Bands are the error bars. A cross marks a value that has not converged, and so has none."
+BANDS_CAPTION = " Bands are the error bars. Crosses on a faint line have not converged, and so have none."
+HATCH_CAPTION = " Hatched values have not converged."
 STYLE: Any = {
     "font.size": 9.5,
     "text.color": INK,
@@ -46,6 +48,7 @@ STYLE: Any = {
     "legend.frameon": False,
     "lines.linewidth": 1.6,
     "lines.markersize": 3.5,
+    "hatch.linewidth": 0.5,
     "svg.hashsalt": "bondchain",
 }
 
@@ -93,9 +96,10 @@ def _observables(record: Record) -> Iterator[Plate]:
             for rung in record.ladder[:-1]:
                 axes.plot(*_mean_curve(rung, keys), color=colour, alpha=0.45, linewidth=1, linestyle="--")
             layers, values = _mean_curve(record, keys)
-            axes.plot(layers, values, color=colour, label=name, marker="o" if len(layers) <= 40 else "")
-            if bars := record.series.error_bars:
-                _band(axes, layers, values, np.array([bars[key] for key in keys], float).mean(axis=0), colour)
+            bars = _bars_of(record.series.error_bars, keys)
+            widths = None if bars is None else bars.mean(axis=0)
+            _curve(axes, layers, values, widths, colour, label=name, marker="o" if len(layers) <= 40 else "")
+        _shade_not_converged(axes, record)
         _label(axes, "layer", "expectation value")
         figure.legend(loc="outside upper left", ncols=4)
         caption = "Read from snapshots while the run went on."
@@ -111,23 +115,63 @@ def _observables(record: Record) -> Iterator[Plate]:
             if record.series and len(record.series.layers) > 2:
                 rows = np.array([record.series.observables[key] for key in members.values()]).T
                 _heat(axes, list(members), record.series.layers, rows, cmap="RdBu_r", norm=CenteredNorm())
+                if (bars := _bars_of(record.series.error_bars, members.values())) is not None:
+                    _hatch_not_converged(axes, list(members), record.series.layers, bars.T)
+                    caption = HATCH_CAPTION
                 _label(axes, "qubit i", "layer")
             else:
                 values = np.array([record.observables[key] for key in members.values()])
-                axes.plot(list(members), values, marker="o" if len(values) <= 80 else "", linewidth=1)
-                if record.error_bars:
-                    widths = np.array([record.error_bars[key] for key in members.values()], float)
-                    _band(axes, list(members), values, widths, COLOURS[0])
-                    caption = BANDS_CAPTION
+                bars, marker = _bars_of(record.error_bars, members.values()), "o" * (len(values) <= 80)
+                _curve(axes, list(members), values, bars, COLOURS[0], marker=marker, linewidth=1)
+                caption = BANDS_CAPTION * bool(record.error_bars)
                 _label(axes, "qubit i", "")
         yield Plate("observables", "Observables along the chain", caption.strip(), figure)
 
 
-def _band(axes: Axes, across: Sequence[int], values: Array, bars: Array, colour: str) -> None:
-    """A bar is NaN where its value has not converged."""
-    axes.fill_between(across, values - bars, values + bars, color=colour, alpha=0.2, linewidth=0)
+def _bars_of(bars: Mapping[str, object], keys: Iterable[str]) -> Array | None:
+    """NaN where a value has not converged. None if the run has no error bars."""
+    return np.array([bars[key] for key in keys], float) if bars else None
+
+
+def _curve(
+    axes: Axes, across: Sequence[int], values: Array, bars: Array | None, colour: str, **style: Any
+) -> None:
+    """Only values that have converged get the full line."""
+    if bars is None:
+        axes.plot(across, values, color=colour, **style)
+        return
     withheld = np.isnan(bars)
-    axes.plot(np.array(across)[withheld], values[withheld], "x", color=colour, markersize=7)
+    axes.plot(across, np.where(withheld, np.nan, values), color=colour, **style)
+    axes.fill_between(across, values - bars, values + bars, color=colour, alpha=0.2, linewidth=0)
+    if withheld.any():
+        axes.plot(across, values, color=colour, alpha=0.3, linewidth=0.8)
+        axes.plot(np.array(across)[withheld], values[withheld], "x", color=colour, alpha=0.7, markersize=5)
+
+
+def _shade_not_converged(axes: Axes, record: Record) -> None:
+    """On a plot against layers, shade all from the layer that the result's warning names."""
+    assert record.series
+    if (layer := first_layer_not_converged(record)) is not None:
+        label = f"not converged from layer {layer:,}"
+        axes.axvspan(layer, record.series.layers[-1], color=RULE, alpha=0.5, zorder=0, label=label)
+
+
+def _hatch_not_converged(axes: Axes, across: Sequence[int], up: Sequence[int], bars: Array) -> None:
+    """Veil the cells of a heat map whose bars are NaN. Neighbours in a row are veiled as one rectangle."""
+    x, y = _cell_edges(across), _cell_edges(up)
+    rectangles = []
+    for row, withheld in enumerate(np.isnan(bars)):
+        ends = np.flatnonzero(np.diff(withheld, prepend=False, append=False))
+        for left, right in x[ends].reshape(-1, 2):
+            rectangles.append([(left, y[row]), (right, y[row]), (right, y[row + 1]), (left, y[row + 1])])
+    veil = PolyCollection(rectangles, facecolor=(1, 1, 1, 0.55), edgecolor=MUTED, linewidth=0, hatch="////")
+    axes.add_collection(veil, autolim=False)
+
+
+def _cell_edges(centres: Sequence[int]) -> Array:
+    """Halfway between neighbours, as a heat map draws them."""
+    padded = np.pad(np.array(centres, float), 1, "reflect", reflect_type="odd")
+    return np.asarray((padded[1:] + padded[:-1]) / 2)
 
 
 def _curves(shapes: dict[str, dict[int, str]], others: list[str]) -> dict[str, list[str]]:
@@ -157,6 +201,9 @@ def _convergence(record: Record) -> Iterator[Plate]:
         caption += (
             " Trust the curves above for as long as the dotted line stays below the accuracy that you need."
         )
+    if record.tolerance is not None:
+        axes.axhline(record.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {record.tolerance:g}")
+    _shade_not_converged(axes, record)
     _label(axes, "layer", "largest change")
     _logarithmic(axes)
     axes.legend(title="bond cap")
@@ -169,8 +216,12 @@ def _correlations(record: Record) -> Iterator[Plate]:
         for at, (key, table) in enumerate(tables):
             axes = figure.add_subplot(1, len(tables), at + 1, title=_short(key), box_aspect=1)
             _heat(axes, table.qubits, table.qubits, table.values, cmap="RdBu_r", norm=CenteredNorm())
+            if bars := record.correlation_error_bars.get(key):
+                _hatch_not_converged(axes, table.qubits, table.qubits, np.array(bars, float))
             _label(axes, "qubit j", "qubit i")
-        yield Plate("correlations", "Correlations", "At the end, with no means taken away.", figure)
+        caption = "At the end, with no means taken away."
+        caption += HATCH_CAPTION * bool(record.correlation_error_bars)
+        yield Plate("correlations", "Correlations", caption, figure)
 
 
 def _entanglement(record: Record) -> Iterator[Plate]:

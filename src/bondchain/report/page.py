@@ -2,7 +2,6 @@
 
 import base64
 import io
-import math
 import shlex
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -11,9 +10,14 @@ from html import escape
 from importlib.resources import files
 
 from bondchain.api.record import Record
-from bondchain.api.tables import bar_text, ladder_note
+from bondchain.api.tables import (
+    bar_text,
+    first_layer_not_converged,
+    ladder_note,
+    not_converged,
+    tolerance_verdict,
+)
 from bondchain.mps.fidelity import format_fidelity
-from bondchain.mps.result import Bar
 from bondchain.report.figures import Plate, families
 
 OPEN_ROWS = 16  # A longer table is folded away.
@@ -98,15 +102,22 @@ def _headline(record: Record) -> str:
         "pessimistic fidelity": format_fidelity(record.log_fidelity_pessimistic),
         "wall time": _duration(record.timing.wall_s),
     }
-    if record.error_bars:
-        widest = max(record.error_bars, key=lambda name: _width(record.error_bars[name]))
-        facts["widest error bar"] = bar_text(record, widest)
+    facts["widest error bar"] = _widest_bar(record)
+    if record.tolerance is not None:
+        facts[f"tolerance of {record.tolerance:g}"] = tolerance_verdict(record)
     cards = "".join(f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
     return f'<dl class="headline">{cards}</dl>'
 
 
-def _width(bar: Bar) -> float:
-    return math.inf if bar is None else bar
+def _widest_bar(record: Record) -> str:
+    """Of the final values, with those in tables."""
+    if (layer := first_layer_not_converged(record)) is not None:
+        return f"not converged from layer {layer:,}"
+    bars = list(record.error_bars.values())
+    bars += [bar for table in record.correlation_error_bars.values() for row in table for bar in row]
+    if None in bars:
+        return "not converged"
+    return f"± {max(filter(None, bars), default=0):.1e}" if bars else "not estimated"
 
 
 def _figure(plate: Plate) -> str:
@@ -137,7 +148,9 @@ def _values(record: Record) -> str:
         for bits, value in record.amplitudes.items()
     ]
     body += _table(["bit string, qubit 0 first", "amplitude", "ln |amplitude|"], amplitudes, "amplitudes")
-    return _section("Final values", ladder_note(record) if record.ladder else "", body)
+    notes = [ladder_note(record)] if record.ladder else []
+    notes += [f"Not converged: {each}." for each in not_converged(record)]
+    return _section("Final values", " ".join(notes), body)
 
 
 def _samples(record: Record) -> str:

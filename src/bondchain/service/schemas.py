@@ -96,6 +96,7 @@ class Value(Struct, frozen=True):
 class Values(Struct, frozen=True):
     values: list[Value]
     count: int  # How many the run has in all.
+    warnings: list[str]  # The result's. They also tell of values beyond the limit that have not converged.
 
     @classmethod
     def of(cls, result: Result, limit: int) -> "Values":
@@ -104,7 +105,7 @@ class Values(Struct, frozen=True):
             Value(name[:LONGEST_NAME], value, bars.get(name), layers.get(name))
             for name, value in islice(result.observables.items(), limit)
         ]
-        return cls(values, len(result.observables))
+        return cls(values, len(result.observables), result.warnings)
 
 
 class Change(Struct, frozen=True, forbid_unknown_fields=True):

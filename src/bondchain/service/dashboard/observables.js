@@ -2,7 +2,7 @@
 
 import { Refusal, get } from "./api.js";
 import { h } from "./dom.js";
-import { card, count, foreign, muted, number, scientific, table } from "./parts.js";
+import { card, count, foreign, muted, notice, number, scientific, table } from "./parts.js";
 
 const ROWS = 8;
 
@@ -25,20 +25,25 @@ export class Observables {
 
   draw() {
     if (!this.#found) return null;
-    const { values, count: total } = this.#found;
+    const { values, count: total, warnings } = this.#found;
     const hasBars = values.some((each) => barText(each));
     const rows = values
       .slice(0, this.#rows)
-      .map((each) => [foreign(each.name), each.value.toFixed(10), ...(hasBars ? [barText(each)] : [])]);
+      .map((each) => [foreign(each.name), valueText(each), ...(hasBars ? [barText(each)] : [])]);
     const columns = { Observable: "wide", Value: "number", ...(hasBars && { "Error bar": "number" }) };
     const shown = `${number(rows.length)} of ${count(total, "observable")}`;
     return card(
       "Observables",
       muted(hasBars ? shown : `${shown}, at one bond cap and so with no error bars`),
+      warnings.map((warning) => notice("warning", "Warning:", foreign(warning))),
       table("Observables", columns, rows),
       values.length > rows.length && h("button", { type: "button", "data-more": "observables" }, "Show more"),
     );
   }
+}
+
+function valueText({ value, not_converged_from: layer }) {
+  return layer === null ? value.toFixed(10) : muted(value.toFixed(10));
 }
 
 function barText({ error_bar: bar, not_converged_from: layer }) {

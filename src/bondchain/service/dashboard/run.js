@@ -53,10 +53,11 @@ function ladderCard({ ladder, climb }) {
     return [number(cap), bar === null ? "not converged" : scientific(bar), value];
   });
   if (climb.next_cap) rows.push([number(climb.next_cap), muted("under way"), ""]);
-  const likely = climb.likely_cap && `may need cap ${number(climb.likely_cap)}`;
+  const verdict = { true: "met", false: "not met", null: "not met yet" }[climb.tolerance_met];
+  const likely = climb.likely_cap ? `, may need cap ${number(climb.likely_cap)}` : "";
   return card(
     `Tolerance ${scientific(ladder.tolerance)}`,
-    muted(climb.tolerance_met ? "met" : (likely ?? "not met")),
+    muted(verdict + likely),
     table("Bond caps", { "Bond cap": "", "Largest error bar": "", "Least certain": "wide" }, rows),
   );
 }
