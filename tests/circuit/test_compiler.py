@@ -63,7 +63,8 @@ def test_a_kept_barrier_is_a_cut_with_the_state_of_the_circuit_so_far(parts):
 def test_workloads_compile_in_batches_and_alike_in_both_languages(name, monkeypatch):
     monkeypatch.setattr(plain, "BATCH", 37)
     monkeypatch.setattr(from_qiskit, "BATCH", 37)
-    qubits, layers = (48, 50) if name in ("regions", "jump", "windows") else (8, 30)
+    sizes = {"regions": (48, 50), "jump": (48, 50), "windows": (48, 50), "moving": (144, 48)}
+    qubits, layers = sizes.get(name, (8, 30))
     old, new = ("\n".join(workloads.statements(name, qubits, layers, 1, 0, version)) for version in (2, 3))
     assert compiled(old).header.gate_count == compiled(new).header.gate_count
     if qubits == 8:
