@@ -1,5 +1,7 @@
 # Single precision where truncation hides it
 
+The rule's threshold of 1e-6, and the tables on answers, are superseded by [It added up](#it-added-up).
+
 ## The problem
 
 A dense gate at bond 1,024 is nearly all matrix products, and they already ran at most of a core's peak. In single
@@ -120,6 +122,46 @@ Panels 256 deep and 128 wide were as fast as the reverse. At bond 700 with 32 at
 
 If every thread kept its scratch, an idle node would hold gigabytes that its memory budget cannot get back. So a process
 keeps one spare block, and only while other large gates run. A node with one thread gains nothing by that.
+
+## It added up
+
+A bond that had once discarded 1e-6 stayed in single precision for good. Our trials above were short or hard-truncated, and we compared
+the shift with what halving the cap does, which is far more than the run's true error. Then a state that had lost 1e-5 was held for
+4,000 layers by gates that do next to nothing. Its error grew to 1.1e-3, where double precision stayed at 4.9e-6, and the bars covered 14%.
+
+**Why.** A weak gate meets nearly the same numbers at each step, and so it rounds them in nearly the same way. Here the same state goes through
+500 weak gates on each bond, all in single precision. The figure is the largest shift of an observable, for each gate:
+
+| What is mended after each gate | The state stands still | Each qubit also turns |
+|---|---|---|
+| Nothing | 5.0e-7 | 2.1e-7 |
+| **The kept vectors' lengths**, which were too short on average | 4.9e-7 | 8e-8 |
+| All their overlaps | 1.9e-7 | 5e-8 |
+| The left site, computed in double | 5.8e-7 | 1.1e-7 |
+| Both of the last two | 5e-9 | 2e-9 |
+
+We expected the lengths to be the whole cause. They are the only bias that has the same sign in every state, and restoring them costs
+two passes over the vectors, so we do. But every product repeats its rounding in a state that stands still, and only the last row cures that. It costs two
+products in double precision, which is most of what single precision saves. So the guarantee has to come from the rule.
+
+**The rule.** Each gate in single precision adds 4e-7 to its bond's `blurred`, and to its discarded amplitude. It is allowed only while that sum
+stays below a tenth of the bond's discarded *weight*. Comparing it with the discarded amplitude would allow far more, but in the held state the
+error of observables was of the order of the weight. The sum outlasts its run, or a run in many pieces could spend the allowance many times.
+
+| Worst error of ⟨X⟩, ⟨Y⟩, ⟨Z⟩ on 14 qubits; cap 32 | Before | Now | In double |
+|---|---|---|---|
+| The held state, 4,000 layers | 1.1e-3 | 4.9e-6 | 4.9e-6 |
+| ... 400 and 16,000 layers | | 4.9e-6 | 4.9e-6 |
+| Disordered XXZ, 4,000 layers, disorder 7 | 6.0e-5 | 1.1e-5 | 1.1e-5 |
+| ... 6 | 2.7e-4 | 9.0e-5 | 8.3e-5 |
+| ... 6, another seed | 6.5e-4 | 7.1e-4 | 6.6e-4 |
+| ... 5 | 5.2e-4 | 6.9e-4 | 4.0e-4 |
+| ... 5, another seed, cap 48 | 2.5e-4 | 1.4e-4 | 1.4e-4 |
+
+The bars now cover every value in these rows, as in double precision. The row with 6.9e-4 had 79 gates in single precision, of 26,000. Its truncation is chaotic, so any
+change of rounding draws its error anew.
+
+**What it costs.** `lab`, `ising` and `parity` have exactly as many gates in single precision as before. At cap 256, `hopping` has 74 for 99, and `echo` 2,834 for 3,138.
 
 ## What is left
 

@@ -7,6 +7,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
+from scipy.linalg import expm
+from scipy.stats import unitary_group
 
 from bondchain.errors import BadInput
 from bondchain.mps import gate
@@ -15,8 +17,9 @@ from bondchain.mps.native import kernel, load
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import read_sites, write_sites, zero_site
-from bondchain.mps.update import may_suit_single, stands_in_single, update
-from tests.mps.oracles import brickwork, program_of
+from bondchain.mps.state import load_state, save_state
+from bondchain.mps.update import SINGLE_BLUR, may_suit_single, stands_in_single, update
+from tests.mps.oracles import PAULIS, brickwork, dense, program_of
 from tests.mps.pairs import bits, noise, random_gate, sites_of, with_spectrum
 from tests.mps.symmetries import charged_gate, start_bits, symmetric_brickwork
 from tests.mps.test_gate import SPECTRA
@@ -63,7 +66,7 @@ def test_every_gate_of_a_circuit_follows_the_rule(gates, first_bits, cap):
     for _, bond, matrix in gates:
         left, right = sites[bond : bond + 2]
         is_tried = may_suit_single((len(left.schmidt), right.tensor.shape[2]), right, matrix, cap)
-        stands = is_tried and stands_in_single(by_the_rule(left, right, matrix, cap), right.discarded, cap)
+        stands = is_tried and stands_in_single(by_the_rule(left, right, matrix, cap), right, cap)
         apply = (
             assert_as_good_as_double if stands else lambda *gate: apply_gate(*gate[:3], 0, Truncation(cap))
         )
@@ -157,6 +160,65 @@ def test_a_truncated_run_moves_far_less_than_with_half_the_cap():
     file.seek(0)
     assert bits(read_sites(file)) == bits(sites)
     assert any(site.tensor.nbytes == 8 * site.tensor.data.size for site in sites)
+
+
+def hold(sites, layers, precision):
+    """Very weak gates, forth and back, which leave the state as it is and discard next to nothing."""
+    sites, signs = list(sites), np.array([1, -1, -1, 1])
+    for layer in range(layers):
+        matrix = np.diag(np.exp((1e-5j if layer % 4 < 2 else -1e-5j) * signs))
+        for bond in range(layer % 2, len(sites) - 1, 2):
+            sites[bond : bond + 2] = apply_gate(
+                *sites[bond : bond + 2], matrix, layer, Truncation(32, precision=precision)
+            )
+    return sites
+
+
+@pytest.fixture(scope="module")
+def lightly_truncated():
+    rng, sites = np.random.default_rng(0), [zero_site(index) for index in range(14)]
+    coupling = expm(-0.33j * np.kron(PAULIS["X"], PAULIS["X"]) - 0.3j * np.kron(PAULIS["Z"], PAULIS["Z"]))
+    for layer, bond, _ in brickwork(14, 14):
+        matrix = coupling @ np.kron(*unitary_group.rvs(2, 2, rng))
+        sites[bond : bond + 2] = apply_gate(
+            *sites[bond : bond + 2], matrix, layer, Truncation(32, 0, "double")
+        )
+    assert 1e-5 < max(site.discarded for site in sites) < 1e-3
+    return sites
+
+
+def test_the_blur_stays_far_below_what_was_discarded_however_long_the_run(lightly_truncated):
+    def populations(sites):
+        state = abs(dense(sites)) ** 2
+        return np.array([state.reshape(2**qubit, 2, -1)[:, 1].sum() for qubit in range(14)]) / state.sum()
+
+    auto, double = hold(lightly_truncated, 1000, "auto"), hold(lightly_truncated, 1000, "double")
+    assert any(site.single_precision_gates for site in auto)
+    assert abs(populations(auto) - populations(double)).max() < 0.1 * max(site.discarded for site in auto)
+    for ours, theirs in zip(auto, double, strict=True):
+        assert ours.blurred == pytest.approx(SINGLE_BLUR * ours.single_precision_gates)
+        assert ours.blurred <= ours.discarded / 10 and theirs.blurred == 0
+
+
+def test_the_blur_counts_as_a_discarded_amplitude():
+    left, right, matrix = after_truncation(*random_gate(40, 40, 40))
+    _, new = apply_gate(left, right, matrix, 0, Truncation(40))
+    lost = (new.discarded - right.discarded) ** 0.5
+    assert new.discarded_amplitude == pytest.approx(lost + SINGLE_BLUR, abs=1e-9)
+
+
+def test_a_saved_state_remembers_its_blur(lightly_truncated, tmp_path):
+    sites = hold(lightly_truncated, 4, "auto")
+    save_state(tmp_path / "state", sites)
+    assert [site.blurred for site in load_state(tmp_path / "state")] == [site.blurred for site in sites]
+
+
+def test_the_kept_vectors_are_neither_short_nor_long(lightly_truncated):
+    _, right = apply_gate(
+        *after_truncation(*lightly_truncated[6:8], brickwork(2, 1)[0][2]), 0, Truncation(32)
+    )
+    lengths = np.linalg.norm(right.tensor.dense().reshape(32, -1), axis=1)
+    assert right.single_precision_gates == 1 and abs(lengths - 1).max() < 4e-8
 
 
 def test_a_converged_run_keeps_its_bits():

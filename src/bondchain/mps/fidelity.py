@@ -3,7 +3,8 @@
 A gate that discards a share ε of the weight moves the state by an amplitude √ε. If successive gates move it
 in unrelated directions, their weights add, which gives the *estimate*, Π (1 − ε). But small Trotter steps cut
 off the same direction again and again, and then amplitudes add. The *pessimistic fidelity* assumes that they
-do on each bond, and that different bonds are unrelated. Neither is a bound: see docs/accuracy.md.
+do on each bond, and that different bonds are unrelated. It also counts what single precision blurs.
+Neither is a bound: see docs/accuracy.md.
 """
 
 import math

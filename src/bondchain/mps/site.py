@@ -29,7 +29,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     log_fidelity: float = 0.0  # Sum of log(1 - share) on the left bond.
     cpu_s: float = 0.0  # Time inside the gates of the left bond. Timings are no part of any digest.
     path_s: float = 0.0  # The longest dependent chain of gate times that ends here.
-    discarded_amplitude: float = 0.0  # Sum of the square roots of the shares: see fidelity.py.
+    discarded_amplitude: float = 0.0  # Sum of the shares' square roots, and `blurred`: see fidelity.py.
     wipeouts: float = 0.0  # How many gates found that truncation had left nothing of their pair.
     block_gates: float = 0.0  # How many gates did not need their pair as one whole matrix.
     last_block_layer: float = 0.0  # One more than the layer of the last of them.
@@ -38,6 +38,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     # Every bond cap from this one up would have given the bond's gates the same bits. Infinite once the run's
     # own cap may have mattered. The rungs of a ladder share a state while this is finite in all its sites.
     same_from_cap: float = 0.0
+    blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
 
 
 def same_from_cap(tallies: Iterable[float]) -> int | None:
@@ -57,7 +58,8 @@ _SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if ki
 SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
 TALLIES = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
 TIMINGS = ("cpu_s", "path_s")
-ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts")  # Only these outlast their run.
+# Only these outlast their run.
+ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred")
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
 

@@ -13,6 +13,9 @@ rest. Each has its own SVD, which keeps those zeros exact, and becomes a sector 
 
 Where the cap discards far more than single precision blurs, the kernel computes in that, at twice the speed,
 and the two new sites hold no more. `may_suit_single` is its guess, and `stands_in_single` its check.
+Rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel
+truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
+far below the *weight* that the bond has discarded.
 """
 
 from typing import NamedTuple
@@ -24,7 +27,8 @@ from scipy.sparse.csgraph import connected_components
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 
-DISCARDED_FOR_SINGLE = 1e-6  # By all gates of the bond together.
+SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
+DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
 
 
 class Update(NamedTuple):
@@ -69,13 +73,18 @@ def components(pair: Array) -> list[tuple[Array, Array]]:
     return [(rows, columns) for rows, columns in parts if len(rows) and len(columns)]
 
 
+def to_discard_for_single(right: Site) -> float:
+    """How much more the site's left bond must discard to hide one more gate in single precision."""
+    return DISCARDED_PER_BLUR * (right.blurred + SINGLE_BLUR) - right.discarded
+
+
 def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, max_bond: int) -> bool:
     """Whether a gate is tried in single precision. `right` is its right site, which knows the middle bond."""
     weights = right.schmidt**2
     can_overflow = 2 * min(outer_bonds) > max_bond
     fills_registers = right.tensor.data.size >= 2 * 32 * len(weights)
     has_failed_often = (right.single_precision_misses - 1) * 32 > right.clock
-    has_overflowed = np.sum(weights > 1e-10) >= max_bond and right.discarded >= DISCARDED_FOR_SINGLE
+    has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
 
     # A gate turns each Schmidt value into up to four, as far as it has operator-Schmidt values that matter.
     strengths = np.linalg.svd(matrix.reshape(2, 2, 2, 2).swapaxes(1, 2).reshape(4, 4), compute_uv=False)
@@ -85,8 +94,8 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     )
 
 
-def stands_in_single(found: Update, discarded_before: float, max_bond: int) -> bool:
+def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     """If not, or if the kernel's probe of its vectors fails, the gate is done again in double precision."""
     is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-11
-    discards_enough = discarded_before + found.discarded >= DISCARDED_FOR_SINGLE
+    discards_enough = found.discarded >= to_discard_for_single(right)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)

@@ -7,7 +7,8 @@
  */
 #include "gate.c"
 
-#define DISCARDED_FOR_SINGLE 1e-6 /* By all gates of the bond, this one included. */
+#define SINGLE_BLUR 4e-7          /* The amplitude by which one gate in single precision moves the state. */
+#define DISCARDED_PER_BLUR 10     /* A bond must have discarded so many times the sum of its blurs. */
 #define SINGLE_FROM 32            /* Narrower blocks fill too few registers to gain. */
 #define CLEAR_WEIGHT 1e-10        /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
 #define STRONG_WEIGHT 2e-4        /* Divided by the cap. If such weights overflow, a gate discards enough. */
@@ -20,7 +21,7 @@
 typedef struct {
     uint64_t clock, layer, history;
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
-    double block_gates, last_block_layer, single_gates, single_misses, same_from_cap;
+    double block_gates, last_block_layer, single_gates, single_misses, same_from_cap, blurred;
 } Record;
 
 /* A site, with its page of the program (program.Page). */
@@ -61,7 +62,7 @@ static double effective_rank(const double (*matrix)[2][2][2][2]) {
     return 16 / purity;
 }
 
-static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size cap, double discarded) {
+static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size cap, double to_discard) {
     bool can_overflow = 2 * MIN(left.left, right.right) > cap;
     if (!can_overflow || right.entry_count < 2 * SINGLE_FROM * right.left) return false;
     Size clear_count = 0, strong_count = 0;
@@ -69,7 +70,7 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
         double weight = right.schmidt[i] * right.schmidt[i];
         clear_count += weight > CLEAR_WEIGHT, strong_count += weight * cap > STRONG_WEIGHT;
     }
-    bool has_overflowed = clear_count >= cap && discarded >= DISCARDED_FOR_SINGLE;
+    bool has_overflowed = clear_count >= cap && to_discard <= 0;
     return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
 }
 
@@ -81,9 +82,9 @@ static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
     const void *matrix = left->matrices[left->slots[left->step]];
     Record *bond = &right->record;
     Settings settings = b->settings;
+    settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= bond->clock &&
-        may_suit_single(left->tensor, right->tensor, matrix, settings.max_bond, bond->discarded)) {
-        settings.least_discarded = DISCARDED_FOR_SINGLE - bond->discarded;
+        may_suit_single(left->tensor, right->tensor, matrix, settings.max_bond, settings.least_discarded)) {
         Outcome out = apply_gate_in_single(left->tensor, right->tensor, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out;
         bond->single_misses++;
@@ -100,8 +101,9 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
 
 /* A bond's tallies are kept by the site on its right. */
 static void tally_gate(Record *left, Record *right, const Outcome *out, Size cap, Times before, Times now) {
+    double blur = out->right.is_single ? SINGLE_BLUR : 0;
     right->discarded += out->discarded;
-    right->discarded_amplitude += sqrt(out->discarded);
+    right->discarded_amplitude += sqrt(out->discarded) + blur, right->blurred += blur;
     right->log_fidelity += out->log_fidelity;
     right->wipeouts += out->is_wiped_out;
     if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;

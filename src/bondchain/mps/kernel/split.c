@@ -307,11 +307,27 @@ static bool find_weights(Work *work, Split *s, Route route, Size cap, double cut
     return split_by_svd(*work, s, route);
 }
 
+/* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
+static void restore_lengths(Work work, Matrix vectors) {
+    double *factors = memset(take_doubles(&work, vectors.columns), 0, vectors.columns * sizeof(double));
+    for (Size i = 0; i < vectors.rows; i++) {
+        Row x = at(vectors, i, 0);
+        for (Size j = 0; j < vectors.columns; j++)
+            factors[j] += (double)x.re[j] * x.re[j] + (double)x.im[j] * x.im[j];
+    }
+    for (Size j = 0; j < vectors.columns; j++) factors[j] = 1 / sqrt(factors[j]);
+    for (Size i = 0; i < vectors.rows; i++) {
+        Row x = at(vectors, i, 0);
+        for (Size j = 0; j < vectors.columns; j++) x.re[j] *= factors[j], x.im[j] *= factors[j];
+    }
+}
+
 /* Returns false if they fail a check. */
 static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
     s->vectors = s->is_by_gram ? take_matrix(work, s->matrix.columns, kept)
                                : block(s->vectors, 0, 0, s->matrix.columns, kept);
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
         return false;
+    if (IS_SINGLE) restore_lengths(*work, s->vectors);
     return is_for_rotations(s, route) || passes_probe(*work, s);
 }
