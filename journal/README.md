@@ -57,6 +57,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [unsaved-work.md](unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
 | [retiring-checkpoints.md](retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again; racks |
 | [files-by-content.md](files-by-content.md) | Files belong to machines, and are named by their content |
+| [trusted-names.md](trusted-names.md) | Names that are trusted use BLAKE3 |
 | [store-lease.md](store-lease.md) | The leader's lease |
 | [handing-over.md](handing-over.md) | The coordinator that reaches the most nodes leads |
 | [silent-nodes.md](silent-nodes.md) | A node does a bounded amount of work for each event |

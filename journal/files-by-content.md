@@ -1,5 +1,7 @@
 # Files belong to machines, are named by their content, and move by one mechanism
 
+*The hash in the names is now BLAKE3: see [trusted-names.md](trusted-names.md).*
+
 A checkpoint that stays out of reach is now [retired](retiring-checkpoints.md), and keepers [report only what has changed](kept-runs.md).
 
 ## The problem

@@ -32,12 +32,11 @@ from bondchain.mps.request import check_truncation
 from bondchain.mps.result import Result
 from bondchain.mps.site import Site, read_sites
 from bondchain.mps.state import save_state
-from bondchain.protocol.files import content_of
 from bondchain.protocol.ledger import MachineState, Shard
 from bondchain.protocol.status import MachineStatus, Status
 from bondchain.protocol.timeline import Frame
 from bondchain.runtime.config import Config, is_loopback
-from bondchain.runtime.disk import content_name
+from bondchain.runtime.disk import fits_name
 from bondchain.runtime.keys import load_operator_token
 from bondchain.runtime.loopback import peer_owners
 from bondchain.service import schemas
@@ -174,7 +173,7 @@ class Client:
                 file = io.BytesIO(
                     self._call("GET", "runs", run, "state", str(number), timeout_s=LONGEST_CALL_S)
                 )
-                if content_name(file, ".npz") == content_of(shard.file):
+                if fits_name(file, shard.file):
                     break
             else:
                 raise Unreachable(f"{shard.file} keeps arriving damaged")

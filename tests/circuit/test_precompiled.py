@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 import xxhash
+from blake3 import blake3
 
 from benchmarks import workloads
 from bondchain.circuit.operations import are_unitary
@@ -51,7 +52,7 @@ def test_a_header_that_lies_is_refused(field, value):
 
 
 def forged(data, change):
-    """The program after a change to its index and unpacked pages, with offsets and digest made to fit."""
+    """The program after a change to its index and unpacked pages, with a fitting digest of the old kind."""
     index = msgspec.msgpack.decode(zlib.decompress(data[int.from_bytes(data[-8:], "little") : -8]))
     offsets = np.frombuffer(index["page_offsets"], "<i8")
     pages = [bytearray(zlib.decompress(data[start:stop])) for start, stop in pairwise(offsets)]
@@ -81,6 +82,16 @@ def test_a_forgery_with_a_right_digest_is_refused():
                 gate[:2] for gate in Program(io.BytesIO(data)).gates()
             ]
             assert at >= 16 and are_unitary(matrices)
+
+
+def test_the_digest_covers_the_matrices_themselves():
+    """The pages hold only a checksum of them, which anybody can match."""
+    data = program_of("lab", 6)
+    header, pages = Program(io.BytesIO(data)).header, []
+    forged(data, lambda _, unpacked: pages.extend(unpacked))
+    matrices = [block.tobytes() for block in Program(io.BytesIO(data)).matrix_blocks()]
+    start = f"{header.qubit_count} {header.barrier_layers}".encode()
+    assert header.digest == blake3(b"".join([start, *matrices, *pages])).hexdigest()
 
 
 def test_a_table_that_lies_is_made_anew():

@@ -15,7 +15,7 @@ from io import BytesIO
 from pathlib import Path
 
 import numpy as np
-from xxhash import xxh3_128
+from blake3 import blake3
 
 from tests.faults.jobs import site_digest
 from tests.faults.record import Record
@@ -25,7 +25,7 @@ BLIND_AFTER_S = 0.5  # A longer time between two looks is recorded, so that nobo
 
 
 def is_intact(name: str, data: bytes) -> bool:
-    return name.rpartition("/")[2].startswith(f"{xxh3_128(data).hexdigest()}-{len(data)}.")
+    return name.rpartition("/")[2].startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
 
 
 def irreplaceable_files(root: Path) -> list[str]:

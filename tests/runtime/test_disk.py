@@ -1,8 +1,10 @@
 import pytest
+import xxhash
 
 from bondchain.errors import Corrupt
 from bondchain.protocol.files import Want, content_of, size_of
 from bondchain.protocol.keeper import FetchError
+from bondchain.protocol.listing import Listing
 from bondchain.runtime.disk import Disk, FileSystem
 
 
@@ -36,3 +38,42 @@ def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     with pytest.raises(ZeroDivisionError):
         here.write("r1/input", ".npz", lambda file: file.write(b"half") / 0)
     assert here.scan(()) == set()
+
+
+def lookalikes() -> tuple[bytes, bytes]:
+    """Two files with one XXH3 digest. Where a word's low half equals the hash's constant, the hash only adds
+    the word up, so what is taken from one such word can be given to another."""
+    constants = bytes.fromhex("b8fe6c39"), bytes.fromhex("7c01812c")
+
+    def file(*high_halves: int) -> bytes:
+        words = (low + high.to_bytes(4, "little") for low, high in zip(constants, high_halves, strict=True))
+        return b"".join(word.ljust(64, b"\0") for word in words).ljust(1024, b"\0")
+
+    assert xxhash.xxh3_128_digest(file(1, 0)) == xxhash.xxh3_128_digest(file(0, 1))
+    return file(1, 0), file(0, 1)
+
+
+def test_a_lookalike_gets_another_name(tmp_path):
+    disk = Disk(FileSystem(tmp_path))
+    assert len({write(disk, "r1/input", data) for data in lookalikes()}) == 2
+
+
+def test_a_file_with_an_old_name_is_read_and_copied_but_only_for_its_own_run(tmp_path):
+    content = f"{xxhash.xxh3_128_hexdigest(b'gates')}-5.program"
+    old, working_copy = f"r1/input/{content}", f"r1/work/{content}"
+    (tmp_path / "r1/input").mkdir(parents=True)
+    (tmp_path / old).write_bytes(b"gates")
+    disk = Disk(FileSystem(tmp_path))
+    listing = Listing(disk.scan(()))
+    assert not listing.has_content(f"r2/input/{content}")
+    disk.obtain(Want(working_copy, listing.name_for(working_copy), None))
+    assert disk.load([Want(working_copy, working_copy, None)]) == b"gates"
+
+    (tmp_path / old).write_bytes(b"gatez")
+    with pytest.raises(Corrupt):
+        disk.open(old)
+
+
+def test_a_file_with_a_new_name_serves_every_run(tmp_path):
+    name = write(Disk(FileSystem(tmp_path)), "r1/input", b"gates")
+    assert Listing([name]).name_for(f"r2/input/{content_of(name)}") == name

@@ -26,5 +26,4 @@ def _copy(program: Program, file: IO[bytes]) -> Header:
     for matrices in program.matrix_blocks():
         if not are_unitary(matrices, tolerance=1e-4):  # A product gathers the errors of all its factors.
             raise Corrupt("the program has a matrix that is not unitary")
-    program.copy_checked(file)
-    return claimed
+    return program.copy_checked(file)

@@ -17,7 +17,9 @@ from typing import IO, Annotated
 import msgspec
 import numpy as np
 import xxhash
+from blake3 import blake3
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
 from bondchain.mps.frames import USERS_AXIS, Axis, Frames, Symmetry, are_axes, frame_matrix
@@ -36,6 +38,7 @@ MAX_BARRIERS = 10**5
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _MATRIX_BYTES = 16 * 16
 _AXIS_BYTES = 3 * 8
+_OLD_DIGEST_LENGTH = 32  # Release 0.1 wrote a digest that anybody can forge. It is replaced unread.
 # Two hashes, up to three words for each step, and an axis before and after each.
 _MAX_PAGE_BYTES = 16 + 3 * 4 * LONG_PAGE_STEPS + _AXIS_BYTES * (LONG_PAGE_STEPS + 1)
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
@@ -183,7 +186,7 @@ class Program:
         for start in range(0, self._matrix_count, 2**10):
             yield self._read_matrices(start, min(start + 2**10, self._matrix_count))
 
-    def copy_checked(self, file: IO[bytes]) -> None:
+    def copy_checked(self, file: IO[bytes]) -> Header:
         """Write the program afresh, or raise Corrupt if its pages and its header do not all agree.
 
         Each gate is stored twice, as a step of each of its sites. So going along the chain, the layers of a
@@ -191,7 +194,10 @@ class Program:
         index are made anew from the gates.
         """
         header, digest = self.header, _new_digest(self.header.qubit_count, self.header.barrier_layers)
-        offsets = [file.write(MAGIC) + sum(file.write(block.data) for block in self.matrix_blocks())]
+        offsets = [file.write(MAGIC)]
+        for block in self.matrix_blocks():
+            digest.update(block.tobytes())
+            offsets[0] += file.write(block.data)
         right_layers = [np.empty(0, np.uint32)]  # Of each site so far. Before the first there is no bond.
         for site in range(self.site_count):
             page_count = self.step_counts.item(site) // self._page_steps + 1
@@ -210,10 +216,13 @@ class Program:
         in_order = [0, *header.barrier_layers, depth]
         if depth > len(layers) or len(right_layers[-1]) or in_order != sorted(in_order):
             raise Corrupt("the program's layers are out of range")
-        if (header.gate_count, header.depth, header.digest) != (len(layers), depth, digest.hexdigest()):
+        is_digest_wrong = len(header.digest) != _OLD_DIGEST_LENGTH and header.digest != digest.hexdigest()
+        if (header.gate_count, header.depth) != (len(layers), depth) or is_digest_wrong:
             raise Corrupt("the program does not match its header")
         bonds = np.repeat(np.arange(self.site_count), [len(each) for each in right_layers[1:]])
+        header = replace(header, digest=digest.hexdigest())
         _write_index(file, header, self._page_steps, self.step_counts, offsets, layers, bonds)
+        return header
 
     def _checked_steps(self, site: int, raw_pages: list[bytes]) -> tuple[Array, Array]:
         """The layers and bonds of all the site's steps, read as a node would read them."""
@@ -339,9 +348,9 @@ def _inflate(packed: bytes, most_bytes: int, what: str) -> bytes:
     raise Corrupt(f"the program's {what} is damaged, or is larger than any circuit's")
 
 
-def _new_digest(qubit_count: int, barrier_layers: tuple[int, ...]) -> xxhash.xxh3_128:
-    """Each page is then added to it."""
-    return xxhash.xxh3_128(f"{qubit_count} {barrier_layers}".encode())
+def _new_digest(qubit_count: int, barrier_layers: tuple[int, ...]) -> blake3:
+    """The matrices are then added to it, and each page."""
+    return blake3(f"{qubit_count} {barrier_layers}".encode())
 
 
 def _census_edges(site_count: int, depth: int) -> Array:
@@ -373,7 +382,7 @@ def write_program(
     steps, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
 
     file.write(MAGIC)
-    table = _MatrixTable(file, matrices, np.split(numbers, edges[2:-1]))
+    table = _MatrixTable(file, digest, matrices, np.split(numbers, edges[2:-1]))
     page_steps = LONG_PAGE_STEPS if table.most_on_a_bond <= PAGE_MATRICES else SHORT_PAGE_STEPS
     offsets = [len(MAGIC) + table.count * _MATRIX_BYTES]
     final_axes = []
@@ -422,14 +431,17 @@ def _write_index(
 class _MatrixTable:
     """Writes the matrices that are used, bond by bond, so that those of a page lie together."""
 
-    def __init__(self, file: IO[bytes], matrices: Array, numbers_by_bond: list[Array]) -> None:
+    def __init__(
+        self, file: IO[bytes], digest: blake3, matrices: Array, numbers_by_bond: list[Array]
+    ) -> None:
         self.count = self.most_on_a_bond = 0
         self._matrices = np.asarray(matrices, "<c16")
         self._place_of, self._number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
         for numbers in numbers_by_bond:
             used = _distinct(numbers)
             new = used[self._place_of[used] < 0]
-            file.write(self._matrices[new].tobytes())
+            file.write(raw := self._matrices[new].tobytes())
+            digest.update(raw)
             places = self.count + np.arange(len(new))
             self._place_of[new], self._number_at[places] = places, new
             self.count, self.most_on_a_bond = self.count + len(new), max(self.most_on_a_bond, len(used))

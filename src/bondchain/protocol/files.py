@@ -8,6 +8,10 @@
 A name says what the bytes must be, so a file can be checked by itself and never changes. Folders are deleted
 whole, and only once the store says that they will never be needed again, so an order to delete does no harm
 however late it is carried out.
+
+A machine that has the same bytes under another run's name copies them from there. Users choose the bytes of
+programs, requests and start states, so the digest is BLAKE3, for which nobody can make two with one name.
+Release 0.1 used XXH3, for which anybody can. Such an *old name* is still read, but only for its own run.
 """
 
 from collections.abc import Callable, Collection
@@ -15,10 +19,21 @@ from typing import IO, Protocol
 
 from msgspec import Struct
 
+OLD_DIGEST_LENGTH = 32  # Hexadecimal digits. BLAKE3 has 64.
+
 
 def content_of(name: str) -> str:
-    """The last part of a name. Files that share it hold the same bytes."""
+    """The last part of a name. It gives the digest and the size of the file's bytes."""
     return name.rpartition("/")[2]
+
+
+def is_old_name(name: str) -> bool:
+    return content_of(name).find("-") == OLD_DIGEST_LENGTH
+
+
+def sharing_key(name: str) -> str:
+    """Files with the same key hold the same bytes, so any of them can stand in for another."""
+    return f"{run_of(name)}/{content_of(name)}" if is_old_name(name) else content_of(name)
 
 
 def folder_of(name: str) -> str:

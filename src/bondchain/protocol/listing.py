@@ -5,7 +5,7 @@ A keeper has one for its disk, and the leader has a copy of each keeper's.
 
 from collections.abc import Collection, Iterable
 
-from bondchain.protocol.files import content_of, input_name, run_of
+from bondchain.protocol.files import content_of, input_name, run_of, sharing_key
 
 
 class Listing:
@@ -22,12 +22,12 @@ class Listing:
         names = self._by_run.setdefault(run_of(name), set())
         if name not in names:
             names.add(name)
-            self._by_content.setdefault(content_of(name), []).append(name)
+            self._by_content.setdefault(sharing_key(name), []).append(name)
 
     def discard(self, name: str) -> None:
         if name not in self:
             return
-        run, content = run_of(name), content_of(name)
+        run, content = run_of(name), sharing_key(name)
         self._by_run[run].remove(name)
         self._by_content[content].remove(name)
         if not self._by_run[run]:
@@ -41,11 +41,11 @@ class Listing:
     def of_run(self, run: str) -> Collection[str]:
         return self._by_run.get(run, ())
 
-    def has_content(self, content: str) -> bool:
-        return content in self._by_content
+    def has_content(self, name: str) -> bool:
+        """Is there a file here, under any name, that holds the same bytes as `name`?"""
+        return sharing_key(name) in self._by_content
 
     def name_for(self, name: str) -> str:
         """A file here with the same content as `name`: itself if possible, or else one of the same run."""
-        content = content_of(name)
-        likely = name, input_name(run_of(name), content)
-        return next((each for each in likely if each in self), self._by_content[content][0])
+        likely = name, input_name(run_of(name), content_of(name))
+        return next((each for each in likely if each in self), self._by_content[sharing_key(name)][0])

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 from bondchain.protocol.balancer import Worker
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import Want, content_of, run_of
+from bondchain.protocol.files import Want, run_of
 from bondchain.protocol.ledger import MachineState
 from bondchain.protocol.listing import Listing
 from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, Stamp
@@ -207,11 +207,10 @@ class Roster:
 
     def places(self, name: str) -> list[tuple[str, str]]:
         """Each reachable machine that has the same bytes as this file, and its best name for them."""
-        content = content_of(name)
         return sorted(
             (machine, known.files.name_for(name))
             for machine, known in self.machines.items()
-            if known.is_listed and known.files.has_content(content)
+            if known.is_listed and known.files.has_content(name)
         )
 
     def sources(self, name: str, holders: Collection[str]) -> list[Want]:

@@ -13,12 +13,13 @@ from pathlib import Path
 from typing import IO
 
 import xxhash
+from blake3 import blake3
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import Want, content_of, folder_of
+from bondchain.protocol.files import Want, content_of, folder_of, is_old_name
 from bondchain.protocol.keeper import PARTIAL, FetchError
 
-NAME = re.compile(r"\w+/[\w-]+/([0-9a-f]{32}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
+NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256  # A keeper that starts may find a hundred thousand, and each takes four fsyncs.
 
@@ -89,15 +90,20 @@ class FileSystem:
                         yield folder + entry.name
 
 
-def content_name(file: IO[bytes], suffix: str) -> str:
-    """What a file with these bytes is called. Leaves it at its start."""
-    digest, size = xxhash.xxh3_128(), 0
+def content_name(file: IO[bytes], suffix: str, like: str = "") -> str:
+    """What a file with these bytes is called, by the same hash as the name `like`. Leaves it at its start."""
+    digest, size = xxhash.xxh3_128() if is_old_name(like) else blake3(), 0
     file.seek(0)
     for chunk in _chunks(file):
         digest.update(chunk)
         size += len(chunk)
     file.seek(0)
     return f"{digest.hexdigest()}-{size}{suffix}"
+
+
+def fits_name(file: IO[bytes], name: str) -> bool:
+    """Does the file hold the bytes that this name stands for? Leaves it at its start."""
+    return content_name(file, _suffix(name), like=name) == content_of(name)
 
 
 class Disk:
@@ -107,7 +113,7 @@ class Disk:
     def open(self, name: str) -> IO[bytes]:
         file = self._system.open(name)
         try:
-            if content_name(file, _suffix(name)) != content_of(name):
+            if not fits_name(file, name):
                 self._system.remove(name)
                 raise Corrupt(f"{name} was damaged, and has been removed")
         except OSError:
@@ -120,7 +126,7 @@ class Disk:
         try:
             with self._system.create(partial) as file:
                 fill(file)
-                name = f"{folder}/{content_name(file, suffix)}"
+                name = f"{folder}/{content_name(file, suffix, like=expected)}"
                 if expected not in ("", name):
                     raise FetchError(f"the copy of {expected} arrived damaged")
                 self._system.sync(file)
@@ -150,7 +156,7 @@ class Disk:
         for want in sources:
             with suppress(FetchError):
                 data = b"".join(self.read(want))
-                if content_name(io.BytesIO(data), _suffix(want.name)) == content_of(want.name):
+                if fits_name(io.BytesIO(data), want.name):
                     return data
         raise FetchError(f"no machine that holds {sources[0].name} can be reached")
 

@@ -15,11 +15,10 @@ from bondchain.mps.site import read_sites
 from bondchain.mps.state import ChainCheck
 from bondchain.protocol.checkpoints import KEPT_MANIFESTS
 from bondchain.protocol.custody import name_sites
-from bondchain.protocol.files import content_of
 from bondchain.protocol.ledger import Manifest, Run, Saved, files_of
 from bondchain.runtime import records
 from bondchain.runtime.config import Config
-from bondchain.runtime.disk import content_name
+from bondchain.runtime.disk import fits_name
 
 Event = dict[str, Any]
 
@@ -188,7 +187,7 @@ def _check_manifest(manifest: Manifest, program: Program, sound: dict[str, Path]
 def _fault_of(path: Path) -> str:
     try:
         with path.open("rb") as file:
-            return "" if content_name(file, path.suffix) == content_of(str(path)) else "is damaged"
+            return "" if fits_name(file, path.name) else "is damaged"
     except OSError as error:
         return "is missing" if isinstance(error, FileNotFoundError) else f"cannot be read: {error.strerror}"
 

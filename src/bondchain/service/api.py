@@ -163,7 +163,7 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         media_type="application/octet-stream",
     )
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
-        """One of those shards. Check it against its name, which ends in its XXH3-128 and its size."""
+        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
         return StreamingResponse(desk.shard(caller, run, number), media_type="application/octet-stream")
 
 
