@@ -86,6 +86,18 @@ sweep takes a fraction of a second, and only on chains of 80 sites or more. The 
 on: the sweeps of smaller states already follow one another behind the gates, but only two readings of a large state may
 be under way at once, so there the sweep would set the pace.
 
+**Nor under a long-range correlation.** We had judged the error by local observables alone. But a connected correlation is a
+small difference: ⟨ZᵢZⱼ⟩ is carried over the seams exactly, while ⟨Zⱼ⟩ starts afresh at each, so the two belong to slightly
+different states. For free hopping on 200 qubits (18 layers, cap 64), the connected ⟨ZZ⟩ stayed at 5e-8 out to 150 sites, where it
+is 0, and the conserved total Z had a variance of -9e-6. Now no seam guesses under a string that has a gap of more than 8 sites,
+and the reading is in double precision. Those figures became 4e-16 and 4e-14, as with `--exact-readout`.
+
+Two other cures were argued and not built. A lane could carry a bare environment of its own and report the connected part, but
+that doubles a lone string's work and does not cover a string that ends in several letters. Or each seam could take the
+disconnected part out of a strand and put the new guess in. That removes the floor, but leaves sums over a table wrong by the
+mismatch times the number of seams. The price of our choice: a long correlation was already one serial walk, and now waits for a
+sweep as long. Asking for ⟨ZᵢZᵢ₊₂₀⟩ at every i makes the whole sweep serial, with less work but a longer wait on many machines.
+
 ## What it gains, and what it costs
 
 On 32 quiet cores in the default shape, three times in turn with release 0.1: for `lab` with 1,500 qubits and 11 layers at

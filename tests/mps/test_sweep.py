@@ -98,6 +98,25 @@ def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family):
     assert largest_difference(point, exact) <= allowance
 
 
+@pytest.mark.parametrize("precision", [np.complex64, np.complex128])
+def test_connected_correlations_have_no_floor_at_long_range(precision):
+    """A seam's mismatch between the two ends of a correlation once looked like long-range order."""
+    program, sites = state("random")
+    sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(precision))) for s in sites]
+    ends = [("Z40", "Z125"), ("X38 Y39", "X122 Y123")]
+    strings = tuple(text for left, right in ends for text in (left, right, f"{left} {right}"))
+    point, passes = reading(program, sites, observables=strings)
+    assert passes > 1, "the rest of the chain should still be read by stretches"
+    for left, right in ends:
+        values = point.observables
+        assert abs(values[f"{left} {right}"] - values[left] * values[right]) < 1e-13
+
+    point, _ = reading(program, sites, correlations=("ZZ 5 20 130 145",))
+    means = [point.observables[f"Z{qubit}"] for qubit in (5, 20, 130, 145)]
+    connected = np.array(point.correlations["ZZ 5 20 130 145"].values) - np.outer(means, means)
+    assert abs(connected[:2, 2:]).max() < 1e-13
+
+
 def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
     """Each stretch of this cat state looks canonical, but one site far away favours a branch."""
     program, sites = state("cat")

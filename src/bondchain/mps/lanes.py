@@ -7,7 +7,7 @@ side by side, and they stay off the serial path of the environments.
 import math
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import Protocol
 
 import numpy as np
@@ -96,6 +96,11 @@ class Strand(Struct, frozen=True):
     @property
     def last(self) -> int:
         return self.probe_sites[-1]
+
+    @property
+    def widest_gap(self) -> int:
+        """The greatest distance from one letter to the next in any of its strings."""
+        return max((right - left for left, right in pairwise([*self.letters, self.last])), default=0)
 
     def probes_at(self, index: int) -> str:
         return self.probe_letters[

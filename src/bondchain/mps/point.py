@@ -18,6 +18,7 @@ from bondchain.mps.request import Quantities
 from bondchain.mps.site import TALLIES, Array, Site, stored_arrays
 
 MAX_LANE_STEPS = 2**20  # Each has two pieces waiting for it. A full table of 1,500 qubits takes 142,000.
+NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
 
 _tallies_of = attrgetter(*TALLIES)
 
@@ -95,6 +96,14 @@ def total(numbers: Iterable[float]) -> float:
     return result
 
 
+def _covered(spans: Iterable[tuple[int, int]], site_count: int) -> frozenset[int]:
+    """The sites that lie in any span, from just after its first to its last."""
+    is_covered = np.zeros(site_count, bool)
+    for first, last in spans:
+        is_covered[first + 1 : last + 1] = True
+    return frozenset(np.flatnonzero(is_covered).tolist())
+
+
 class Plan:
     """The lanes that read some quantities, and how their findings turn into answers."""
 
@@ -112,6 +121,10 @@ class Plan:
         self._sample_lanes = lanes.sample_lanes(header.site_count, quantities.shots, quantities.seed)
 
         self.lanes: list[lanes.Lane] = [*self._pauli_lanes, *self._amplitude_lanes, *self._sample_lanes]
+        # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
+        # seam between its ends, so sweeps must not guess at the left bond of these sites.
+        spans = {(strand.first, strand.last) for strand in strands if strand.widest_gap > NEAR_SITES}
+        self.correlated_sites = _covered(spans, header.site_count)
         self.spectrum_bonds = set(quantities.spectra)  # Those whose Schmidt values are reported,
         self.entropy_bonds = range(header.qubit_count - 1 if quantities.entropies else 0)
         self.cut_bonds = self.spectrum_bonds.union(self.entropy_bonds)  # and those where they are needed.

@@ -224,8 +224,9 @@ class _Reading:
 
         may_guess = not is_exact and site_count >= sweep.FEWEST_STRETCHES * sweep.STRETCH_SITES
         least_bond = LEAST_GUESSED_BOND.get(purpose, math.inf) if may_guess else math.inf
-        # Single precision would bury the small Schmidt values.
-        shortcuts = Shortcuts(least_bond, single_precision=not is_exact and not plan.cut_bonds)
+        # Single precision would bury small Schmidt values and small correlations.
+        single_precision = not (is_exact or plan.cut_bonds or plan.correlated_sites)
+        shortcuts = Shortcuts(least_bond, single_precision, exact_seams=plan.correlated_sites)
         needed = {*self._lanes_at, *plan.cut_bonds}  # An environment goes no further than it is needed.
         rightwards = range(max(needed, default=-1) + 1)
         leftwards = range(site_count - 1, min(needed, default=site_count) - 1, -1)

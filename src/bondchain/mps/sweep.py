@@ -53,6 +53,10 @@ class Shortcuts(Struct, frozen=True):
 
     least_guessed_bond: float = math.inf  # At a narrower seam, a stretch waits for its true environment.
     single_precision: bool = False
+    exact_seams: frozenset[int] = frozenset()  # At these it waits too, however wide they are.
+
+    def may_guess(self, seam: int, bond: int) -> bool:
+        return bond >= self.least_guessed_bond and seam not in self.exact_seams
 
 
 class Sweep:
@@ -89,7 +93,7 @@ class Sweep:
             pieces.append(self._to_site(layer, index, 0, Wave({(0, 0): np.ones((1, 1), complex)}, True)))
         if index in self._seams:
             seam = Seam(site.schmidt, environment.sectors(site.tensor.pattern.left_sizes))
-            if len(site.schmidt) >= self._shortcuts.least_guessed_bond:
+            if self._shortcuts.may_guess(index, len(site.schmidt)):
                 guess = site.schmidt**2 if self._is_left else np.ones(len(site.schmidt))
                 seam, wave = self._start_pass(layer, index, seam, environment.diagonal(guess, seam.sizes))
                 pieces.append(wave)
