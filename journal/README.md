@@ -19,6 +19,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 |---|---|
 | [compiling.md](compiling.md) | Compile shapes, not statements |
 | [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
+| [where-to-read.md](where-to-read.md) | A compiled program is read only at its barriers |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |
 | [finding-symmetries.md](finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
 

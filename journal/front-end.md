@@ -37,6 +37,8 @@ that mixes endings is refused if that would matter.
 
 ## What a layer is
 
+*The rule for one-qubit gates below is superseded by [where-to-read.md](where-to-read.md).*
+
 The compiler folds a one-qubit gate into the two-qubit gate *before* it, so a cut between two layers of the program held the next
 kick. The options below were argued on small examples; only the last was built.
 

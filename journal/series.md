@@ -20,7 +20,7 @@ That also took the option out of the compiler, and lets a compiled program start
 |---|---|
 | Bring every qubit home at each point | The program, and so the final bits, would depend on how often one looks. (They now do, for [another reason](front-end.md)) |
 | Track the permutation, and read through it | Right for Pauli strings, but a bond's entropy would belong to no fixed cut |
-| **Refuse `--every-layers` if there are swaps** | Barriers already bring qubits home, and the message says to use them |
+| **Refuse `--every-layers` if there are swaps** | Barriers already bring qubits home, and the message says to use them. Superseded: [every point is now a barrier](where-to-read.md) |
 
 An early stop can still land between barriers. Its result then carries a warning.
 

@@ -170,14 +170,6 @@ def test_a_state_that_is_wiped_out_is_told_of_wherever_it_runs(where, tmp_path):
     assert result.record.wiped_out and result.fidelity_estimate == result.fidelity_pessimistic == 0
 
 
-def test_an_early_stop_warns_that_routed_qubits_may_be_away():
-    circuit = brickwork(12, 40)
-    circuit.cx(0, 11)
-    with pytest.warns(UserWarning) as caught:
-        bondchain.run(circuit, 2, stop_below_fidelity=0.5)
-    assert any("away from their places" in str(each.message) for each in caught)
-
-
 @pytest.mark.parametrize("progress", [True, False])
 def test_a_terminal_gets_a_progress_bar_unless_it_is_turned_off(progress, monkeypatch, capsys):
     monkeypatch.setenv("FORCE_COLOR", "1")
@@ -214,12 +206,6 @@ def test_the_environment_names_the_server(server, monkeypatch, clusters_started)
     assert circuit.name in [run.name for run in Client.from_environment().runs()] and not clusters_started
 
 
-def distant() -> QuantumCircuit:
-    circuit = ghz(4)
-    circuit.cx(0, 3)
-    return circuit
-
-
 def unbound() -> QuantumCircuit:
     circuit = QuantumCircuit(4)
     circuit.rx(Parameter("theta"), 0)
@@ -244,7 +230,6 @@ def unbound() -> QuantumCircuit:
         ({"amplitudes": [5]}, "bit string"),
         ({"correlations": [("Z", "Z")]}, "correlation table"),
         ({"start_bits": "010"}, "not a bit string"),
-        ({"circuit": distant(), "every_layers": 1}, "read at the barriers"),
         ({"start_state": "missing"}, "not a saved state"),
         ({"start_state": "three"}, "3 qubits"),
         ({"start_state": "three", "start_bits": "0000"}, "both"),

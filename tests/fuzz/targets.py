@@ -6,7 +6,7 @@ A target returns a word for what happened, so that a run can show how many of it
 import io
 import re
 from collections.abc import Callable, Iterator
-from contextlib import redirect_stderr
+from contextlib import redirect_stderr, suppress
 from random import Random
 
 import numpy as np
@@ -158,7 +158,9 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
     try:
         program = compiled(source)
         _assert_close(_unitary(program), whole)
-        _assert_close(_unitary(compiled(source, every_layers=1)), whole)
+        with suppress(BadInput):  # Few random circuits have steps between which they can be read.
+            _assert_close(_unitary(compiled(source, every_layers=1)), whole)
+        _assert_close(_unitary(compiled(source, every_layers=2**30)), whole)
         with_barriers = compiled(source, keep_barriers=True)
         for layer, expected in zip(with_barriers.header.barrier_layers, at_barriers, strict=True):
             _assert_close(_unitary(with_barriers, layer), expected)

@@ -25,7 +25,7 @@ from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.ladder import Climb
 from bondchain.mps.point import Point
 from bondchain.mps.program import Program
-from bondchain.mps.reference import climb_reference, own_arithmetic, run_reference
+from bondchain.mps.reference import climb_reference, is_users_state, own_arithmetic, run_reference
 from bondchain.mps.result import Result, assemble
 from bondchain.mps.site import Site
 from bondchain.mps.state import load_state, save_state
@@ -200,8 +200,15 @@ class Execution:
         else:
             run = partial(run_reference, on_point=on_point)
         with compiled.path.open("rb") as file:
+            program = Program(file)
+            if until is not None and (job.save_state or job.ladder) and not is_users_state(program, until):
+                raise BadInput(
+                    f"the circuit never has the state at gate index {until:,}, so there is none to save or "
+                    "to give error bars for: the compiler fuses and moves gates.",
+                    "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
+                )
             result, sites = run(
-                Program(file), job.truncation, job.request, start=start, until=until, on_gate=on_gate
+                program, job.truncation, job.request, start=start, until=until, on_gate=on_gate
             )
         if job.save_state:
             save_state(job.save_state, sites)

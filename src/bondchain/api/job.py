@@ -85,6 +85,7 @@ def _compile(job: Job, path: Path) -> Compiled:
     options = Options(
         keep_barriers=job.request.at_barriers,
         every_layers=job.request.every_layers,
+        may_stop=job.request.stop_below_fidelity is not None,
         keep_layout=job.warn_of_layout,
     )
     if isinstance(job.circuit, Path):

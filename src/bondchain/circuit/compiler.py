@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.circuit import loops
-from bondchain.circuit.cuts import cut_every
+from bondchain.circuit.cuts import place_barriers
 from bondchain.circuit.operations import NONE, Operations, first_equal, fuse, join
 from bondchain.circuit.options import Options, partial_path
 from bondchain.circuit.precompiled import copy_program
@@ -67,8 +67,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     del data, pieces  # With millions of different gates, each copy is a gigabyte.
 
     site_count = max(2, qubit_count)
-    if options.every_layers is not None:
-        operations = cut_every(options.every_layers, operations)
+    operations, every_layers, every_barriers = place_barriers(operations, options)
     operations = fuse(operations, site_count)
     operations, swap_count = route(operations, site_count)
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
@@ -82,12 +81,28 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     del operations
     gates, frames, symmetry = expose_symmetry(gates, site_count)
     arrays = gates.layers, gates.bonds, gates.numbers, gates.matrices
-    facts = swap_count, barrier_layers, wiring, options.every_layers
-    return write_program(file, qubit_count, *arrays, *facts, frames=frames, symmetry=symmetry)
+    facts = swap_count, barrier_layers, wiring, every_layers
+    return write_program(
+        file,
+        qubit_count,
+        *arrays,
+        *facts,
+        every_barriers=every_barriers,
+        is_compiled=True,
+        frames=frames,
+        symmetry=symmetry,
+    )
 
 
 def _with_cuts_as_asked(header: Header, options: Options) -> Header:
     """A program no longer knows the order in which its circuit was written, so it cannot be cut anew."""
+    if options.counts_layers and not header.is_compiled:
+        raise Refusal("this program does not say where it may be read.", "give the circuit itself.")
+    if options.counts_layers and not (header.every_layers or header.barrier_layers or options.every_layers):
+        raise Refusal(
+            "this program has no barrier at which a run could stop early.",
+            "give the circuit itself, or compile it with Options(may_stop=True).",
+        )
     if options.every_layers not in (None, header.every_layers):
         raise Refusal(
             f"this program was not compiled to be read every {options.every_layers} layers.",

@@ -5,7 +5,6 @@ call anything `h` or `barrier`, and give one name to many gates.
 """
 
 import dataclasses
-import functools
 import io
 import math
 import re
@@ -150,11 +149,10 @@ def _guarded(call: Callable[[], Any], fix: str) -> Any:
         raise Refusal(problem.rstrip(".") + ".", fix, int(position[1]) if position else None) from None
 
 
-@functools.cache
-def legacy_gate(name: str) -> Gate:
+def legacy_gate(name: str, options: Options) -> Gate:
     """One of the gates of qelib1.inc on three or more qubits."""
     (operation,) = (gate.constructor() for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name == name)
-    return _Gates(Options()).of(operation)
+    return _Gates(options).of(operation)
 
 
 def read_circuit(circuit: QuantumCircuit, options: Options, is_one_file: bool = False) -> Parsed:
@@ -229,7 +227,7 @@ class _Walk:
         """Handle the instruction, unless it is a gate."""
         match operation := item.operation:
             case Barrier():
-                if self._gates.options.keep_barriers:
+                if self._gates.options.reads_barriers:
                     self._call(BARRIER, [], [])
             case Measure():
                 self._measure(qubits, bits)

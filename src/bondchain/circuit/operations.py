@@ -66,7 +66,7 @@ def composite_gate(
     A gate on more than two qubits may hold many layers. If those are to be counted, its steps stay apart.
     """
     remembered: list[Operations] = []
-    keeps_steps = options.every_layers is not None and qubit_count > 2
+    keeps_steps = options.counts_layers and qubit_count > 2
 
     def unfold_and_fuse(angles: Array) -> Operations:
         if remembered:
@@ -124,7 +124,7 @@ def fuse(operations: Operations, qubit_count: int) -> Operations:
 
 def shrink(batch: Operations, qubit_count: int, options: Options) -> Operations:
     """Make a batch as small as it may be. Fusing reorders gates, so it waits if layers are to be counted."""
-    return tidy(fuse(batch, qubit_count) if options.every_layers is None else batch)
+    return tidy(batch if options.counts_layers else fuse(batch, qubit_count))
 
 
 def tidy(operations: Operations) -> Operations:

@@ -8,9 +8,19 @@ from msgspec import Struct
 class Options(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Make each barrier a cut through the whole program, rather than ignore it.
     every_layers: int | None = None  # Also cut the circuit after every so many of its layers. See cuts.py.
+    may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
+
+    @property
+    def counts_layers(self) -> bool:
+        """If so, the circuit must stay as it was written until cuts.py has seen it."""
+        return self.every_layers is not None or (self.may_stop and not self.keep_barriers)
+
+    @property
+    def reads_barriers(self) -> bool:
+        return self.keep_barriers or self.counts_layers
 
 
 class Limits(Struct, frozen=True, kw_only=True):

@@ -217,7 +217,7 @@ class _Reader:
                 qubits = []  # It cuts the whole chain, whichever qubits it names.
             if not len(qubits) == len(set(qubits)) == gate.qubit_count:
                 raise Unusual
-            if gate is not BARRIER or self._options.keep_barriers:
+            if gate is not BARRIER or self._options.reads_barriers:
                 steps.append(_Step(gate, angles, numbers[:1, : angles.number_count], qubits))
             numbers = numbers[:, angles.number_count :]
         size = sum(step.gate.size for step in steps) or 1
@@ -247,7 +247,7 @@ class _Reader:
         if name in _WIDE_GATES:
             from bondchain.circuit.from_qiskit import legacy_gate
 
-            return legacy_gate(name)
+            return legacy_gate(name, self._options)
         if name not in library.GATES or name in self._registers:
             raise Unusual
         return library.GATES[name]
@@ -267,7 +267,7 @@ class _Reader:
         operands = self._operands(texts, [True] * len(texts), numbers[:, angles.number_count :])
         values = angles.evaluate(numbers, {}, len(numbers))
         if gate is BARRIER:
-            return place(gate, values, np.empty((len(numbers), 0))) if self._options.keep_barriers else None
+            return place(gate, values, np.empty((len(numbers), 0))) if self._options.reads_barriers else None
         if gate is library.GLOBAL_PHASE and not operands and self.qubit_count:
             operands = [np.zeros((len(numbers), 1), np.int32)]
         if len(operands) != gate.qubit_count:

@@ -68,7 +68,7 @@ def reference(
     out: options.Out = None,
     save_state: options.SaveState = None,
     until: Annotated[
-        int | None, Option(min=0, help="Stop at this gate index, and read the state there.")
+        int | None, Option(min=0, help="Stop at this gate index, to compare digests with a checkpoint.")
     ] = None,
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""

@@ -77,6 +77,21 @@ class Header(Struct, frozen=True, omit_defaults=True):
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
     symmetry: Symmetry = Symmetry()
     final_axes: tuple[Axis, ...] = ()  # Of each site's last frame. Empty if no site leaves the user's basis.
+    every_barriers: int = 1  # Only every so-manyth barrier of the circuit was kept.
+    is_compiled: bool = False  # Otherwise it was written gate by gate, and is its own circuit.
+
+    def has_users_state(self, layer: int) -> bool:
+        """Is the state after so many layers one of the user's circuit? Only there may values be read."""
+        return not self.is_compiled or layer in (0, self.depth) or layer in self.barrier_layers
+
+    def name_of_layer(self, layer: int) -> str:
+        """What the user would call such a point."""
+        if layer not in self.barrier_layers:
+            return f"after {layer:,} of {self.depth:,} layers"
+        number = self.barrier_layers.index(layer) + 1
+        if self.every_layers:
+            return f"after layer {number * self.every_layers:,} of the circuit as it was written"
+        return f"at barrier {number * self.every_barriers:,} of the circuit, counting from 1"
 
 
 class Page(Struct, frozen=True, gc=False):
@@ -370,6 +385,8 @@ def write_program(
     wiring: Wiring | None = None,
     every_layers: int | None = None,
     *,
+    every_barriers: int = 1,
+    is_compiled: bool = False,
     frames: Frames | None = None,
     symmetry: Symmetry | None = None,
 ) -> Header:
@@ -407,7 +424,7 @@ def write_program(
 
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     facts = wiring or Wiring(), every_layers, symmetry or Symmetry(), tuple(final_axes)
-    header = Header(*counts, barrier_layers, digest.hexdigest(), *facts)
+    header = Header(*counts, barrier_layers, digest.hexdigest(), *facts, every_barriers, is_compiled)
     _write_index(file, header, page_steps, edges[2:] - edges[:-2], offsets, layers, bonds)
     return header
 

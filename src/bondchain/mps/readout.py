@@ -29,7 +29,14 @@ from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log, pessimistic_
 from bondchain.mps.lanes import Setting
 from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
 from bondchain.mps.program import Header, Program
-from bondchain.mps.request import Quantities, Request, parse_request, series_layers
+from bondchain.mps.request import (
+    FIDELITY_CHECK_LAYERS,
+    FIDELITY_CHECKS,
+    Quantities,
+    Request,
+    parse_request,
+    series_layers,
+)
 from bondchain.mps.site import Site, same_from_cap
 from bondchain.mps.steps import (
     Cargo,
@@ -53,9 +60,7 @@ LONG_LANES_BYTES = 2**30  # The most that the others carry between them, unless 
 QUICK_DIGEST_BYTES = 2**16  # A smaller site is hashed in less time than a step of its own would take.
 SMALL_STEP_BOND = 32
 FEW_SITES = 64  # The one last reading of a shorter chain has too few steps for their overhead to matter.
-FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
-FIDELITY_CHECK_LAYERS = 8
-PROBE_CHECKS = 16  # A run with probes has these instead, to say from which layer on it has not converged.
+PROBE_CHECKS = 16  # In a run with probes, to say from which layer on it has not converged.
 # Guessing shortens the wait but adds arithmetic. Below these bonds the exact sweep is the better bargain:
 # it takes a fraction of a second, and the sweeps of a series follow one another behind the gates.
 LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
@@ -66,7 +71,10 @@ _slot = attrgetter("slot")
 def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
     """Where to read, ascending. The last is the depth. It is quick however much the request asks for."""
     layers = {*series_layers(request, header), header.depth}
-    if request.stop_below_fidelity is not None or request.probes:
+    if request.stop_below_fidelity is not None and header.is_compiled:  # Any reading may become the last.
+        stride = math.ceil(len(header.barrier_layers) / FIDELITY_CHECKS) or 1
+        layers.update(header.barrier_layers[stride - 1 :: stride])
+    elif request.stop_below_fidelity is not None or request.probes:
         check_count = PROBE_CHECKS if request.stop_below_fidelity is None else FIDELITY_CHECKS
         gap = max(FIDELITY_CHECK_LAYERS, math.ceil(header.depth / check_count))
         layers.update(range(gap, header.depth, gap))

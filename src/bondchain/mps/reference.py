@@ -44,7 +44,8 @@ def run_reference(
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
-    With `until`, only the gates below that gate index run, and the final reading is made there.
+    With `until`, only the gates below that gate index run, and the final reading is made there. It has values
+    only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
     `on_gate` gets the number of gates done and the sites, still in their frames, after every gate.
     """
     request = request or Request()
@@ -118,6 +119,7 @@ class _Loop:
         if not 0 <= self._until <= gate_count:
             raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
         self.sites, self.points = list(sites), list(points)
+        self._has_values = is_users_state(program, self._until)
 
     def read_points(self, on_gate: OnGate | None) -> Iterator[Point]:
         sites, points, reader, truncation = self.sites, self.points, self._reader, self._truncation
@@ -137,9 +139,9 @@ class _Loop:
                         on_gate(gates_done, sites)
 
                 reading_began_s = time.perf_counter()
-                points.append(
-                    replace(read(reader, reading, sites), layer=whole_layers, gate_index=gate_index)
-                )
+                point = replace(read(reader, reading, sites), layer=whole_layers, gate_index=gate_index)
+                is_withheld = gate_index == self._until and not self._has_values
+                points.append(_without_values(point) if is_withheld else point)
                 self._readout_s += time.perf_counter() - reading_began_s
             yield points[-1]
 
@@ -153,6 +155,19 @@ class _Loop:
         for site in self.sites:
             self.sites[site.index] = in_users_basis(site, self._program.frame(site.index, site.clock))
         return self.sites
+
+
+def is_users_state(program: Program, gate_index: int) -> bool:
+    """Is the state after so many of the program's gates one that the user's circuit passes through?"""
+    layer = int(np.searchsorted(program.layer_starts, gate_index, "right")) - 1
+    is_whole_layer = program.layer_starts.item(layer) == gate_index
+    return program.header.has_users_state(layer) and (is_whole_layer or not program.header.is_compiled)
+
+
+def _without_values(point: Point) -> Point:
+    return replace(
+        point, observables={}, correlations={}, entropies=[], spectra={}, amplitudes={}, samples=[]
+    )
 
 
 def _stops(program: Program, reader: Reader, until: int) -> list[tuple[int, int, int]]:

@@ -16,6 +16,8 @@ from bondchain.mps.gate import PRECISIONS, Truncation
 from bondchain.mps.program import Header
 
 MAX_POINTS = 4096
+FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
+FIDELITY_CHECK_LAYERS = 8
 MAX_TEXT = 2**22  # Characters in a request. Every node parses all of them.
 MAX_TERMS = 2**17  # In all observables together.
 MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
@@ -85,12 +87,6 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     _check_shots(request, max(qubit_count, len(header.wiring.measured_qubits)))
     _check_settings(request, qubit_count)
-    if request.every_layers and header.swap_count:
-        raise BadInput(
-            "the circuit has gates between distant qubits, so between two layers a qubit may be away from "
-            "its place, and a series by layer would read the wrong one.",
-            "put a barrier wherever you want a point, and read at the barriers.",
-        )
     for bits in request.amplitudes + (request.start_bits,) * bool(request.start_bits):
         check_bits(bits, qubit_count)
 
@@ -121,6 +117,8 @@ def series_layers(request: Request, header: Header) -> set[int]:
     layers = set(header.barrier_layers) if request.at_barriers else set()
     if request.every_layers and header.every_layers:  # The compiler has marked the points with barriers.
         layers |= {0, *header.barrier_layers}
+    elif request.every_layers and header.is_compiled:
+        raise BadInput("the program was not compiled to be read by layers.", "give the circuit itself.")
     elif request.every_layers:  # A program that was written gate by gate is its own circuit.
         layers |= set(range(0, header.depth, request.every_layers))
     layers = {layer for layer in layers if layer < header.depth}

@@ -178,7 +178,7 @@ def assemble(
         samples=last.samples,
         outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
         measured_qubits=header.wiring.measured_qubits,
-        series=_series(read, last) if request.wants_series else None,
+        series=_series([point for point in read if point.observables]) if request.wants_series else None,
         probes=[_probes(point) for point in points if request.probes and point.layer <= last.layer],
         state_digest=last.state_digest,
         arithmetic=arithmetic,
@@ -200,14 +200,16 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
     threshold = request.stop_below_fidelity
     ended_early = last.final and last.gate_index < header.gate_count
     if threshold and ended_early and pessimistic < math.log(threshold):
+        has_both_kinds = request.at_barriers and header.every_layers
+        where = "after the last point of its series" if has_both_kinds else header.name_of_layer(last.layer)
         warnings.append(
-            f"The run stopped after {last.layer:,} of {header.depth:,} layers, because the pessimistic "
-            f"fidelity had fallen below {threshold:g}. Everything was read there."
+            f"The run stopped {where}, because the pessimistic fidelity had fallen below {threshold:g}. "
+            "Everything was read there."
         )
-    if ended_early and header.swap_count and last.layer not in header.barrier_layers:
+    if ended_early and not last.observables:
         warnings.append(
-            "The circuit has gates between distant qubits, and was read before its end: some qubits may have "
-            "been away from their places, so a value may belong to another qubit than its name says."
+            f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
+            "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
         )
     return [warning for warning in warnings if warning]
 
@@ -217,7 +219,8 @@ def _probes(point: Point) -> Probes:
     return Probes(point.layer, point.gate_index, bool(point.observables), point.wiped_out, *arrays)
 
 
-def _series(points: Sequence[Point], last: Point) -> Series:
+def _series(points: Sequence[Point]) -> Series:
+    last = points[-1] if points else Point(layer=0, final=False)
     return Series(
         layers=[point.layer for point in points],
         gate_indices=[point.gate_index for point in points],

@@ -190,6 +190,7 @@ class Intake:
         chosen = options.Options(
             keep_barriers=submission.request.at_barriers,
             every_layers=submission.request.every_layers,
+            may_stop=submission.request.stop_below_fidelity is not None,
             name=submission.name,
             allow_includes=False,
         )
