@@ -23,7 +23,7 @@ import msgspec
 
 from bondchain.errors import BadInput, Unreachable
 from bondchain.protocol.status import Process
-from bondchain.runtime import keys, private
+from bondchain.runtime import keys, private, slow_link
 from bondchain.runtime.config import Config, Coordinator, Limits, Machine
 from bondchain.runtime.sqlite_store import peek
 from bondchain.runtime.store import StoreError
@@ -139,6 +139,7 @@ def start(
     folder: Path, nodes: int, threads: int, machines: int, grace_s: float, attached: bool, racks: int = 0
 ) -> tuple[Config, subprocess.Popen[bytes]]:
     """Start the cluster's supervisor. If it is `attached`, it ends when this process does."""
+    slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
     folder = folder.absolute()
     with lock(folder) as held, open(folder / "log", "ab", opener=private.opener) as log:
         config = configure(folder, nodes, threads, machines, grace_s, racks=racks)

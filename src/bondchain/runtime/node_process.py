@@ -27,6 +27,7 @@ from bondchain.runtime.config import Config, Machine, host_port
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_curve
 from bondchain.runtime.recorder import Recorder
+from bondchain.runtime.slow_link import slowed_if_wanted
 from bondchain.runtime.stream import Listener, Service
 from bondchain.runtime.supervisor import Notice, crash_on_error, inheritance
 from bondchain.runtime.trace import tracer_if_wanted
@@ -59,7 +60,7 @@ class NodeProcess:
         self._inbox, self._outbox = Inbox(network, bind_address, machine.host, port), Outbox(network)
         self._listener = Listener(keys.secret, bind_address, machine.host, data_port)
         self._services: dict[bytes, Service] = {
-            packets.SERVICE: partial(packets.receive_packets, crash_on_error(self._feed)),
+            packets.SERVICE: partial(packets.receive_packets, slowed_if_wanted(crash_on_error(self._feed))),
             transfer.SERVICE: transfer.file_service(system),
         }
         self._peers = packets.Peers(keys.secret)
