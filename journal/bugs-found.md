@@ -68,15 +68,22 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_crowds.py`, and that fault, unchanged |
 | A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. So are the reads that judge a ladder's rung, which had the same flaw | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |
 
-## Still open
+## The two that the last check left open
 
-Both were found in the last minutes of the check before release 0.2. Neither test was changed.
+Both were found in the last minutes of that check. Neither check was changed.
 
-- **A checkpoint can be retired early if the leader's monotonic clock jumps** (simulator seed 650175, at 697bfe3). `Clock.advance` counts
-  a long step as 1 s, which is right for a pause but too much for a jump. After several jumps the leader had counted 12.0 s, and 8.8 s
-  had passed. A fix would leave such steps out of the wait in `retirement.py`.
-- **A restart during a hand-over** (campaign seed 22104, at 409c706). A split began 2.1 s before the long cut and ended 0.1 s before it.
-  The leader gave up a node 1.0 s into the cut, which is one grace period after the split began, and handed over 1.7 s later. So the
-  node had probably been silent since the split, and no rival could yet show that it reached it; this is inferred from the logs.
-  `a_hand_over_costs_no_rollback` allows no such restart. Either the leader should wait for fresh standings before it gives up a node,
-  or the promise holds only for nodes that answered when the cut began.
+| Bug | Found by | Regression test |
+|---|---|---|
+| Jumps of the leader's monotonic clock retired a checkpoint after 8.8 s, where 12 s are promised. The clock counted each long step as 1 s. Every other wait had the same flaw: twelve jumps rolled a run back for a node that was paused, or a link that was cut, for 6 s of a grace period of 10 s | Simulator seed 650175 | The seed; `test_saving.py`, "jumps of the leader's clock"; `test_recovery.py`, "jumping clocks" |
+| A run was restarted during a hand-over. A split of 2 s had ended 0.1 s before the leader was cut off, so to the leader they were one silence. The grace period ended while it still counted the other nodes as answering, and so no rival reached more | Campaign seed 22104. The cause was inferred from the logs, and then shown in a scripted simulation | `test_leading.py`, "just after a short split" |
+
+**The clock.** A process cannot tell a jump from a pause, or from being starved. Counting such a step as nothing would be right for
+waits, but a starved node would then send no heartbeats. So the clock has two readings: what is repeated goes by the old one, and a
+wait that ends in giving something up leaves out every step of 0.5 s or more. It leaves out only the last 32, so that the waits of a
+starved leader end too. A jump of under 0.5 s looks like a slow tick, and still counts.
+
+**The hand-over.** A leader that has rivals now waits 2.5 s beyond the grace period before it gives a node up. That is how long it
+takes to miss the other nodes, so any cut that began within the grace period has shown by then. It costs those 2.5 s for each silent
+machine on a cluster of several coordinators, and nothing for a node that died and was restarted. We argued against a cheaper rule, to
+give the node up as soon as all others have answered since the grace period ended: it fails when the split took all of them away, or
+when the second cut is of that node alone, since a rival needs over a second to show that a node is back.

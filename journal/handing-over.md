@@ -31,6 +31,7 @@ resigning and who takes over: whoever another has outmatched for 1.5 s neither k
   which we think held posts up. Now it takes three renewed posts, and a rival that reaches less than twice as many must do so for half
   the grace period.
 - **No rollback, even with a grace period of 3 s.** From the moment that a rival reaches more, the leader only confirms submissions.
+  That failed when a node had been silent just before the cut, so the leader now [waits 2.5 s more](bugs-found.md#the-two-that-the-last-check-left-open).
 - **A good network does not excuse a bad disk.** A coordinator whose disk has lately failed posts a reach of 0.
 
 ## Measured

@@ -47,6 +47,28 @@ def test_a_leader_that_is_cut_off_from_the_nodes_hands_over_with_no_rollback(way
         assert (cluster.run.attempt, cluster.store.term) == (1, term + 1)
 
 
+@pytest.mark.parametrize("split_s", [1.8, 2.0, 2.2, 2.4, 2.6])
+@pytest.mark.parametrize("far_side", [{"m4"}, {"m2", "m3", "m4"}], ids=["one machine", "most machines"])
+def test_a_hand_over_costs_no_rollback_just_after_a_short_split(far_side, split_s):
+    """To the leader the two faults are one silence, and the grace period ends before it can know better."""
+    with scene(machine_count=5, coordinator_count=3, grace_s=3.0) as cluster:
+        cluster.submit(qubit_count=15, **LONG_RUN)
+        cluster.until(lambda: is_running(cluster) and "n4" in cluster.run.plan.members)
+        old = cluster.leader()
+        far_side = {"m0" if name == old.machine.name else name for name in far_side}
+        near_side = cluster.machines.keys() - far_side
+        ways = (near_side, far_side), (far_side, near_side)
+        for way in ways:
+            cluster.network.cut(*way)
+        cluster.world.run_for(split_s)
+        for way in ways:
+            cluster.network.mend(*way)
+        cut_off(cluster, old.name)
+        cluster.world.run_for(15)
+        assert cluster.leader() is not old and is_running(cluster)
+        assert cluster.run.attempt == 1
+
+
 def test_the_lease_goes_straight_to_the_only_one_of_five_that_reaches_the_nodes():
     with scene(machine_count=5, coordinator_count=5, grace_s=GRACE_S) as cluster:
         cluster.submit(**LONG_RUN)

@@ -1,5 +1,7 @@
 """What is promised for each kind of failure, at the worst moment for it."""
 
+import pytest
+
 from bondchain.protocol.commands import Declare
 from tests.simulation.people import insist
 from tests.simulation.scripted import scene
@@ -36,6 +38,25 @@ def test_a_short_silence_pauses_the_run_and_a_long_one_restarts_it():
         cluster.until(lambda: cluster.run.attempt == 2, within_s=12)
         node.resume()
         cluster.finish()
+
+
+@pytest.mark.parametrize("fault", ["a node is paused", "a link is cut"])
+def test_jumping_clocks_do_not_shorten_the_grace_period(fault):
+    with scene(grace_s=10.0) as cluster:
+        cluster.submit(depth=1000)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        node = cluster.processes["n2"]
+        if fault == "a node is paused":
+            node.pauses += 1
+        else:
+            cluster.network.cut({"m1"}, {"m2"})
+        for _ in range(12):
+            cluster.world.run_for(0.5)
+            for process in cluster.living():
+                process.clock_offset_s += 60
+        node.resume() if fault == "a node is paused" else cluster.network.mend({"m1"}, {"m2"})
+        cluster.world.run_for(5)
+        assert (cluster.status().state, cluster.run.attempt) == ("running", 1)
 
 
 def test_the_run_waits_for_both_holders_until_they_are_declared_gone():

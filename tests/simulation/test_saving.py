@@ -42,6 +42,19 @@ def test_a_cheap_checkpoint_that_stays_out_of_reach_is_computed_again():
         cluster.finish()
 
 
+@pytest.mark.parametrize("jump_s", [0.5, 0.8, 1000.0])
+def test_jumps_of_the_leaders_clock_do_not_shorten_the_wait_for_a_checkpoint(jump_s):
+    with scene(machine_count=4) as cluster:
+        cluster.submit()
+        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
+        for _ in range(8):
+            cluster.world.run_for(1.0)
+            cluster.leader().clock_offset_s += jump_s
+        assert not cluster.world.tally["history: retired"]
+        cluster.until(lambda: cluster.world.tally["history: retired"], within_s=8)
+        cluster.finish()
+
+
 def test_a_costly_checkpoint_is_waited_for_as_long_as_it_would_take_to_compute_again():
     with scene(machine_count=4) as cluster:
         cluster.submit(depth=1000, checkpoint_every_s=40)

@@ -118,8 +118,8 @@ class Checkpoints:
             self._note_steps(made_at.keys())
             limit_s = 3 * roster.grace_s + progress.state_bytes / len(plan.members) / SLOWEST_COPY_BYTES_PER_S
             limit_s += self._errands.disk_slack_s
-            idle_s = 0.0 if self._passed_s is None else now_s - max(self._passed_s, self._last_step_s)
-            if idle_s > limit_s * 2**self._timeouts:
+            idle_since_s = now_s if self._passed_s is None else max(self._passed_s, self._last_step_s)
+            if roster.clock.waited_s(idle_since_s) > limit_s * 2**self._timeouts:
                 self._timeouts = min(self._timeouts + 1, 8)
                 self._has_lacked_values = mark.from_retained and not whole
                 return self._drop(draft, f"its shards did not reach {roster.copy_count} machines in time")

@@ -420,7 +420,7 @@ class Coordinator:
         """Confirm a run once its inputs are safe. False if its client has long since given up."""
         run, errands = draft.run, self._errands(term, draft.run.id)
         folder, since_s = term.staged[run.id]
-        if self.clock.now_s - since_s > UPLOAD_LASTS_S + _copying_s(run.input_names):
+        if self.clock.waited_s(since_s) > UPLOAD_LASTS_S + _copying_s(run.input_names):
             folder = ""  # Or machines would be taken for late, for not copying what is not there.
         errands.begin()
         made_at = {
@@ -431,7 +431,7 @@ class Coordinator:
             draft.save(copies)
             draft.update(phase="active")
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)
-        return bool(copies or run.event) or self.clock.now_s - since_s < STAGING_LIMIT_S
+        return bool(copies or run.event) or self.clock.waited_s(since_s) < STAGING_LIMIT_S
 
     def _review(self, term: Term, draft: Draft) -> None:
         """Look after the run's saved files, and bring its program here if it is being opened."""

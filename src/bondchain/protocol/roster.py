@@ -67,6 +67,7 @@ class Roster:
     copy_count: int  # 2, unless the cluster is a single machine.
     term: int = 0  # 0 on a follower.
     led_since_s: float = 0.0
+    has_rivals: bool = False  # There are other coordinators, which could lead.
     declared: dict[str, MachineState] = field(default_factory=dict)
     closing: bool = False  # The whole cluster is about to be stopped, so no node gets work.
     nodes: dict[str, KnownNode] = field(default_factory=dict)
@@ -137,6 +138,17 @@ class Roster:
     def silence_s(self, name: str) -> float:
         node = self.nodes.get(name)
         return self.clock.now_s - (node.answered_s if node else self.led_since_s)
+
+    def is_lost(self, name: str) -> bool:
+        """Has the node been silent for so long that its runs should go on without it?
+
+        The silence may be our own: we may have been cut off just as the node came back from a short fault.
+        That shows only once the other nodes count as silent too, so a leader that has rivals waits for that
+        long beyond the grace period. By then it knows whether one of them reaches more (succession.py).
+        """
+        node = self.nodes.get(name)
+        waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
+        return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_rivals else 0.0)
 
     def responsive(self, name: str) -> bool:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
@@ -244,9 +256,8 @@ class Roster:
         return not known.is_complete if known.is_listed else not known.inventory_serial
 
     def unlisted_s(self, machine: str) -> float:
-        return self.clock.now_s - (
-            self.machines[machine].listed_s if machine in self.machines else self.led_since_s
-        )
+        known = self.machines.get(machine)
+        return self.clock.waited_s(known.listed_s if known else self.led_since_s)
 
     def _take_inventory(self, machine: Machine, inventory: Inventory) -> None:
         if inventory.serial <= machine.inventory_serial:

@@ -63,7 +63,7 @@ class Succession:
     @property
     def is_unfit(self) -> bool:
         """The leader's disk, which submissions pass through, has long been failing, and another's works."""
-        return self._clock.now_s - self._disk_worked_s > 2 * self._roster.grace_s
+        return self._clock.waited_s(self._disk_worked_s) > 2 * self._roster.grace_s
 
     def standing(self) -> Standing:
         """What to post now."""
@@ -73,6 +73,7 @@ class Succession:
         return Standing(self._post_serial, self._count_nodes(CLAIM_WITHIN_S) if would_serve else 0)
 
     def compare(self, standings: Standings) -> None:
+        self._roster.has_rivals |= bool(standings.posted)
         for name, standing in standings.posted.items():
             if name not in self._rivals:
                 self._rivals[name] = standing, -math.inf  # It may have been there for days.

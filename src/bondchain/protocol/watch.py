@@ -64,7 +64,7 @@ class Watch:
         reason = f"{_listed(late)} cannot load the run's files" if late else "no node has anything to do"
         load_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S
         load_s += len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S if late else 0.0
-        idle_s = now_s - self._alive_s - load_s / len(plan.members)
+        idle_s = self._roster.clock.waited_s(self._alive_s) - load_s / len(plan.members)
         if idle_s > 2 * self.patience_s:
             return self._stall(reason, late)
         return Trouble(reason, late) if idle_s > self.patience_s / 2 else None
@@ -98,7 +98,7 @@ class Watch:
         silent = tuple(name for name in plan.members if roster.silence_s(name) >= SILENT_AFTER_S)
         if not silent:
             return None
-        give_up = max(map(roster.silence_s, silent)) > roster.grace_s
+        give_up = any(map(roster.is_lost, silent))
         return Trouble(
             f"no answer from {_listed(silent)}", silent, give_up, Loss(silent[0]) if give_up else None
         )
@@ -118,7 +118,8 @@ class Watch:
         [(suspect, _)] = blame.most_common(1)
         others = sorted({name for link in cut if suspect in link for name in link} - {suspect})
         reason = f"{suspect} is cut off from {_listed(tuple(others))}"
-        if now_s - min(cut.values()) > self._roster.grace_s + SILENT_AFTER_S * (2**self._stalls - 1):
+        cut_s = self._roster.clock.waited_s(min(cut.values()))
+        if cut_s > self._roster.grace_s + SILENT_AFTER_S * (2**self._stalls - 1):
             self._shun_machine(suspect, others)
             return self._stall(reason, (suspect,))
         return Trouble(reason, (suspect,))
