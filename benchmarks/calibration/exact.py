@@ -8,7 +8,9 @@ from qiskit.quantum_info import SparsePauliOp
 from qiskit_aer import AerSimulator
 
 from benchmarks.calibration.families import PAULIS, Gate, Steps
+from benchmarks.calibration.hard_families import CX
 from bondchain.mps.request import PauliString
+from bondchain.mps.site import Array
 
 Oracle = Callable[[PauliString], float]
 I, X, Y, Z = PAULIS.values()  # noqa: E741
@@ -38,20 +40,42 @@ def by_state_vector(qubit_count: int, stretches: Steps) -> Iterator[Oracle]:
 
 
 def by_free_fermions(qubit_count: int, stretches: Steps) -> Iterator[Oracle]:
-    """Matchgates only rotate the Majorana operators γ, so the matrix -i<γγ> holds the whole state."""
-    covariance = np.kron(np.eye(qubit_count), [[0.0, 1], [-1, 0]])
-    for gates in stretches:
+    """Matchgates only rotate the Majorana operators γ, so the matrix -i<γγ> holds the whole state.
+
+    A cat state has one such matrix for each branch. They differ all along the chain, so no string that is
+    much shorter than the chain joins them, and its value is their mean.
+    """
+    shares, bit_strings, start_gates = _branches(qubit_count, stretches[0])
+    covariances = [np.kron(np.diag(1.0 - 2 * bits), [[0.0, 1], [-1, 0]]) for bits in bit_strings]
+
+    def value(string: PauliString) -> float:
+        return np.dot(shares, [_by_wicks_theorem(covariance, string) for covariance in covariances])
+
+    for gates in stretches[0][start_gates:], *stretches[1:]:
         for qubits, matrix in gates:
-            own = slice(2 * qubits[0], 2 * qubits[-1] + 2)
-            if np.array_equal(matrix, X):  # Only before all other gates, where it fills an empty mode.
-                covariance[own, own] *= -1
-                continue
-            gammas = MAJORANAS[len(qubits)]
+            own, gammas = slice(2 * qubits[0], 2 * qubits[-1] + 2), MAJORANAS[len(qubits)]
             rotation = np.einsum("aij,bji->ab", matrix.conj().T @ gammas @ matrix, gammas).real / len(matrix)
             assert np.allclose(rotation @ rotation.T, np.eye(len(gammas))), "not a matchgate"
-            covariance[own] = rotation @ covariance[own]
-            covariance[:, own] = covariance[:, own] @ rotation.T
-        yield lambda string: _by_wicks_theorem(covariance, string)
+            for covariance in covariances:
+                covariance[own] = rotation @ covariance[own]
+                covariance[:, own] = covariance[:, own] @ rotation.T
+        yield value
+
+
+def _branches(qubit_count: int, gates: list[Gate]) -> tuple[Array, Array, int]:
+    """The weights and the bits of the branches that the first gates prepare, and the number of those gates."""
+    is_cat = np.array_equal(gates[1][1], CX)  # Then the first gate has turned qubit 0.
+    shares = np.abs(gates[0][1][:, 0]) ** 2 if is_cat else np.ones(1)
+    bits = np.zeros((len(shares), qubit_count), int)
+    bits[1:, 0] = 1
+    for count, (qubits, matrix) in enumerate(gates[is_cat:], is_cat):
+        if np.array_equal(matrix, CX):
+            bits[:, qubits[1]] ^= bits[:, qubits[0]]
+        elif np.array_equal(matrix, X):
+            bits[:, qubits[0]] ^= 1
+        else:
+            return shares, bits, count
+    return shares, bits, len(gates)
 
 
 def _by_wicks_theorem(covariance: np.ndarray, string: PauliString) -> float:
