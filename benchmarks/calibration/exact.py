@@ -63,7 +63,7 @@ def by_free_fermions(qubit_count: int, stretches: Steps) -> Iterator[Oracle]:
 
 
 def _branches(qubit_count: int, gates: list[Gate]) -> tuple[Array, Array, int]:
-    """The weights and the bits of the branches that the first gates prepare, and the number of those gates."""
+    """The weights and bits of the branches that the first gates prepare, and the number of those gates."""
     is_cat = np.array_equal(gates[1][1], CX)  # Then the first gate has turned qubit 0.
     shares = np.abs(gates[0][1][:, 0]) ** 2 if is_cat else np.ones(1)
     bits = np.zeros((len(shares), qubit_count), int)

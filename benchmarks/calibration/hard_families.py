@@ -1,7 +1,8 @@
 """Families in which two bond caps can be wrong in the same way.
 
-There are four kinds: transport through a weak link or an impurity, where the error is made far from the value;
-cat states, where one branch can be lost; runs whose truncation error passes 1; and the first layers at the cap.
+There are four kinds: transport through a weak link or an impurity, where the error is made far from the
+value; cat states, where one branch can be lost; runs whose truncation error passes 1; and the first layers
+at the cap.
 """
 
 import math
@@ -45,7 +46,7 @@ def chain(n: int, matrix: np.ndarray, except_on: dict[int, np.ndarray] | None = 
 
 
 def cat(n: int, first: list[Gate], ones: Container[int], share: float = 0.5) -> list[Gate]:
-    """Two branches. One has this share of the weight, and flips `ones`, which hold 0. Then both do `first`."""
+    """Two branches. One, with this share of the weight, flips `ones`, 0 among them. Both then do `first`."""
     ladder = [((qubit, qubit + 1), CX) for qubit in range(n - 1)]
     undone = [((qubit - 1, qubit), CX) for qubit in range(n - 1, 0, -1) if qubit not in ones]
     return [((0,), turn(Y=2 * math.asin(math.sqrt(share)))), *ladder, *undone, *first]
@@ -235,7 +236,9 @@ HELD_OUT = {
     "deep_weak_link": Family(deep_weak_link, 100, "fermions", doubling(8, 64), seeds=2),
     "interacting_impurity": Family(interacting_impurity, 20, "vector", doubling(4, 128)),
     "cat_of_two_fillings": Family(cat_of_two_fillings, 1500, "fermions", doubling(8, 128), seeds=1, points=4),
-    "ghz_under_matchgates": Family(ghz_under_matchgates, 1500, "fermions", doubling(8, 64), seeds=1, points=4),
+    "ghz_under_matchgates": Family(
+        ghz_under_matchgates, 1500, "fermions", doubling(8, 64), seeds=1, points=4
+    ),
     "rare_branch": Family(rare_branch, 1500, "fermions", doubling(8, 128), seeds=1, points=4),
     "wide_givens": Family(wide_givens, 1500, "fermions", doubling(8, 128), seeds=1, points=4),
     "long_xyz": Family(long_xyz, 20, "vector", doubling(8, 256)),

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
+from qiskit.circuit.library import XXPlusYYGate
 from qiskit.quantum_info import SparsePauliOp, Statevector
 
 import bondchain
@@ -137,3 +138,78 @@ def test_the_rung_that_is_compared_is_near_but_not_too_near():
     assert [rung.max_bond for rung in run(quench(1), [30, 32]).ladder] == [16, 30, 32]
     with pytest.raises(BadInput, match="2 or more"):
         run(quench(1), 1)
+
+
+def hopping(circuit: QuantumCircuit, steps: int, angles: np.ndarray) -> np.ndarray:
+    """Adds a brickwork of hops. Returns the chance [to, from] that a free fermion goes from site to site."""
+    count = circuit.num_qubits
+    orbitals = np.eye(count, dtype=complex)
+    for left in steps * [*range(0, count - 1, 2), *range(1, count - 1, 2)]:
+        circuit.append(XXPlusYYGate(2 * angles[left]), [left, left + 1])
+        stay, move = np.cos(angles[left]), -1j * np.sin(angles[left])
+        orbitals[left : left + 2] = np.array([[stay, move], [move, stay]]) @ orbitals[left : left + 2]
+    return np.abs(orbitals) ** 2
+
+
+def weak_link(qubits: int, steps: int, angle: float) -> tuple[QuantumCircuit, np.ndarray]:
+    """Fermions leak from the left half into the right. Returns the exact <Z> too."""
+    circuit, angles = QuantumCircuit(qubits), np.full(qubits, angle)
+    circuit.x(range(qubits // 2))
+    angles[qubits // 2 - 1] /= 2
+    return circuit, 1 - 2 * hopping(circuit, steps, angles)[:, : qubits // 2].sum(axis=1)
+
+
+def assert_honest(result: bondchain.Result, truth: np.ndarray) -> None:
+    errors, given = np.abs(result.values - truth), np.isfinite(result.errors)
+    assert errors.max() > 0.05, "no value is far off, so this shows nothing"
+    assert np.sum(errors[given] > result.errors[given]) <= 0.05 * len(errors)
+    assert not np.any(errors[given] > np.maximum(3 * result.errors[given], 0.03))
+
+
+@pytest.mark.parametrize(("qubits", "steps", "angle"), [(140, 48, 0.9), (80, 300, 0.08)])
+def test_an_error_that_is_made_at_a_weak_link_is_known_far_downstream(qubits, steps, angle):
+    circuit, truth = weak_link(qubits, steps, angle)
+    assert_honest(run(circuit, 16), truth)
+
+
+def test_a_tolerance_is_not_met_downstream_of_a_flow_that_every_cap_has_stopped():
+    circuit, _ = weak_link(160, 56, 0.9)
+    with pytest.warns(UserWarning, match="was not met"):
+        result = run(circuit, 32, "Z120", tolerance=0.1)
+    assert result.tolerance_met is False and result.error_bars["Z120"] is None
+
+
+def test_an_error_travels_no_faster_than_weak_gates_carry_it():
+    circuit, _ = weak_link(300, 120, 0.15)
+    bars = run(circuit, 4, ["Z150", "Z299"]).error_bars
+    assert bars["Z150"] is None and bars["Z299"] < 1e-3
+
+
+def test_a_cat_state_that_loses_a_branch_all_along_the_chain_gets_no_small_bars():
+    circuit = QuantumCircuit(600)
+    circuit.h(0)
+    circuit.cx(range(599), range(1, 600))
+    circuit.cx(range(0, 600, 2), range(1, 600, 2))  # The branches are now 0000 and 1010.
+    circuit.barrier()
+    truth = 1 - hopping(circuit, 9, np.full(600, 0.3))[:, ::2].sum(axis=1)
+    assert_honest(run(circuit, 16), truth)
+
+
+@pytest.mark.parametrize(("kicks", "cap"), [(5, 16), (6, 32), (7, 64)])
+def test_the_first_cut_is_covered_though_its_error_is_far_above_the_weight_that_it_discards(kicks, cap):
+    circuit = QuantumCircuit(16)
+    circuit.ry(0.5, range(16))
+    for _ in range(kicks):
+        for first in 0, 1:
+            circuit.rzz(np.pi / 2, range(first, 15, 2), range(first + 1, 16, 2))
+        circuit.rz(0.6, range(16))
+        circuit.rx(np.pi / 2, range(16))
+    link = SparsePauliOp.from_sparse_list([("ZZ", [7, 8], 1)], 16)
+    result = run(circuit, cap, link)
+    assert abs(result.values[0] - exact(circuit, [link])[0]) < result.errors[0]
+
+
+def test_a_value_that_has_not_converged_never_gets_its_bar_back():
+    circuit, _ = weak_link(40, 300, 0.08)
+    withheld = np.isnan(run(circuit, 8, every_layers=20).series.errors)
+    assert withheld.any() and np.array_equal(withheld, np.maximum.accumulate(withheld))

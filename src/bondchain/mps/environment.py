@@ -230,6 +230,21 @@ def pauli_traces(left: Half, right: Half, letters: str) -> dict[str, float]:
     return traces | {"I": weights[0] + weights[1], "Z": weights[0] - weights[1]}
 
 
+def reweighting(left: Half, right: Half, schmidt: Array, sizes: Sequence[int]) -> float:
+    """The share of the weight that truncations elsewhere have moved among the states of a site's left bond.
+
+    The Schmidt values give the states' weights as of the bond's last gate, and the halves their true weights.
+    """
+    weights, parts = np.zeros(len(schmidt)), sector_slices(sizes)
+    for place, block in left.items():
+        if place in right:
+            weights[parts[place[0]]] += np.einsum(
+                "ak,ak->a", tidy(block).view(float), tidy(right[place]).view(float)
+            )
+    weights *= inverse(math.fsum(weights.tolist()))
+    return math.fsum(np.abs(weights - schmidt**2).tolist()) / 2
+
+
 def overlap(left: Array, right: Array) -> float:
     """The real part of the inner product of two blocks, summed in double precision."""
     return float(np.einsum("k,k->", tidy(left).ravel().view(float), tidy(right).ravel().view(float)))

@@ -10,7 +10,7 @@ scored on others (docs/accuracy.md). Whoever changes one must do that again, wit
 """
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
 from typing import TypeVar
@@ -22,6 +22,7 @@ from bondchain.mps.probes import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds
 from bondchain.mps.request import PauliSum, Quantities, Request, parse_observables, parse_table
 from bondchain.mps.result import Bar, Result
 from bondchain.mps.site import Array
+from bondchain.mps.travel import spread
 
 WEIGHT_REACH = 8.0  # A bond's discarded weight counts e times less for an observable so many bonds away.
 LOST_WEIGHT = 0.45  # Cutting one Bell pair discards 0.5, and can turn a 1 into a 0 at both caps alike.
@@ -40,14 +41,15 @@ AnyResult = TypeVar("AnyResult", bound=Result)
 class Constants:
     """From `benchmarks.calibration fit`, rounded. The last two were fitted apart from the rest."""
 
-    step: float = 0.9
-    probe: float = 0.48
-    probe_limit: float = 6.0
-    saturation: float = 2.7
-    exponent: float = 0.31
-    local_exponent: float = 0.64
-    many_cuts: float = 15.0
-    fading: float = 2.1
+    step: float = 1.3
+    probe: float = 0.68
+    probe_limit: float = 11.0
+    exponent: float = 0.3
+    local_exponent: float = 0.71
+    many_cuts: float = 16.0
+    edge: float = 1.5
+    reweighting: float = 4.0
+    shared_amplitude: float = 0.05
     cutoff: float = 0.1
     cutoff_exponent: float = 0.43
 
@@ -64,18 +66,18 @@ class Evidence:
     smaller_weight: Array  # and what the smaller did.
     cutoff_weight: Array  # How much of the larger cap's may be due to the cutoff.
     cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
+    least_weight: Array  # The smallest weight that the cap has kept on a bond nearby.
+    reweighting: Array  # See probes.py.
     scale: Array  # The sum of its coefficients' sizes: 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms near more than LOST_WEIGHT.
 
 
 def widths(seen: Evidence, constants: Constants) -> Array:
-    """The rule. It has three parts, which add in squares."""
+    """The rule. Its parts add in squares."""
     # A value that is close to 0 at both caps is held there by a symmetry, or by a light cone.
     probe = np.minimum(seen.probe, constants.probe_limit * seen.size)
     step = np.hypot(constants.step * seen.step, constants.probe * probe)
     ratio = (seen.weight + ROUNDING**2) / (seen.smaller_weight + ROUNDING**2)
-    # Values are bounded, so a cap that is far off has a smaller error than its discarded weight suggests.
-    ratio *= 1 + constants.saturation * seen.probe / (seen.scale + ROUNDING**2)
     # Truncation spoils long strings first: their error goes as the discarded amplitude, or more slowly still.
     # One qubit feels it only later, and nearly as the weight, which is the amplitude squared. But where
     # the weight went in many small cuts, as in fine Trotter steps, short and long strings behave alike.
@@ -86,11 +88,16 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     # If each further step is that fraction of the last, what is left is a geometric series.
     steps_to_come = step * fraction / (1 - fraction)
 
-    fading = constants.fading * seen.weight * seen.size  # Both caps lose a share of the value itself.
+    # What was discarded interferes with the weakest states that were kept. It matters at the first cuts.
+    edge = constants.edge * np.sqrt(seen.weight * seen.least_weight) * seen.scale
+    reweighted = seen.reweighting * (constants.reweighting * seen.size + seen.scale / 2)
+    # If the larger cap discards nearly as much as the smaller, both may be wrong in the same way.
+    shared = seen.weight * (1 + constants.shared_amplitude * seen.cut_count) * np.minimum(ratio, 1) ** 2
     # No cap changes what the cutoff takes, so the step cannot show it. One qubit feels half as much.
     cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent * seen.scale
     cutoff *= np.maximum(seen.cut_count, 1) ** REPEATED_CUTS_EXPONENT / (1 + seen.locality)
-    return np.asarray(np.sqrt(steps_to_come**2 + fading**2 + cutoff**2) + seen.lost + ROUNDING * seen.scale)
+    parts = np.array([steps_to_come, edge, reweighted, shared * seen.scale, cutoff])
+    return np.asarray(np.linalg.norm(parts, axis=0) + seen.lost + ROUNDING * seen.scale)
 
 
 def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
@@ -114,8 +121,8 @@ def with_error_bars(smaller: Result, larger: AnyResult) -> AnyResult:
 
     Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
     """
-    comparison, count = Comparison(smaller, larger), len(_readings(larger))
-    points = [comparison.bars(at) for at in range(count)]
+    comparison = Comparison(smaller, larger)
+    points = list(comparison.bars())
     observables = {key: [point[0][key] for point in points] for key in larger.observables}
     tables = {key: [point[1][key] for point in points] for key in larger.correlations}
     final = {key: bars[-1] for key, bars in observables.items()}
@@ -145,22 +152,24 @@ class _Reading:
     """One point in time of one run."""
 
     probes: Probes
+    losses: "_Losses"
     values: Array
     tables: dict[str, list[list[float]]]
 
 
 def _readings(result: Result) -> list[_Reading]:
-    probes = {each.gate_index: each for each in result.probes if each.has_values}
+    history = zip(result.probes, _losses(result.probes), strict=True)
+    probes = {each.gate_index: (each, losses) for each, losses in history if each.has_values}
     if series := result.series:
         values = np.array(list(series.observables.values())).T
         tables = series.correlations.items()
         return [
-            _Reading(probes[gate_index], values[at], {key: each[at] for key, each in tables})
+            _Reading(*probes[gate_index], values[at], {key: each[at] for key, each in tables})
             for at, gate_index in enumerate(series.gate_indices)
         ]
     last_tables = {key: table.values for key, table in result.correlations.items()}
     last_values = np.array(list(result.observables.values()))
-    return [_Reading(each, last_values, last_tables) for each in probes.values()]
+    return [_Reading(*each, last_values, last_tables) for each in probes.values()]
 
 
 class Comparison:
@@ -182,22 +191,29 @@ class Comparison:
         larger = self._larger[at]
         if (smaller := self._smaller.get(larger.probes.gate_index)) is None:
             return None
-        chain = _Chain(smaller.probes, larger.probes, self._bonds, self._result.settings.cutoff)
+        chain = _Chain(smaller, larger, self._bonds, self._result.settings.cutoff)
         return self._sums.evidence(chain, smaller.values, larger.values), {
             key: terms.evidence(chain, np.ravel(smaller.tables[key]), np.ravel(larger.tables[key]))
             for key, terms in self._tables.items()
         }
 
-    def bars(self, at: int) -> tuple[dict[str, Bar], dict[str, list[list[Bar]]]]:
-        values, tables = self._larger[at].values, self._larger[at].tables
-        if (found := self.evidence(at)) is None or self._larger[at].probes.wiped_out:
-            bars = np.full(values.shape, np.nan)
-            table_bars = {key: np.full(np.shape(table), np.nan) for key, table in tables.items()}
-        else:
-            bars = _bars(found[0])
-            table_bars = {key: _bars(seen).reshape(len(tables[key]), -1) for key, seen in found[1].items()}
-        named = dict(zip(self._names, _listed(bars), strict=True))
-        return named, {key: list(map(_listed, rows)) for key, rows in table_bars.items()}
+    def bars(self) -> Iterator[tuple[dict[str, Bar], dict[str, list[list[Bar]]]]]:
+        """Of each point in turn. A value that has once lost its bar stays without: two caps that are both far
+        off may well agree again later."""
+        withheld = [np.zeros(len(terms.scale), bool) for terms in (self._sums, *self._tables.values())]
+        for at, reading in enumerate(self._larger):
+            if (found := self.evidence(at)) is None or reading.probes.wiped_out:
+                bars = [np.full(len(each), np.nan) for each in withheld]
+            else:
+                bars = [_bars(seen) for seen in (found[0], *found[1].values())]
+                for own, is_withheld in zip(bars, withheld, strict=True):
+                    is_withheld |= np.isnan(own)
+                    own[is_withheld] = np.nan
+            tables = zip(reading.tables.items(), bars[1:], strict=True)
+            yield (
+                dict(zip(self._names, _listed(bars[0]), strict=True)),
+                {key: list(map(_listed, own.reshape(len(table), -1))) for (key, table), own in tables},
+            )
 
     def withheld_from(self, bars: dict[str, list[Bar]]) -> dict[str, int]:
         """For each observable that ends with no bar, the first layer from which on it was seen to have none.
@@ -205,9 +221,9 @@ class Comparison:
         Between two points with values, the discarded weight alone may show that a bar is out of reach.
         """
         layers = np.full(len(self._names), self._result.probes[-1].layer)
-        for probes in reversed(self._result.probes):
-            lost = self._sums.lost(_Nearby(unpack(probes.discarded_weights)))
-            layers[(lost > LOST_SHARE * self._sums.scale) | probes.wiped_out] = probes.layer
+        for probes, losses in zip(self._result.probes, _losses(self._result.probes), strict=True):
+            is_lost = (self._sums.lost(losses.weight) > LOST_SHARE * self._sums.scale) | probes.wiped_out
+            layers[is_lost] = np.minimum(layers[is_lost], probes.layer)
         withheld = {}
         for name, layer in zip(self._names, layers.tolist(), strict=True):
             if without_bars := len(list(takewhile(lambda bar: bar is None, reversed(bars[name])))):
@@ -246,7 +262,8 @@ def _listed(bars: Array) -> list[Bar]:
 class _Nearby:
     """Sums a number over the bonds near a string: those inside it in full, and others less if far away."""
 
-    def __init__(self, by_bond: Array) -> None:
+    def __init__(self, by_bond: Array, carried: Array | None = None) -> None:
+        self._carried = np.zeros(len(by_bond) + 1) if carried is None else carried
         qubits = np.arange(len(by_bond) + 1)
         reach = min(len(by_bond), int(24 * WEIGHT_REACH))  # Further bonds count for less than 1e-10.
         kernel = np.exp(-np.arange(reach + 1) / WEIGHT_REACH)
@@ -256,23 +273,52 @@ class _Nearby:
 
     def of(self, first: Array, last: Array) -> Array:
         inside = self._running[last] - self._running[first]
-        return np.asarray(self._to_the_left[first] + inside + self._to_the_right[last])
+        nearby = self._to_the_left[first] + inside + self._to_the_right[last]
+        return np.asarray(np.maximum(nearby, np.maximum(self._carried[first], self._carried[last])))
+
+
+@dataclass(frozen=True)
+class _Losses:
+    """What one cap has discarded by one point in time, as far as it can have reached each string."""
+
+    weight: _Nearby
+    squared_amplitude: _Nearby
+
+
+def _losses(history: Sequence[Probes]) -> Iterator[_Losses]:
+    weights = _carried(history, (unpack(each.discarded_weights) for each in history))
+    squares = _carried(history, (unpack(each.discarded_amplitudes) ** 2 for each in history))
+    return map(_Losses, weights, squares)
+
+
+def _carried(history: Sequence[Probes], totals: Iterable[Array]) -> Iterator[_Nearby]:
+    """A loss travels with the circuit. So between two points, each qubit takes over the largest loss that
+    lies within the distance travelled. That includes the new losses, which may have come early."""
+    carried, before, travelled = np.zeros(1), np.zeros(1), 0
+    for probes, total in zip(history, totals, strict=True):
+        qubits = np.arange(len(total) + 1)
+        new = _Nearby(np.maximum(total - before, 0)).of(qubits, qubits)
+        carried = spread(carried + new, probes.travelled - travelled)
+        before, travelled = total, probes.travelled
+        yield _Nearby(total, carried)
 
 
 class _Chain:
     """What two caps show along the chain at one point in time, whatever the observables."""
 
-    def __init__(self, smaller: Probes, larger: Probes, bonds: Sequence[int], cutoff: float) -> None:
-        self.weight, self.smaller_weight = (
-            _Nearby(unpack(each.discarded_weights)) for each in (larger, smaller)
-        )
-        amplitudes = unpack(larger.discarded_amplitudes)
-        self.squared_amplitude = _Nearby(amplitudes**2)
-        self.most_by_cutoff = larger.layer * cutoff  # If it took all that it may, once in every layer.
+    def __init__(self, smaller: _Reading, larger: _Reading, bonds: Sequence[int], cutoff: float) -> None:
+        self.weight, self.smaller_weight = larger.losses.weight, smaller.losses.weight
+        self.squared_amplitude = larger.losses.squared_amplitude
+        self.most_by_cutoff = larger.probes.layer * cutoff  # If it took all that it may, once in every layer.
 
-        self.pair_steps = np.zeros((len(amplitudes) + 1, len(PAIR_LETTERS)))  # By the pair's left qubit.
-        moved = unpack(larger.pair_paulis) - unpack(smaller.pair_paulis)
-        self.pair_steps[bonds] = moved.reshape(len(bonds), len(PAIR_LETTERS))
+        weights = unpack(larger.probes.discarded_weights)
+        probed = np.zeros((2, len(weights) + 1, len(PAIR_LETTERS) + 1))  # By the pair's left qubit.
+        for side, reading in enumerate((smaller, larger)):
+            probed[side, bonds] = unpack(reading.probes.probed).reshape(len(bonds), len(PAIR_LETTERS) + 1)
+        self.pair_steps = (probed[1] - probed[0])[:, :-1]
+        self.reweightings = spread(probed[1, :, -1], PROBE_REACH)
+        least_weights = np.append(unpack(larger.probes.least_weights), 0)
+        self.least_weights = spread(least_weights, 2 * PROBE_REACH)
         self.qubit_steps = self._largest_mean_step(self.pair_steps)
 
     @staticmethod
@@ -329,6 +375,8 @@ class _Terms:
             smaller_weight=self._mean(chain.smaller_weight.of(first, last)),
             cutoff_weight=np.minimum(weight, chain.most_by_cutoff),
             cut_count=squared_amplitude / (weight + ROUNDING**2),  # n cuts of ε give n²ε over nε.
+            least_weight=self._at_ends(chain.least_weights),
+            reweighting=self._at_ends(chain.reweightings),
             scale=self.scale,
             lost=self.lost(chain.weight),
         )
@@ -350,6 +398,9 @@ class _Terms:
                     probe, np.abs(self._total(self._in_a_sum * self._coefficients * steps[self._first]))
                 )
         return np.asarray(probe)
+
+    def _at_ends(self, by_qubit: Array) -> Array:
+        return self._mean(np.maximum(by_qubit[self._first], by_qubit[self._last]))
 
     def _total(self, by_term: Array) -> Array:
         return np.bincount(self._owners, by_term, len(self._constants)).astype(float)

@@ -28,8 +28,10 @@ from bondchain.mps.environment import (
     on_qubit,
     pauli_traces,
     product_cost_s,
+    reweighting,
 )
 from bondchain.mps.gate import matmul
+from bondchain.mps.probes import REWEIGHTING
 from bondchain.mps.request import PauliString, Table
 from bondchain.mps.steps import Cargo
 from bondchain.mps.tensor import Array, BlockTensor, sector_slices
@@ -47,6 +49,7 @@ class Setting(Struct, frozen=True):
 
     index: int
     site: SiteBlocks
+    schmidt: Array  # Of its left bond.
     left_half: Half
     right_half: Half
     factor: float  # By which the left environment was rescaled after crossing this site.
@@ -165,7 +168,8 @@ class _Crossing:
         self._here, self._threads, self._paulis = here, threads, here.stored_paulis()
         index, site = here.index, here.site.blocks
         beginning = [strand for strand in strands if strand.first == index]
-        self._bare_traces = self._traces(here.left_half, "".join([s.probes_at(index) for s in beginning]))
+        first_probes = "".join([strand.probes_at(index) for strand in beginning])
+        self._bare_traces = self._traces(here.left_half, first_probes.replace(REWEIGHTING, ""))
         self.norm = self._bare_traces["I"]
         self._openings, self._endings = {}, {}
         if len(strands) < 2:
@@ -190,6 +194,11 @@ class _Crossing:
         return values, self._close(half, strand.letters.get(index), arrived is None) if goes_on else None
 
     def _value(self, probe: str, traces: dict[str, float]) -> float:
+        if probe == REWEIGHTING:
+            here = self._here
+            return self.norm * reweighting(
+                here.left_half, here.right_half, here.schmidt, here.site.left_sizes
+            )
         value = 0.0
         for stored, weight in self._paulis[probe].items():
             value += weight * traces[stored]

@@ -51,7 +51,8 @@ class Point(Struct, frozen=True):
     entropies: list[float] = []
     spectra: dict[int, list[float]] = {}
     amplitudes: dict[str, Amplitude] = {}
-    pair_paulis: bytes = b""  # See probes.py.
+    probed: bytes = b""  # For this and the next, see Probes in probes.py.
+    least_weights: bytes = b""
     samples: list[str] = []  # This and the next are filled in only at a final point.
     state_digest: str = ""
     kernel_cpu_s: float = 0.0
@@ -62,11 +63,12 @@ class Summary(Struct, frozen=True, array_like=True, gc=False):
     """What every point needs to know of one site."""
 
     left_bond: int
+    least_weight: float  # The square of that bond's smallest Schmidt value.
     tallies: tuple[float, ...]  # In the order of site.TALLIES.
 
     @classmethod
     def of(cls, site: Site) -> "Summary":
-        return cls(len(site.schmidt), tuple(map(float, _tallies_of(site))))
+        return cls(len(site.schmidt), float(site.schmidt.min()) ** 2, tuple(map(float, _tallies_of(site))))
 
 
 def tally_columns(summaries: Sequence[Summary]) -> dict[str, list[float]]:
@@ -166,5 +168,5 @@ class Plan:
             amplitudes |= walk.amplitudes(next(found))
         qubit_count = self._header.qubit_count
         samples = [bits for batch in self._sample_lanes for bits in batch.samples(next(found), qubit_count)]
-        pair_paulis = probes.pack([means[string] for string in self._probes])
-        return observables, correlations, amplitudes, samples, pair_paulis
+        probed = probes.pack([means[string] for string in self._probes])
+        return observables, correlations, amplitudes, samples, probed

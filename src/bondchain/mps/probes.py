@@ -2,7 +2,12 @@
 
 The change in one observable between two caps can be small by accident. So a run that is asked for probes
 also reads all 15 Pauli strings on each pair of neighbouring qubits near an observable. Together they say how
-far the state has changed there, whatever the observable happened to do. error_bars.py uses them.
+far the state has changed there, whatever the observable happened to do.
+
+It also reads the *reweighting* of each such bond. A truncation is a projection, so it takes weight from
+whatever is correlated with the states that it discards, however far away. A bond's stored Schmidt values do
+not learn of that, but the sweep of a reading does, and the reweighting is how far the two disagree.
+It is small unless the whole chain's losses add up, as they do in one branch of a cat state.
 """
 
 from collections.abc import Sequence
@@ -15,6 +20,7 @@ from bondchain.mps.site import Array
 
 PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.
 PAIR_LETTERS = [left + right for left in "IXYZ" for right in "IXYZ"][1:]
+REWEIGHTING = "R"  # It is read like a Pauli matrix of this name on the right qubit of the bond.
 STORED_AS = "<f4"  # A series has many of these numbers, and a bar needs only a few digits of them.
 
 
@@ -25,8 +31,10 @@ class Probes(Struct, frozen=True):
     gate_index: int
     has_values: bool  # Some points are read only to learn when the discarded weight grew.
     wiped_out: bool
-    pair_paulis: bytes  # [probed bond, PAIR_LETTERS]
-    discarded_weights: bytes  # For every bond, the sum of its gates' discarded shares,
+    travelled: int  # How many sites an error can have passed since the first layer: see travel.py.
+    probed: bytes  # For each probed bond, the values of PAIR_LETTERS and then its reweighting.
+    least_weights: bytes  # For every bond: the smallest weight that it keeps, or 0 below the cap,
+    discarded_weights: bytes  # the sum of its gates' discarded shares,
     discarded_amplitudes: bytes  # and the sum of their square roots.
 
 
@@ -40,11 +48,11 @@ def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:
 
 
 def probe_strings(quantities: Quantities, qubit_count: int) -> list[PauliString]:
-    """What to read, in the order of `Probes.pair_paulis`."""
+    """What to read, in the order of `Probes.probed`."""
     return [
         tuple((bond + at, letter) for at, letter in enumerate(letters) if letter != "I")
         for bond in (probed_bonds(quantities, qubit_count) if quantities.probes else ())
-        for letters in PAIR_LETTERS
+        for letters in (*PAIR_LETTERS, "I" + REWEIGHTING)
     ]
 
 

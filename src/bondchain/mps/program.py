@@ -24,6 +24,7 @@ from msgspec.structs import replace
 from bondchain.errors import Corrupt
 from bondchain.mps.frames import USERS_AXIS, Axis, Frames, Symmetry, are_axes, frame_matrix
 from bondchain.mps.site import Array, Site
+from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
 from bondchain.mps.wiring import Wiring
 
 MAGIC = b"bondchain program 1\n"
@@ -79,6 +80,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     final_axes: tuple[Axis, ...] = ()  # Of each site's last frame. Empty if no site leaves the user's basis.
     every_barriers: int = 1  # Only every so-manyth barrier of the circuit was kept.
     is_compiled: bool = False  # Otherwise it was written gate by gate, and is its own circuit.
+    # How fast errors travel: see travel.py.
+    speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
 
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
@@ -396,6 +399,7 @@ def write_program(
     digest = _new_digest(qubit_count, barrier_layers)
     by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")
     edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
+    speeds = band_speeds(layers, numbers, matrices, depth)
     steps, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
 
     file.write(MAGIC)
@@ -424,7 +428,7 @@ def write_program(
 
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     facts = wiring or Wiring(), every_layers, symmetry or Symmetry(), tuple(final_axes)
-    header = Header(*counts, barrier_layers, digest.hexdigest(), *facts, every_barriers, is_compiled)
+    header = Header(*counts, barrier_layers, digest.hexdigest(), *facts, every_barriers, is_compiled, speeds)
     _write_index(file, header, page_steps, edges[2:] - edges[:-2], offsets, layers, bonds)
     return header
 

@@ -28,6 +28,7 @@ from bondchain.mps.environment import SiteBlocks, crossing_bytes, product_cost_s
 from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log, pessimistic_log_of
 from bondchain.mps.lanes import Setting
 from bondchain.mps.point import Plan, Point, Summary, site_digest, state_digest, tally_columns, total
+from bondchain.mps.probes import pack
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import (
     FIDELITY_CHECK_LAYERS,
@@ -349,7 +350,9 @@ class _Reading:
     def _walk(self, at: Piece, left: Crossed, right: Crossed, cargo: Cargo, threads: int) -> list[Piece]:
         layer, index, number, stride = at.layer, at.site, at.step.number, cargo.stride
         lane = self._plan.lanes[number]
-        here = Setting(index, SiteBlocks.of(left.tensor), left.half, right.half, left.factor, left.basis)
+        here = Setting(
+            index, SiteBlocks.of(left.tensor), left.schmidt, left.half, right.half, left.factor, left.basis
+        )
         cargo = lane.cross(here, cargo, threads)
         if index + 1 in lane.sites:
             return [Piece(layer, index + 1, at.step, 2, replace(cargo, stride=stride))]
@@ -376,7 +379,7 @@ class _Reading:
         plan, indices = self._plan, range(self._program.site_count)
         summaries = list(map(_decode_summary, each(_Finding.SUMMARY, indices)))
         lane_findings = each(_Finding.LANE, range(len(plan.lanes)))
-        observables, correlations, amplitudes, samples, pair_paulis = plan.answers(lane_findings)
+        observables, correlations, amplitudes, samples, probed = plan.answers(lane_findings)
         tallies, inner_bonds = tally_columns(summaries), slice(1, self._program.header.qubit_count)
         # If no gate has met the loss yet, only this reading has seen it.
         wiped_out = any(tallies["wipeouts"]) or plan.found_no_state(lane_findings)
@@ -404,7 +407,8 @@ class _Reading:
             entropies=list(map(msgpack.decode, each(_Finding.ENTROPY, plan.entropy_bonds))),
             spectra=dict(zip(bonds, map(msgpack.decode, each(_Finding.SPECTRUM, bonds)), strict=True)),
             amplitudes=amplitudes,
-            pair_paulis=pair_paulis,
+            probed=probed,
+            least_weights=pack([site.least_weight for site in summaries[inner_bonds]] if probed else []),
             samples=samples,
             state_digest=state_digest(each(_Finding.DIGEST, indices)) if self._final else "",
             kernel_cpu_s=total(tallies["cpu_s"]) if self._final else 0.0,

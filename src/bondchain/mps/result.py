@@ -11,9 +11,10 @@ from bondchain.mps.frames import Axis, Symmetry
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
-from bondchain.mps.probes import Probes, pack
+from bondchain.mps.probes import Probes, pack, unpack
 from bondchain.mps.program import Header
 from bondchain.mps.request import Request
+from bondchain.mps.travel import travelled
 from bondchain.mps.wiring import count_outcomes, wiring_warnings
 
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
@@ -179,7 +180,11 @@ def assemble(
         outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
         measured_qubits=header.wiring.measured_qubits,
         series=_series([point for point in read if point.observables]) if request.wants_series else None,
-        probes=[_probes(point) for point in points if request.probes and point.layer <= last.layer],
+        probes=[
+            _probes(header, truncation, point)
+            for point in points
+            if request.probes and point.layer <= last.layer
+        ],
         state_digest=last.state_digest,
         arithmetic=arithmetic,
         program_digest=header.digest,
@@ -214,9 +219,20 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
     return [warning for warning in warnings if warning]
 
 
-def _probes(point: Point) -> Probes:
-    arrays = point.pair_paulis, pack(point.discarded_weights), pack(point.discarded_amplitudes)
-    return Probes(point.layer, point.gate_index, bool(point.observables), point.wiped_out, *arrays)
+def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
+    least_weights = unpack(point.least_weights)
+    least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
+    return Probes(
+        point.layer,
+        point.gate_index,
+        has_values=bool(point.observables),
+        wiped_out=point.wiped_out,
+        travelled=travelled(header.speeds, header.depth, point.layer),
+        probed=point.probed,
+        least_weights=pack(least_weights.tolist()),
+        discarded_weights=pack(point.discarded_weights),
+        discarded_amplitudes=pack(point.discarded_amplitudes),
+    )
 
 
 def _series(points: Sequence[Point]) -> Series:

@@ -74,7 +74,8 @@ class Crossed(_Payload, frozen=True):
     """A site, with what one sweep has made of it so far. Lanes and cuts get it once that is settled."""
 
     tensor: BlockTensor
-    discarded: float  # On its left bond.
+    schmidt: Array  # This and the next are of its left bond.
+    discarded: float
     basis: Array | None  # Turns its qubit, as it is stored, into the circuit's. None if the two agree.
     half: Half = {}
     factor: float = 1.0  # By which the environment was rescaled after crossing.

@@ -88,7 +88,9 @@ class Sweep:
         index = site.index
         if index not in self.sites:
             return []
-        pieces = [self._to_site(layer, index, 0, Crossed(site.tensor, float(site.discarded), basis))]
+        pieces = [
+            self._to_site(layer, index, 0, Crossed(site.tensor, site.schmidt, float(site.discarded), basis))
+        ]
         if index == self.sites[0]:
             pieces.append(self._to_site(layer, index, 0, Wave({(0, 0): np.ones((1, 1), complex)}, True)))
         if index in self._seams:
@@ -134,7 +136,7 @@ class Sweep:
         on_right_bond = beyond if self._is_left else arrived
         factor = environment.rescale(beyond)
         kept = on_right_bond if index in self._cut_bonds else {}
-        return Crossed(site.tensor, site.discarded, site.basis, half, factor, kept), beyond
+        return replace(site, half=half, factor=factor, on_right_bond=kept), beyond
 
     def join(self, at: Piece, seam: Seam, wave: Wave) -> list[Piece]:
         """The step at a seam, for each wave that reaches it: must the next stretch be crossed again?"""

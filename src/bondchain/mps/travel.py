@@ -1,0 +1,64 @@
+"""How far an error can travel along the chain, going by the strength of the circuit's gates.
+
+A swap carries whatever is on a qubit one site further. A small Trotter step carries it only a fraction of a
+site, so a thousand such layers may have a far narrower light cone than their number suggests.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta
+
+from bondchain.mps.site import Array
+
+SPEED_BANDS = 32  # The layers are divided evenly into so many bands, each with one speed.
+SAMPLED_GATES = 4096
+
+Speed = Annotated[float, Meta(ge=0, le=1)]  # In sites a layer.
+
+
+def band_speeds(layers: Array, numbers: Array, matrices: Array, depth: int) -> tuple[float, ...]:
+    """For each band, the speed of its fastest gate. Of many gates, a sample is enough.
+
+    The fastest counts, because a weak link lets less through, but does not slow down what has passed it.
+    """
+    count = min(depth, SPEED_BANDS)
+    sample = np.linspace(0, len(layers) - 1, min(len(layers), SAMPLED_GATES)).astype(int)
+    used, slots = np.unique(numbers[sample], return_inverse=True)
+    speeds = np.full(count, -1.0)
+    bands = layers[sample].astype(np.int64) * count // max(1, depth)
+    np.maximum.at(speeds, bands, _gate_speeds(np.asarray(matrices[used], complex))[slots])
+    speeds[speeds < 0] = 1  # No gate of the band was in the sample.
+    return tuple(float(f"{speed:.2g}") for speed in speeds.round(6).tolist())
+
+
+def _gate_speeds(matrices: Array) -> Array:
+    """The root of the gate's operator entanglement, as a share of a swap's.
+
+    It is 0 for one-qubit gates, and 1.15 θ for a small hop by an angle θ, whose true speed is θ.
+    """
+    by_qubit = matrices.reshape(-1, 2, 2, 2, 2).swapaxes(2, 3).reshape(-1, 4, 4)
+    density = by_qubit @ by_qubit.conj().swapaxes(1, 2) / 4
+    purity = np.sum(np.abs(density) ** 2, axis=(1, 2))
+    return np.asarray(np.sqrt(np.clip(np.nan_to_num((1 - purity) * 4 / 3), 0, 1)))
+
+
+def travelled(speeds: Sequence[float], depth: int, layer: int) -> int:
+    """How many sites an error can have passed, from the start to this layer. Unknown speeds count as 1."""
+    if not speeds or not depth:
+        return layer
+    bands = layer * len(speeds) / depth
+    shares = (min(1.0, max(0.0, bands - band)) for band in range(len(speeds)))
+    return math.ceil(math.fsum(map(math.prod, zip(speeds, shares, strict=True))) * depth / len(speeds))
+
+
+def spread(by_qubit: Array, distance: int) -> Array:
+    """For each qubit, the largest entry within this distance of it."""
+    widest, reached = by_qubit, 0
+    while (shift := min(reached + 1, min(distance, len(by_qubit) - 1) - reached)) > 0:
+        padded = np.pad(widest, shift)
+        widest = np.maximum(widest, np.maximum(padded[: -2 * shift], padded[2 * shift :]))
+        reached += shift
+    return widest
