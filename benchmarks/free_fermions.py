@@ -1,25 +1,58 @@
-"""The exact answer of the `hopping` and `echo` workloads, at any size.
+"""The exact answer of the workloads of free fermions, such as `hopping`, `echo` and `steps`, at any size.
 
     free_fermions.py NAME RESULT.json [--qubits 1500] [--layers N] [--seed 0]    prints the errors of <Z>
 
 Read a qubit in |1> as a fermion. These gates move each fermion independently of the others, so it is enough
 to follow one orbital for each: a column of amplitudes over the sites. The squares in a row add up to that
 site's occupation.
+
+The Ising gates do not conserve the number of fermions, but they move Majorana operators in the same way. Each
+qubit has two of those. In a row of them, Z is the product of a qubit's own two, and XX that of the two that
+face each other across a bond. One more at the start of the row turns X on qubit 0 into such a product too.
 """
 
 import argparse
 import json
 import random
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
-from workloads import DEFAULT_LAYERS, FREE_FERMIONS
+from workloads import DEFAULT_LAYERS, EDGE_FIELD, FREE_FERMIONS, Hop
 
 
 def exact_z(name: str, qubits: int, layers: int, seed: int) -> np.ndarray:
     """<Z> on every qubit after the workload's last layer."""
+    model = FREE_FERMIONS[name]
+    gates = model.layers(qubits, layers, random.Random(seed))
+    return (
+        after_hops(qubits, gates) if model.gate == "hop" else after_kicks(qubits, gates, model.breaks_parity)
+    )
+
+
+def after_kicks(qubits: int, gates: Iterator[list[Hop]], breaks_parity: bool) -> np.ndarray:
+    def turn(first_rows: np.ndarray, angles: np.ndarray) -> None:
+        cos, sin = np.cos(angles)[:, None], np.sin(angles)[:, None]
+        first, second = orbitals[first_rows], orbitals[first_rows + 1]
+        orbitals[first_rows], orbitals[first_rows + 1] = (
+            cos * first + sin * second,
+            cos * second - sin * first,
+        )
+
+    # The start state pairs the operators off: across the bonds in |+...+>, and within each qubit in |0...0>.
+    rows, start = np.eye(2 * qubits + 1), 0 if breaks_parity else 1
+    orbitals = (rows[start:-1:2] + 1j * rows[start + 1 :: 2]).T.copy()
+    for layer, kicks in enumerate(gates):
+        (t, p), lefts = np.array(kicks).T, np.arange(layer % 2, qubits - 1, 2)
+        turn(np.array([0]), np.array([EDGE_FIELD * breaks_parity]))
+        turn(2 * lefts + 1, p)
+        turn(2 * lefts + 2, t)
+    return np.sum(orbitals[1::2].conj() * orbitals[2::2], axis=1).imag
+
+
+def after_hops(qubits: int, gates: Iterator[list[Hop]]) -> np.ndarray:
     orbitals = np.ascontiguousarray(np.eye(qubits, dtype=complex)[:, 1::2])  # The Néel state.
-    for layer, hops in enumerate(FREE_FERMIONS[name](qubits, layers, random.Random(seed))):
+    for layer, hops in enumerate(gates):
         t, p = np.array(hops).reshape(-1, 2).T
         phase, stay, move = np.exp(0.5j * p), np.cos(t), -1j * np.sin(t)
         matrices = np.stack([phase**2 * stay, phase * move, phase * move, stay], axis=1).reshape(-1, 2, 2)
