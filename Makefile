@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: calibration demo setup dev etcd browser slurm lint test simulate faults fuzz bench pin
+.PHONY: accuracy calibration demo setup dev etcd browser slurm lint test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -90,6 +90,9 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 	LD_PRELOAD="$$($(CC) -print-file-name=libasan.so) $$($(CC) -print-file-name=libstdc++.so)" \
 		ASAN_OPTIONS=detect_leaks=0 UBSAN_OPTIONS=print_stacktrace=1 PYTHONMALLOC=malloc PYTHONPATH=$(SANITISED) \
 		$(BIN)/python -m tests.fuzz --processes $$(nproc) $(FUZZ)
+
+accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. Two hours of one core.
+	$(BIN)/python benchmarks/shortcuts.py $(ACCURACY)
 
 calibration: dev  ## Score the error bars against exact answers. Under an hour of one core, shared among all.
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect held-out out/calibration

@@ -40,7 +40,7 @@ gate. The guess multiplies the number of weights above 2e-4 / cap by the gate's 
 
 ## What it does to answers
 
-`benchmarks/precision.py --seed 2`. The shift is the largest change of any ⟨X⟩, ⟨Y⟩, ⟨Z⟩ or neighbouring ⟨ZZ⟩ against
+`benchmarks/precision.py --seed 2`, at commit 23a2faa; `make accuracy` has replaced it. The shift is the largest change of any ⟨X⟩, ⟨Y⟩, ⟨Z⟩ or neighbouring ⟨ZZ⟩ against
 double precision. The true error is 1 − fidelity against a state vector, or for free fermions the worst error of ⟨Z⟩.
 These chains are short, so most of their gates are near the ends and stay in double.
 

@@ -1,0 +1,16 @@
+"""The small part of `make accuracy`: no shortcut may cost accuracy in a long run."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+SCRIPT = Path(__file__).parents[1] / "benchmarks" / "shortcuts.py"
+
+
+@pytest.mark.parametrize("name", ["held", "steps", "steps_z2", "echo"])
+def test_no_shortcut_adds_to_the_true_error(name):
+    options = "--quick", "--seed=1", "--processes=2", f"--only={name}"
+    done = subprocess.run([sys.executable, SCRIPT, *options], capture_output=True, text=True)
+    assert done.returncode == 0 and f"| {name} |" in done.stdout, done.stdout + done.stderr
