@@ -4,7 +4,7 @@ import pytest
 
 from bondchain.mps import readout
 from bondchain.mps.readout import Reader, Request
-from bondchain.protocol import pieces, segment
+from bondchain.protocol import pieces, readings
 from bondchain.protocol.blame import suspect_layers
 from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
 from bondchain.protocol.ledger import Tuning
@@ -27,10 +27,10 @@ def test_faults_change_only_the_speed_when_windows_and_batches_are_short(monkeyp
         step_counts[-1] += 1
         return run(*arguments)
 
-    for module in pieces, segment:
+    for module in pieces, readings:
         monkeypatch.setattr(module, "WINDOW_SITES", 4)
     monkeypatch.setattr(pieces, "STEPS_IN_A_BATCH", 5)
-    monkeypatch.setattr(segment, "run_small_steps", counted)
+    monkeypatch.setattr(readings, "run_small_steps", counted)
     for seed in range(8_100, 8_140):
         simulate(seed)
     assert max(step_counts) == 5
@@ -39,13 +39,13 @@ def test_faults_change_only_the_speed_when_windows_and_batches_are_short(monkeyp
 @pytest.mark.parametrize("shots", [0, 3])
 def test_the_last_reading_of_a_long_chain_takes_few_tasks(monkeypatch, shots):
     """The observer compares the result with the reference's."""
-    sites, single_steps, reading_task = 2 * readout.FEW_SITES, [], segment.Segment._reading_task
+    sites, single_steps, reading_task = 2 * readout.FEW_SITES, [], readings.Readings._reading_task
 
     def counted(own, inputs, threads):
         single_steps.append(inputs[0].step.kind)
         return reading_task(own, inputs, threads)
 
-    monkeypatch.setattr(segment.Segment, "_reading_task", counted)
+    monkeypatch.setattr(readings.Readings, "_reading_task", counted)
     with scene(machine_count=3) as cluster:
         workload = Workload(sites, brickwork(sites, 4), Request(shots=shots))
         researcher = Researcher(cluster, workload, "ada", Tuning(balance=False))

@@ -2,7 +2,7 @@
 
 One rule does all the work: *a site goes to the node that runs its next gate*. It is the boundary exchange,
 and when the layout has changed, it is the migration. A site is at all times in one place: resting here,
-inside a task, or in a link. Pieces of a reading follow the same rule, to the owner of their site.
+inside a task, or in a link. A site that stands at the layer of a reading is also given to readings.py.
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
 or a new plan, deals with the first few, and leaves the rest in a *backlog* that the following ticks work off.
@@ -11,13 +11,13 @@ or a new plan, deals with the first few, and leaves the rest in a *backlog* that
 import heapq
 from bisect import bisect_right
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from itertools import groupby
 
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
 from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Piece, Point, Reader
+from bondchain.mps.readout import Reader
 from bondchain.mps.site import Site
 from bondchain.protocol import batches
 from bondchain.protocol.effects import Host, Task
@@ -25,16 +25,7 @@ from bondchain.protocol.failures import Spot
 from bondchain.protocol.layout import turn_at
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
-from bondchain.protocol.pieces import (
-    BATCH_BYTES,
-    WINDOW_SITES,
-    Outcome,
-    WaitingPieces,
-    Window,
-    pieces_in,
-    run_small_steps,
-    window_of,
-)
+from bondchain.protocol.readings import Readings
 from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
 
@@ -57,9 +48,9 @@ class Segment:
         send: Callable[[str, Parcel], None],
         fail: Callable[[Exception], None],
     ) -> None:
-        self._name, self._program, self._reader, self._truncation = name, program, reader, truncation
+        self._name, self._program, self._truncation = name, program, truncation
         self._run, self._host, self._send, self._fail = run, host, send, fail
-        self._readings = [layer for layer in reader.layers if layer > plan.read_after]
+        self._reading_layers = [layer for layer in reader.layers if layer > plan.read_after]
         self._suspect_layers = range(*plan.suspect_layers)
         self.horizon = plan.start_layer
         self.snapshot: Snapshot | None = None
@@ -68,7 +59,6 @@ class Segment:
         self.finished_tasks = self.running_tasks = 0
         self.modelled_s = 0.0  # What the finished gates should have cost.
         self.cpu_s = 0.0  # What they did cost, on all the cores that helped.
-        self.reading_done = 0.0  # The share of the last reading that was done here.
         self._resting: dict[int, Traveller] = {}
         self._in_tasks: dict[int, Traveller] = {}
         self._backlog: deque[Traveller] = deque()
@@ -78,7 +68,7 @@ class Segment:
         self._has_shared_row = False  # One is under way, and other small gates are deferred until it ends.
         self._deferred: list[tuple[int, int, int, int]] = []
         self._front_clock = 0  # The highest clock at which a gate has begun here.
-        self._pieces = WaitingPieces(reader)
+        self.readings = Readings(run, name, reader, plan, self.points, send, fail, self._end_task)
         self._layout, self._owned = plan.layout, range(0)
         self._bonds = range(0), range(0)  # Whose gates run here, by layout.turn_at.
         self.adopt(plan)
@@ -98,25 +88,25 @@ class Segment:
 
     @property
     def empty(self) -> bool:
-        holds = self._resting or self._pieces or self.is_busy
+        holds = self._resting or not self.readings.is_empty or self.is_busy
         return not holds and self.points.empty and not (self.snapshot and self.snapshot.used)
 
     @property
     def ready_count(self) -> int:
-        return len(self._ready) + len(self._pieces.ready)
+        return len(self._ready) + self.readings.ready_count
 
     @property
     def waiting_for(self) -> str:
         """Why no task is ready, when none is under way."""
         if self._parked and self.horizon < self._program.depth:
             return "horizon"
-        return "neighbour" if len(self._parked) < len(self._resting) or self._pieces else "no work"
+        is_waiting = len(self._parked) < len(self._resting) or not self.readings.is_empty
+        return "neighbour" if is_waiting else "no work"
 
     def held_bytes(self) -> int:
         """The sites, their retained values and the pieces of readings that are here."""
         site_bytes = sum(traveller.site.tensor.nbytes for traveller in self.travellers())
-        piece_bytes = sum(piece.nbytes for piece in self._pieces)
-        return site_bytes + self.retained.size_bytes + piece_bytes
+        return site_bytes + self.retained.size_bytes + self.readings.held_bytes()
 
     def adopt(self, plan: Plan) -> None:
         """Look again at all that rests here. A site that is inside a task moves when the task ends."""
@@ -126,10 +116,9 @@ class Segment:
             self.snapshot = Snapshot(self._run, plan.mark, self._host) if plan.mark else None
             if plan.mark and plan.mark.from_retained:
                 self._retain(plan.mark.layer, self.retained.take(plan.mark.layer))
-        resting, pieces = self._resting, self._pieces
+        resting = self._resting
         self._resting, self._parked, self._ready = {}, set(), []
-        self._pieces = WaitingPieces(self._reader)
-        self._place_pieces(pieces)
+        self.readings.adopt(plan.layout)
         for traveller in self._first_few(sorted(resting.values(), key=lambda traveller: traveller.layer)):
             self._place(traveller)
         for layer, sites in self.retained.take_all() if not self._owned else ():
@@ -147,7 +136,7 @@ class Segment:
 
     def receive(self, parcel: Parcel) -> None:
         if isinstance(parcel, Carried):
-            self._place_pieces([parcel.piece])
+            self.readings.receive(parcel.piece)
         elif isinstance(parcel, OldValues):
             self._retain(parcel.layer, parcel.sites)
         else:
@@ -164,10 +153,9 @@ class Segment:
 
     def next_task(self, threads: int) -> Task | None:
         """Take the most urgent work that is ready. Any of the node's `threads` may come to help with it."""
-        if steps := self._pieces.ready:
-            if self._reader.is_small(steps[0]) and steps[0][0].layer not in self._suspect_layers:
-                return self._small_steps_task(window_of(steps[0][0]))
-            return self._reading_task(steps.popleft(), threads)
+        if task := self.readings.next_task(threads):
+            self.running_tasks += 1
+            return task
         while self._ready:
             entry = clock, distance, layer, bond = heapq.heappop(self._ready)
             if self._waits_for(bond, layer, bond) and self._waits_for(bond + 1, layer, bond):
@@ -237,13 +225,13 @@ class Segment:
         for layer in self.retained.newly_reached(traveller, self.horizon):
             if not (snapshot and snapshot.takes_retained(layer)):  # Or it has just been given.
                 self._retain(layer, [site])
-        while traveller.read_count < len(self._readings):
-            layer = self._readings[traveller.read_count]
+        while traveller.read_count < len(self._reading_layers):
+            layer = self._reading_layers[traveller.read_count]
             if layer > traveller.layer or layer > self.horizon:
                 break
             traveller.read_count += 1
             self._assert_at(site, layer)
-            self._place_pieces(self._reader.begin(layer, site))
+            self.readings.begin(layer, site)
 
     def _retain(self, layer: int, sites: Sequence[Site]) -> None:
         """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""
@@ -267,7 +255,8 @@ class Segment:
 
     def _next_stop(self, layer: int) -> int:
         """The next layer above this one at which sites must be looked at."""
-        stops = [self.horizon, *self._readings[(at := bisect_right(self._readings, layer)) : at + 1]]
+        at = bisect_right(self._reading_layers, layer)
+        stops = [self.horizon, *self._reading_layers[at : at + 1]]
         if self.snapshot and self.snapshot.mark.layer > layer:
             stops.append(self.snapshot.mark.layer)
         if retained_layer := self.retained.next_layer(layer):
@@ -352,61 +341,6 @@ class Segment:
         while last - first < width - 1 and may_join(first - 1):
             first -= 1
         return first, last
-
-    def _place_pieces(self, pieces: Iterable[Piece]) -> None:
-        for piece in pieces:
-            if piece.site in self._owned:
-                self._pieces.add(piece)
-            else:
-                self._send(self._layout.owner(piece.site), Carried(piece))
-
-    def _small_steps_task(self, window: Window) -> Task:
-        (layer, start), reader, owned = window, self._reader, self._owned
-        sites = range(max(start, owned.start), min(start + WINDOW_SITES, owned.stop))
-        ready, waiting = self._pieces.take_window(window)
-
-        def done(outcome: Outcome) -> None:
-            self._end_task()
-            self.reading_done += outcome.progress
-            if self._owned == owned:
-                self._pieces.put_back(window, outcome.waiting)
-            else:
-                self._place_pieces(pieces_in(outcome.waiting))
-            self._place_pieces(outcome.left_over)
-
-        self.running_tasks += 1
-        return Task(
-            "reading",
-            lambda _: run_small_steps(reader, sites, ready, waiting),
-            done,
-            self._fail,
-            len(sites) * reader.cost_s(ready[0]),
-            memory_bytes=BATCH_BYTES,
-            spot=Spot(self._run, "reading", sites[0], sites[-1], layer, layer),
-        )
-
-    def _reading_task(self, pieces: Sequence[Piece], threads: int) -> Task:
-        reader = self._reader
-
-        def done(outcome: list[Piece] | Point) -> None:
-            self._end_task()
-            self.reading_done += reader.progress(pieces)
-            if isinstance(outcome, Point):
-                self.points.add(outcome)
-            else:
-                self._place_pieces(outcome)
-
-        self.running_tasks += 1
-        site, layer = pieces[0].site, pieces[0].layer
-        return Task(
-            "reading",
-            lambda _: reader.run(pieces, threads),
-            done,
-            self._fail,
-            reader.cost_s(pieces),
-            memory_bytes=reader.workspace_bytes(pieces),
-            spot=Spot(self._run, "reading", site, site, layer, layer),
-        )
 
     def _end_task(self) -> None:
         self.running_tasks -= 1
