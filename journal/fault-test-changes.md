@@ -40,6 +40,8 @@ as strict as before. New faults and new tests need no entry.
 | The campaign's "a run that kills its nodes" | It counts other runs' restarts by `restart_count`, where it took the number of attempts less one. For a run with one cap the two are equal. The limit of two is the same | Each rung of a ladder is a new attempt. In seeds 22100, 22102, 22103 and 22104 a ladder of three or four rungs was said to have restarted three times; the histories show no restart in three of them, and one in the fourth | As strict: the counts are equal for one cap, and for a ladder only each rung's first attempt is left out. The four records bear the reason out, with one correction: a history does have a `restart` event, "resumed", after each `rung`, though `restart_count` leaves it out. The only other is for a node that was restarted, in seed 22103 |
 | `witness.is_intact` | It checks a file against its name with BLAKE3, where it used XXH3. It accepts no name of the old kind | [Files are named by BLAKE3](trusted-names.md) | Not yet checked |
 | `test_seeds.py` | Seed 650175 is added to those that once failed | It failed | It only adds a seed; not yet checked |
+| The simulator's forced layouts, and the trap `shuffle` | Each cut also gets a drawn swing. The simulator draws it apart from the world's chance, so a seed deals the faults that it did. The seeds from 7,000 on make all cuts swing, where they made all take turns. The census and the transcripts count each site of a convoy | [Swings replace turns](tiles.md) | Not yet checked |
+| The planted bugs "a site dropped in a migration" and "a site doubled in a migration" | The same faults, written for the new text of `Segment.adopt`. Two bugs are new, for convoys and for swings | The line that they replaced is gone | Not yet checked |
 
 ## The old seeds
 

@@ -1,26 +1,42 @@
+from itertools import count
+
 import pytest
 
 from bondchain.protocol.layout import Layout, Range
 
-LAYOUT = Layout(
-    (Range("a", 0, 8), Range("b", 8, 20), Range("hot", 20, 22), Range("c", 22, 30), Range("d", 30, 40))
-)
+RANGES = Range("a", 0, 8), Range("b", 8, 32), Range("hot", 32, 34), Range("c", 34, 60), Range("d", 60, 90)
+SWINGS = [(), (0, 0, 0, 0), (1, 2, 3, 4), (5, 2, 2, 7), (99, 99, 99, 99)]
 
 
-def test_only_wide_neighbours_take_turns():
-    in_second_turn = {node: LAYOUT.bonds_by_turn(node)[1] for node in (*LAYOUT.by_node, "gone")}
-    assert in_second_turn == {
-        "a": range(7),
-        "b": range(7, 20),
-        "hot": range(20, 22),
-        "c": range(22, 29),
-        "d": range(29, 40),
-        "gone": range(0),
-    }
+def test_by_default_only_cuts_between_wide_ranges_swing():
+    assert [cut.swing for cut in Layout(RANGES).cuts] == [2, 0, 0, 8]
 
 
-@pytest.mark.parametrize("turn", [0, 1])
-def test_each_gate_is_sent_to_the_one_node_that_will_run_it(turn):
-    for bond in range(40):
-        willing = [node for node in LAYOUT.by_node if bond in LAYOUT.bonds_by_turn(node)[turn]]
-        assert willing == [LAYOUT.runner(bond, turn)]
+def test_a_cut_moves_by_one_site_in_each_layer_about_its_home():
+    layout = Layout(RANGES, (4, 0, 0, 0))
+    assert [layout.bonds("a", layer).stop for layer in range(10)] == [8, 9, 10, 9, 8, 7, 6, 7, 8, 9]
+
+
+@pytest.mark.parametrize("swings", [(1, 2), (0, 0, 0, -1)])
+def test_each_cut_needs_a_swing(swings):
+    with pytest.raises(ValueError, match="swing"):
+        Layout(RANGES, swings)
+
+
+@pytest.mark.parametrize("swings", SWINGS)
+def test_each_gate_is_sent_to_the_one_node_that_will_run_it(swings):
+    layout = Layout(RANGES, swings)
+    for layer in range(60):
+        for bond in range(90):
+            willing = [node for node in (*layout.by_node, "gone") if bond in layout.bonds(node, layer)]
+            assert willing == [layout.runner(bond, layer)]
+
+
+@pytest.mark.parametrize("swings", SWINGS)
+def test_a_node_knows_until_which_layer_a_bond_is_its_own(swings):
+    layout, never = Layout(RANGES, swings), 150
+    for node in layout.by_node:
+        for layer in range(0, 60, 7):
+            for bond in range(89):
+                lost_at = next(at for at in count(layer) if at == never or layout.runner(bond, at) != node)
+                assert min(layout.runs_until(node, bond, layer), never) == lost_at

@@ -25,8 +25,8 @@ def test_a_gate_on_a_cut_borrows_a_site_and_hands_it_back(tmp_path):
     assert play(script, tmp_path) == script
 
 
-def test_neighbours_take_turns_at_the_gate_on_a_cut(tmp_path, monkeypatch):
-    monkeypatch.setattr(layout, "LEAST_SITES_FOR_TURNS", 2)
+def test_where_a_cut_swings_two_crossings_overlap(tmp_path, monkeypatch):
+    monkeypatch.setattr(layout, "LEAST_SITES_TO_SWING", 2)
     script = """
     commit cut=2
     tell n0

@@ -18,7 +18,7 @@ from bondchain.mps.site import read_sites
 from bondchain.protocol.effects import Done, Job, Send, Task, Tick
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Inputs, Mark, Member, Plan
-from bondchain.protocol.messages import Assignment, Envelope, Identity, Orders
+from bondchain.protocol.messages import Assignment, Envelope, Identity, Orders, travellers_in
 from bondchain.protocol.node import Node
 from bondchain.runtime.disk import Disk, FileSystem
 from tests.simulation.workloads import Workload
@@ -109,8 +109,8 @@ class _Stage:
                     self._feed(name, Done(effect, result))
                 case Send(peer, Envelope(packet=packet) as envelope):
                     self._wire[peer].append(envelope)
-                    if packet.parcel:
-                        self._say(name, f"sends {_site(packet.parcel.site)}")
+                    if travellers := travellers_in(packet.parcel):
+                        self._say(name, f"sends {', '.join(_site(each.site) for each in travellers)}")
                 case Send(_, report):
                     assert not any(own.failure for own in report.runs), report
                     if any(own.missed for own in report.runs) and name not in self._missed:

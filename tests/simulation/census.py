@@ -6,7 +6,7 @@ A site leaves when its packet is first on the wire, and arrives when it turns up
 from collections import defaultdict
 
 from bondchain.protocol.effects import Send
-from bondchain.protocol.messages import Envelope, Traveller
+from bondchain.protocol.messages import Envelope, travellers_in
 from tests.simulation.world import require
 
 
@@ -63,8 +63,8 @@ class Census:
             link = name, envelope.sender_joined, envelope.receiver, envelope.receiver_joined
             if envelope.packet.number > attempt.numbers_seen[link]:
                 attempt.numbers_seen[link] = envelope.packet.number
-                if isinstance(envelope.packet.parcel, Traveller):
-                    leaving.append((envelope.packet.parcel.site, link, envelope.packet.number))
+                for traveller in travellers_in(envelope.packet.parcel):
+                    leaving.append((traveller.site, link, envelope.packet.number))
         held, sites = {site.index: site for site in before}, resting + [site for site, *_ in leaving]
         indices = {site.index for site in sites}
         require(len(indices) == len(sites), "one place", f"{name} has doubled a site")

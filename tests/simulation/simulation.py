@@ -3,6 +3,7 @@
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import pairwise
+from random import Random
 from unittest.mock import patch
 
 from msgspec.structs import replace
@@ -146,7 +147,7 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
 
 
 class RestlessBalancer(Balancer):
-    """Any nodes, in any order, with any cuts."""
+    """Any nodes, in any order, with any cuts and any swings."""
 
     def __init__(self, world, moves_per_s, program, *arguments):
         super().__init__(program, *arguments)
@@ -165,7 +166,9 @@ class RestlessBalancer(Balancer):
         names = random.sample(names, max(random.randint(1, most), random.randint(most * 3 // 4, most)))
         cuts = [0, *sorted(random.sample(self._sites[1:], len(names) - 1)), len(self._sites)]
         ranges = (Range(name, *ends) for name, ends in zip(names, pairwise(cuts), strict=True))
-        return Move(Layout(tuple(ranges)), "forced")
+        apart = Random(f"{now_s} {cuts}")  # Drawing from the world would change the faults of every seed.
+        swings = tuple(apart.choice([0, 2, 3, 4, 6]) for _ in names[1:])
+        return Move(Layout(tuple(ranges), swings), "forced")
 
 
 def _draw_shape(world, node_count, is_gentle):

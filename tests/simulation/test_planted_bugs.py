@@ -39,14 +39,27 @@ BUGS = {
     "a site dropped in a migration": (
         "one place",
         Segment.adopt,
-        "self._place(traveller)",
-        "traveller.bond == self._owned.stop or self._place(traveller)",
+        "sorted(resting.values(),",
+        "sorted((each for each in resting.values() if each.bond != self._owned.stop),",
     ),
     "a site doubled in a migration": (
         "one place",
         Segment.adopt,
-        "self._place(traveller)",
-        "self._place(traveller); self._resting[traveller.site.index] = traveller",
+        "for layer, sites in",
+        "self._resting |= resting\n    for layer, sites in",
+    ),
+    "the sites of a convoy are lost, but for the first": (
+        "one place",
+        Segment.receive,
+        "travellers_in(parcel)",
+        "travellers_in(parcel)[:1]",
+    ),
+    "a site that a swinging cut lends out also stays where it was": (
+        "one place",
+        Segment._place_all,
+        "leaving[node].append(traveller)",
+        "leaving[node].append(traveller); "
+        "node == self._layout.owner(traveller.bond) or self._rest(traveller)",
     ),
     "a node leaves before it has handed on its sites": (
         "one place",

@@ -45,8 +45,8 @@ def test_faults_change_only_the_speed_of_gates_in_single_precision(seed):
 
 
 @pytest.mark.parametrize("seed", range(7_000, 7_060))
-def test_faults_change_only_the_speed_when_neighbours_take_turns(seed, monkeypatch):
-    monkeypatch.setattr(layout, "LEAST_SITES_FOR_TURNS", 1 + seed % 2)  # Simulated chains are short.
+def test_faults_change_only_the_speed_when_all_cuts_swing(seed, monkeypatch):
+    monkeypatch.setattr(layout, "LEAST_SITES_TO_SWING", 1 + seed % 2)  # Simulated chains are short.
     simulate(seed)
 
 

@@ -3,7 +3,7 @@
 from bondchain.protocol.commands import Submit
 from bondchain.protocol.coordinator import Ask, Commit, Committed, Deposed, Elected
 from bondchain.protocol.effects import Done, Job, Send
-from bondchain.protocol.messages import Envelope, OldValues, Orders, Probe, Report, Traveller
+from bondchain.protocol.messages import Envelope, OldValues, Orders, Probe, Report, travellers_in
 from bondchain.protocol.node import Quit
 
 
@@ -57,8 +57,8 @@ def _packet(packet):
         return acknowledged
     if isinstance(parcel, OldValues):
         return f"#{packet.number} {len(parcel.sites)} old values at layer {parcel.layer} {acknowledged}"
-    if isinstance(parcel, Traveller):
-        return f"#{packet.number} site={parcel.site.index} clock={parcel.site.clock} {acknowledged}"
+    if sites := [f"site={each.site.index} clock={each.site.clock}" for each in travellers_in(parcel)]:
+        return f"#{packet.number} {' '.join(sites)} {acknowledged}"
     return f"#{packet.number} {parcel.piece.step!r} site={parcel.piece.site} {acknowledged}"
 
 

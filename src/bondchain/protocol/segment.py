@@ -10,8 +10,9 @@ or a new plan, deals with the first few, and leaves the rest in a *backlog* that
 
 import heapq
 from bisect import bisect_right
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
+from copy import copy
 from itertools import groupby
 
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
@@ -22,9 +23,8 @@ from bondchain.mps.site import Site
 from bondchain.protocol import batches
 from bondchain.protocol.effects import Host, Task
 from bondchain.protocol.failures import Spot
-from bondchain.protocol.layout import turn_at
 from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Carried, OldValues, Parcel, Traveller
+from bondchain.protocol.messages import Carried, Convoy, OldValues, Parcel, Traveller, travellers_in
 from bondchain.protocol.readings import Readings
 from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
@@ -32,6 +32,7 @@ from bondchain.protocol.snapshots import Points, Snapshot
 # A gate that is this many steps behind the node's foremost holds up the run.
 CRITICAL_LAG = 16
 LEAST_SLACK_S = 0.05
+CONVOY_BYTES = 2**18  # Beyond, a message costs little beside its bytes, and its first site would only wait.
 SITES_AT_ONCE = 1024  # Each may need a page of the program, which takes up to 0.1 ms.
 
 
@@ -70,7 +71,6 @@ class Segment:
         self._front_clock = 0  # The highest clock at which a gate has begun here.
         self.readings = Readings(run, name, reader, plan, self.points, send, fail, self._end_task)
         self._layout, self._owned = plan.layout, range(0)
-        self._bonds = range(0), range(0)  # Whose gates run here, by layout.turn_at.
         self.adopt(plan)
 
     def travellers(self) -> Iterator[Traveller]:
@@ -111,7 +111,6 @@ class Segment:
     def adopt(self, plan: Plan) -> None:
         """Look again at all that rests here. A site that is inside a task moves when the task ends."""
         self._layout, self._owned = plan.layout, plan.layout.by_node.get(self._name, range(0))
-        self._bonds = plan.layout.bonds_by_turn(self._name)
         if plan.mark != (self.snapshot and self.snapshot.mark):
             self.snapshot = Snapshot(self._run, plan.mark, self._host) if plan.mark else None
             if plan.mark and plan.mark.from_retained:
@@ -119,20 +118,17 @@ class Segment:
         resting = self._resting
         self._resting, self._parked, self._ready = {}, set(), []
         self.readings.adopt(plan.layout)
-        for traveller in self._first_few(sorted(resting.values(), key=lambda traveller: traveller.layer)):
-            self._place(traveller)
+        self._place_all(sorted(resting.values(), key=lambda traveller: traveller.layer))
         for layer, sites in self.retained.take_all() if not self._owned else ():
             self._retain(layer, sites)
 
     def raise_horizon(self, horizon: int) -> None:
         if horizon > self.horizon:
             self.horizon, parked, self._parked = horizon, self._parked, set()
-            for traveller in self._first_few([self._resting.pop(index) for index in sorted(parked)]):
-                self._place(traveller)
+            self._place_all([self._resting.pop(index) for index in sorted(parked)])
 
     def take_loaded(self, sites: Sequence[Site], layer: int) -> None:
-        for traveller in self._first_few([Traveller(site, layer=layer) for site in sites]):
-            self._place(traveller)
+        self._place_all([Traveller(site, layer=layer) for site in sites])
 
     def receive(self, parcel: Parcel) -> None:
         if isinstance(parcel, Carried):
@@ -140,12 +136,12 @@ class Segment:
         elif isinstance(parcel, OldValues):
             self._retain(parcel.layer, parcel.sites)
         else:
-            self._place(Traveller(parcel.site, parcel.read_count, parcel.mark, parcel.retained_through))
+            # The sender's link may still hold the originals, if the two nodes share a process.
+            self._place_all([copy(traveller) for traveller in travellers_in(parcel)])
 
     def tick(self) -> None:
         self.points.tick()
-        for _ in range(min(len(self._backlog), SITES_AT_ONCE)):
-            self._place(self._backlog.popleft())
+        self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
         if self._old_values_backlog:
             self.receive(self._old_values_backlog.popleft())
         if (snapshot := self.snapshot) and snapshot.is_gathering:
@@ -168,21 +164,31 @@ class Segment:
                 self._deferred.append(entry)
         return None
 
-    def _first_few(self, travellers: list[Traveller]) -> list[Traveller]:
-        """Those to place now. The others join the backlog."""
+    def _place_all(self, travellers: list[Traveller]) -> None:
+        """Keep each site here or send it on. If there are very many, the rest join the backlog."""
         self._backlog += travellers[SITES_AT_ONCE:]
-        return travellers[:SITES_AT_ONCE]
+        leaving: dict[str, list[Traveller]] = defaultdict(list)
+        for traveller in travellers[:SITES_AT_ONCE]:
+            index = traveller.site.index
+            assert index not in self._resting and index not in self._in_tasks, f"site {index} is here twice"
+            traveller.layer, traveller.bond = self._program.next_step(traveller.site)
+            self._give_to_snapshots(traveller)
+            if (node := self._destination(traveller)) == self._name:
+                self._rest(traveller)
+            else:
+                leaving[node].append(traveller)
+        for node, group in leaving.items():
+            for parcel in _in_convoys(group):
+                self._send(node, parcel)
 
-    def _place(self, traveller: Traveller) -> None:
-        site = traveller.site
-        index = site.index
-        assert index not in self._resting and index not in self._in_tasks, f"site {index} is here twice"
-        traveller.layer, traveller.bond = layer, bond = self._program.next_step(site)
-        self._give_to_snapshots(traveller)
-        turn = turn_at(layer) if layer < self._program.depth else 0  # After its last gate it goes home.
-        if bond not in self._bonds[turn]:
-            self._send(self._layout.runner(bond, turn), traveller)
-            return
+    def _destination(self, traveller: Traveller) -> str:
+        """The node that runs the site's next gate. After its last gate it goes to its owner."""
+        if traveller.layer == self._program.depth:
+            return self._layout.owner(traveller.site.index)
+        return self._layout.runner(traveller.bond, traveller.layer)
+
+    def _rest(self, traveller: Traveller) -> None:
+        index, layer, bond = traveller.site.index, traveller.layer, traveller.bond
         self._resting[index] = traveller
         if layer >= self.horizon:
             self._parked.add(index)
@@ -196,7 +202,7 @@ class Segment:
 
     def _distance_to_cut(self, bond: int, layer: int) -> int:
         """0 if a neighbour waits for one of the gate's sites. The ends of the chain are no cuts."""
-        following, site_count = self._bonds[turn_at(layer + 1)], self._program.site_count
+        following, site_count = self._layout.bonds(self._name, layer + 1), self._program.site_count
         to_left = bond - following.start if following.start else site_count
         to_right = following.stop - 1 - bond if following.stop < site_count else site_count
         return max(0, min(to_left, to_right))
@@ -288,7 +294,7 @@ class Segment:
                 del self._in_tasks[site.index]
                 self.cpu_s += max(0.0, site.cpu_s - traveller.site.cpu_s)
                 traveller.site = site
-                self._place(traveller)
+            self._place_all(block)
 
         # The batch ends when its time is up. Allow for a core that is several times as fast as the model.
         layer_count = int(8 * budget_s / cost_s / len(block))
@@ -345,6 +351,18 @@ class Segment:
     def _end_task(self) -> None:
         self.running_tasks -= 1
         self.finished_tasks += 1
+
+
+def _in_convoys(travellers: list[Traveller]) -> Iterator[Parcel]:
+    """Sites in order of need, with small ones put together."""
+    group: list[Traveller] = []
+    size_bytes = 0
+    for count, traveller in enumerate(sorted(travellers, key=lambda traveller: traveller.layer), 1):
+        group.append(traveller)
+        size_bytes += traveller.site.tensor.nbytes
+        if size_bytes >= CONVOY_BYTES or count == len(travellers):
+            yield Convoy(group) if len(group) > 1 else traveller
+            group, size_bytes = [], 0
 
 
 def _cost_of_advance_s(before: list[Site], after: list[Site]) -> float:

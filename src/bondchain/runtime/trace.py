@@ -17,7 +17,7 @@ from msgspec import Struct
 from bondchain.protocol.effects import Job
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.link import size_bytes
-from bondchain.protocol.messages import Envelope, Identity, Traveller
+from bondchain.protocol.messages import Envelope, Identity, travellers_in
 
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
@@ -102,9 +102,9 @@ class Tracer:
 
     def passed(self, message: object) -> None:
         if isinstance(message, Envelope) and (parcel := message.packet.parcel):
-            content = type(parcel).__name__
-            if isinstance(parcel, Traveller):
-                content = f"site {parcel.site.index} after layer {parcel.site.layer - 1}"
+            sites = [traveller.site for traveller in travellers_in(parcel)]
+            content = ", ".join(f"site {site.index} after layer {site.layer - 1}" for site in sites)
+            content = content or type(parcel).__name__
             which = message.sender, message.receiver, f"{message.run} {message.attempt}", message.packet.stamp
             self._events.append(Passed(time.time(), *which, size_bytes(parcel), content))
 

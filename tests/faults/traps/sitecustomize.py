@@ -213,7 +213,8 @@ def shuffle(propose, balancer, now_s, chain, workers, current):
     balancer.next_shuffle_s = now_s + 0.2
     owners = random.sample(names, random.randint(min(2, len(names)), len(names)))
     cuts = [0, *sorted(random.sample(range(1, site_count), len(owners) - 1)), site_count]
-    return Move(Layout(tuple(map(Range, owners, cuts, cuts[1:]))), "drawn at random")
+    swings = tuple(random.choice([0, 2, 3, 8]) for _ in owners[1:])
+    return Move(Layout(tuple(map(Range, owners, cuts, cuts[1:])), swings), "drawn at random")
 
 
 if not ONLY:
