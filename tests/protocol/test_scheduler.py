@@ -113,6 +113,48 @@ def test_a_vast_bound_is_no_reason_to_wait() -> None:
     assert set(lab.tick()) == {"first", "vast"}
 
 
+@pytest.mark.parametrize("owner_count", [1, 4])
+def test_room_to_grow_never_displaces_a_state_that_exists(owner_count: int) -> None:
+    lab = Lab(4)
+    lab.submit("large", "ann", 9, state_bytes=4 * GIB, state_bytes_bound=4 * GIB)
+    lab.tick()
+    lab.tick(TURN_S)
+    for k in range(40):
+        lab.submit(f"tiny {k}", f"owner {k % owner_count}", state_bytes_bound=10**6 * GIB)
+        lab.claims.pop(f"tiny {k - 4}", None)
+        assert "large" in lab.tick(TURN_S / 5)
+
+
+@pytest.mark.parametrize(("owner_count", "bound_bytes"), [(1, 10**6 * GIB), (4, 2**20)])
+def test_vast_bounds_keep_no_other_owner_waiting(owner_count: int, bound_bytes: int) -> None:
+    lab = Lab(16)
+    for k in range(8):
+        lab.submit(f"tiny {k}", f"owner {k % owner_count}", state_bytes_bound=10**6 * GIB)
+        lab.tick()
+    lab.submit("newcomer", "ann", state_bytes_bound=bound_bytes)
+    assert "newcomer" in lab.tick()
+
+
+def test_ever_higher_priorities_take_nothing_from_another_owner() -> None:
+    lab = Lab(24)
+    lab.submit("large", "ann", 500)
+    for k in range(100):
+        lab.submit(f"r{k}", "bob", priority=k)
+        grants = lab.tick()
+        assert f"r{k}" in grants and len(grants["large"]) >= 12
+
+
+def test_small_runs_that_came_first_give_way_once_they_have_had_their_turn() -> None:
+    lab = Lab(24)
+    for k in range(100):
+        lab.submit(f"r{k}", "bob")
+    for _ in range(30):
+        lab.tick()
+    lab.submit("large", "ann", 500)
+    lab.tick()
+    assert len(lab.tick(TURN_S)["large"]) >= 11
+
+
 def test_runs_that_do_not_fit_together_take_long_turns() -> None:
     lab = Lab(4)
     for owner in ("ann", "bob"):

@@ -48,6 +48,22 @@ def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
         assert "To fix" in record_of(cluster, poisoner).reason
 
 
+@pytest.mark.parametrize("stuck", range(3))
+def test_an_isolated_run_does_not_wait_for_a_node_that_another_run_cannot_leave(stuck):
+    with scene(moves_per_s=0.001, machine_count=6, grace_s=10.0) as cluster:
+        tuning = Tuning(balance=False, run_ahead_layers=8)
+        workload = Workload(20, brickwork(20, 200), Request())
+        suspect, other = (begin(cluster, Researcher(cluster, workload, who, tuning)) for who in ("ada", "bo"))
+        cluster.world.run_for(2)
+        nodes = [node for node in cluster.living(NodeProcess) if other.run in node.core.parts]
+        nodes[stuck % len(nodes)].next_task = "spins"
+        cluster.world.run_for(1)
+        alone = next(node for node in cluster.living(NodeProcess) if node.core.parts.keys() == {suspect.run})
+        alone.next_task = "raises"
+        cluster.until(lambda: record_of(cluster, suspect).suspicion.is_isolated, within_s=5)
+        cluster.until(lambda: record_of(cluster, suspect).plan, within_s=5)
+
+
 def test_two_harmful_runs_do_not_excuse_each_other():
     with scene(machine_count=2) as cluster:
         others = bystanders(cluster, 2)

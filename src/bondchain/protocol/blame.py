@@ -80,7 +80,8 @@ class Blame:
             for node in self._candidates(run)
             if node.identity.machine in struck or not _is_larger(node, suspicion.too_small_bytes)
         )
-        return Isolation(avoided, suspicion.least_threads)
+        occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
+        return Isolation(avoided, suspicion.least_threads, occupied)
 
     @property
     def is_backing_off(self) -> bool:

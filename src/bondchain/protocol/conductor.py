@@ -17,6 +17,7 @@ from bondchain.protocol.custody import Errands, name_sites
 from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Member, Plan, Run, Saved, Shard, starting_shards, timeline_key
 from bondchain.protocol.messages import RunReport
+from bondchain.protocol.options import STATE_SHARE
 from bondchain.protocol.pace import Pace, Stage
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
@@ -199,9 +200,15 @@ class Conductor:
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:
         if self._blame.is_backing_off:
             return Trouble(f"waiting to try again, after {why_isolated(draft.run.suspicion)}")
-        if draft.run.suspicion.is_isolated and len(workers) < len(self._granted):
-            return None  # It may need them all, and other runs have yet to leave some.
+        if len(workers) < len(self._granted) and not self._can_begin_on(draft.run, workers):
+            return None  # Other runs have yet to leave some of its nodes.
         return self._start(draft, workers) if workers else why_no_node_can_run(draft.run, self._roster)
+
+    def _can_begin_on(self, run: Run, workers: list[Worker]) -> bool:
+        """Is their memory enough? The rest of the nodes that it was granted can join as they become free."""
+        has_room = STATE_SHARE * sum(worker.memory_bytes for worker in workers) >= self.progress.state_bytes
+        has_threads = sum(worker.threads for worker in workers) >= run.suspicion.least_threads
+        return not run.suspicion.is_isolated or (has_room and has_threads)
 
     def _reach(self, saved: Saved) -> Reach:
         read_count = bisect_right(self._readings, saved.read_through)

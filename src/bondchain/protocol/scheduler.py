@@ -4,7 +4,7 @@ Three steps, for each group of nodes with the same arithmetic:
 
 1. Seats. Running runs keep theirs, and each owner who deserves it gets one more, at once. A seat is half a
    thread, or the nodes that the state needs. If seats or memory run out, the heaviest users' runs are
-   suspended, but none before it has had its turn.
+   suspended, but none before it has had its turn, unless its own owner puts another ahead of it.
 2. Shares. The threads that are left go bit by bit to whichever owner has least, counting past use.
 3. Nodes. Runs keep the nodes they have, as far as their shares go. Small runs share nodes; large ones do not.
    A run in its last reading keeps all its nodes, whatever its share, and small runs may join it there.
@@ -26,6 +26,7 @@ from bondchain.protocol.speeds import Worker
 SEAT_THREADS = 0.5  # A small run spends much of its life starting and saving, so two keep one thread busy.
 OVERBOOKING = 2.0  # How far seats may exceed the threads before a run is suspended.
 TURN_S = 300.0  # A run is not suspended sooner than this after it starts.
+GROWTH_SHARE = 1 / 4  # Of the memory: the most that is kept free for one new run to grow into.
 USAGE_HALF_LIFE_S = 3600.0
 SMALL_THREADS = 8  # An owner's runs that can use no more than this go before their large ones.
 RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
@@ -34,6 +35,7 @@ RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that
 class Isolation(Struct, frozen=True):
     avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
+    occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
 
 
 class Claim(Struct, frozen=True):
@@ -116,7 +118,8 @@ class _Shares:
         self._memory = self._free_memory = STATE_SHARE * sum(worker.memory_bytes for worker in workers)
         self._free_threads = float(self._threads)
         self._shares: dict[str, float] = {}
-        self._held: dict[str, float] = defaultdict(float)
+        self._held: dict[str, float] = defaultdict(float)  # Threads, by owner.
+        self._room: dict[str, float] = defaultdict(float)  # The bytes kept for their runs to grow.
         self._queues: dict[str, list[Claim]] = defaultdict(list)
         for claim in sorted(claims, key=queue_order):
             self._queues[claim.owner].append(claim)
@@ -129,16 +132,12 @@ class _Shares:
         return {claim: self._shares[claim.run] for claim in claims if claim.run in self._shares}
 
     def _seat(self) -> None:
+        """Seat the runs that are in their first turn, and then the contenders while there is room."""
         in_turn, contenders = [], []
         for queue in self._queues.values():
-            running = [claim for claim in queue if claim.nodes]
-            fresh = [claim for claim in running if claim.run not in self._had_turn]
-            in_turn += fresh
-            contenders += [claim for claim in running if claim.run in self._had_turn]
-            if first := next((claim for claim in queue if not claim.nodes), None):
-                under_share = sum(map(self._least_threads, running)) < self._threads / len(self._queues)
-                if under_share or all(claim.priority < first.priority for claim in fresh):
-                    contenders.append(first)
+            seated = self._deserving(queue)
+            in_turn += [claim for claim in seated if claim.nodes and claim.run not in self._had_turn]
+            contenders += [claim for claim in seated if not claim.nodes or claim.run in self._had_turn]
         for claim in in_turn:
             self._give(claim, self._least_threads(claim))
         contenders.sort(key=lambda claim: (self._usage[claim.owner], -claim.priority, bool(claim.nodes)))
@@ -146,6 +145,29 @@ class _Shares:
             seats_left = self._free_threads + (OVERBOOKING - 1) * self._threads
             if self._fits(claim) and self._least_threads(claim) <= seats_left:
                 self._give(claim, self._least_threads(claim))
+
+    def _deserving(self, queue: list[Claim]) -> list[Claim]:
+        """Those of one owner's runs that may have a seat even if others want the threads.
+
+        An owner who has used up their equal share gets no more by any priority: an urgent run then takes the
+        seat of one of their own. Their other runs may still get what is left over, in `_fill`.
+        """
+        equal_share, taken = self._threads / len(self._queues), 0.0
+        seated = []
+        for claim in queue:
+            if claim.nodes and (taken < equal_share or claim.run not in self._had_turn):
+                seated.append(claim)
+                taken += self._least_threads(claim)
+        newcomer = next((claim for claim in queue if not claim.nodes), None)
+        if newcomer is None:
+            return seated
+        # A large state is not suspended for a small one, which gets one seat beyond the share.
+        no_larger = [each for each in seated if self._least_threads(each) <= self._least_threads(newcomer)]
+        if taken < equal_share or not no_larger:
+            return [*seated, newcomer]
+        if no_larger[-1].priority < newcomer.priority:
+            return [*(claim for claim in seated if claim is not no_larger[-1]), newcomer]
+        return seated
 
     def _fill(self, fraction: float) -> None:
         """Share out the free threads until each run has this fraction of what it can use."""
@@ -183,18 +205,34 @@ class _Shares:
 
     def _give(self, claim: Claim, threads: float) -> None:
         if claim.run not in self._shares:
-            self._free_memory -= self._reserved_bytes(claim)
+            self._free_memory -= self._state_bytes(claim)
+            self._room[claim.owner] += self._room_to_grow(claim)
         self._shares[claim.run] = self._shares.get(claim.run, 0.0) + threads
         self._held[claim.owner] += threads
         self._free_threads -= threads
 
     def _fits(self, claim: Claim) -> bool:
-        return self._reserved_bytes(claim) <= self._free_memory
+        """State that exists competes only with other such state. Room to grow only delays runs that wait.
 
-    def _reserved_bytes(self, claim: Claim) -> float:
-        """Room to grow is kept during its first turn, and never so much that the run could not start."""
-        growth = 0 if claim.run in self._had_turn else min(claim.state_bytes_bound, self._memory / 4)
-        return min(max(claim.state_bytes, growth), 0.9 * self._memory)
+        An owner whose runs want no more room than an equal share of the free memory never waits for it.
+        Beyond that, each other owner's room counts too, up to what a single run may have.
+        """
+        free_bytes = self._free_memory - self._state_bytes(claim)
+        if claim.nodes or free_bytes < 0:
+            return free_bytes >= 0
+        own_bytes = self._room[claim.owner] + self._room_to_grow(claim)
+        others = (room for owner, room in self._room.items() if owner != claim.owner)
+        others_bytes = sum(min(room, GROWTH_SHARE * self._memory) for room in others)
+        return own_bytes <= max(free_bytes / len(self._queues), free_bytes - others_bytes)
+
+    def _state_bytes(self, claim: Claim) -> float:
+        """Never so much that the run could not start."""
+        return min(claim.state_bytes, 0.9 * self._memory)
+
+    def _room_to_grow(self, claim: Claim) -> float:
+        """It is kept only during the run's first turn, since the bound on its state may never be reached."""
+        likely_bytes = min(claim.state_bytes_bound, GROWTH_SHARE * self._memory)
+        return 0.0 if claim.run in self._had_turn else max(0.0, likely_bytes - claim.state_bytes)
 
     def _least_threads(self, claim: Claim) -> float:
         threads = self._threads * min(1.0, claim.state_bytes / max(self._memory, 1))
@@ -264,12 +302,17 @@ def _least_threads_alone(claim: Claim) -> int:
 def _pick_nodes(
     claim: Claim, share: float, free: list[Worker], in_use: Counter[str], usual_count: int
 ) -> list[Worker]:
-    """Nodes for an isolated run: first its own, then empty ones. Past `usual_count` only for their memory."""
+    """Nodes for an isolated run: first its own, then empty ones. Past `usual_count` only for their memory.
+
+    Occupied nodes come last even if they are its own, since the run that is there may be unable to move.
+    """
     assert claim.isolation is not None
+    occupied = claim.isolation.occupied
     allowed = [worker for worker in free if worker.name not in claim.isolation.avoided] or free
     picked: list[Worker] = []
     threads = 0
-    for worker in sorted(allowed, key=lambda each: (each.name not in claim.nodes, in_use[each.name])):
+    allowed = sorted(allowed, key=lambda w: (w.name in occupied, w.name not in claim.nodes, in_use[w.name]))
+    for worker in allowed:
         is_owed = len(picked) < usual_count and share - threads > worker.threads * 0.75
         if picked and not is_owed and threads >= claim.isolation.least_threads:
             break
