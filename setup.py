@@ -39,6 +39,7 @@ loops = Extension(
     sources=["src/bondchain/circuit/_loops.c"],
     extra_compile_args=["-O2", *SAME_BITS_EVERYWHERE],
 )
+records = Extension("bondchain.runtime._records", sources=["src/bondchain/runtime/_records.c"])
 kernels = [
     Extension(
         f"bondchain.mps._kernel_{build}",
@@ -51,4 +52,4 @@ kernels = [
     )
     for build, flags in KERNEL_BUILDS.items()
 ]
-setup(ext_modules=[loops, *kernels], cmdclass={"build_ext": BuildSideBySide})
+setup(ext_modules=[loops, records, *kernels], cmdclass={"build_ext": BuildSideBySide})

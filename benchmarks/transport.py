@@ -2,7 +2,6 @@
 
 import argparse
 import multiprocessing
-import secrets
 import statistics
 import tempfile
 import time
@@ -18,37 +17,38 @@ from bondchain.mps.site import Site, read_sites, write_sites
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.files import Want
 from bondchain.protocol.messages import Envelope, Message, Packet, Traveller
-from bondchain.runtime import packets, transfer
+from bondchain.runtime import certificates, peers, transfer
+from bondchain.runtime.certificates import Holder
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.stream import Listener
+from bondchain.runtime.stream import Listener, Trust
 
 HOST = "127.0.0.1"
 
 
 def open_post(
-    secret: bytes, pipe: Connection, deliver: Callable[[Message], object]
+    trust: Trust, pipe: Connection, deliver: Callable[[Message], object]
 ) -> Callable[[Message], None]:
     """Listen, swap addresses with the other process, and return a function that sends to it."""
-    listener, others = Listener(secret, HOST, HOST, 0), packets.Peers(secret)
-    listener.start({packets.SERVICE: partial(packets.receive_packets, deliver)})
+    listener, others = Listener(trust, HOST, HOST, 0), peers.Peers(trust)
+    listener.start({peers.SERVICE: partial(peers.receive_messages, deliver)})
     pipe.send(listener.address)
     address = pipe.recv()
     return lambda message: others.post(address, message).flush()
 
 
-def echo(secret: bytes, pipe: Connection) -> None:
+def echo(trust: Trust, pipe: Connection) -> None:
     arrived: SimpleQueue[Message] = SimpleQueue()
-    send = open_post(secret, pipe, arrived.put)
+    send = open_post(trust, pipe, arrived.put)
     while True:
         send(arrived.get())
 
 
-def checkpoint_s(secret: bytes, site: Site) -> float:
+def checkpoint_s(trust: Trust, site: Site) -> float:
     """Write a shard, have a second folder fetch it over the network, and load that copy."""
     with tempfile.TemporaryDirectory() as scratch:
-        listener, first = Listener(secret, HOST, HOST, 0), FileSystem(Path(scratch) / "first")
+        listener, first = Listener(trust, HOST, HOST, 0), FileSystem(Path(scratch) / "first")
         listener.start({transfer.SERVICE: transfer.file_service(first)})
-        second = Disk(FileSystem(Path(scratch) / "second"), partial(transfer.fetch_file, secret))
+        second = Disk(FileSystem(Path(scratch) / "second"), partial(transfer.fetch_file, trust))
         began_s = time.perf_counter()
         name = Disk(first).write("r1/checkpoint-1", ".npz", partial(write_sites, sites=[site]))
         second.obtain(Want(name, name, listener.address))
@@ -61,10 +61,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--bonds", type=int, nargs="+", default=[4, 64, 128, 256, 1024, 4096])
     bonds = parser.parse_args().bonds
-    secret, (here, there) = secrets.token_bytes(), multiprocessing.Pipe()
-    multiprocessing.Process(target=echo, args=(secret, there), daemon=True).start()
+    trust, (here, there) = (
+        Trust(certificates.issue(certificates.new_machine_authority(), Holder("m", "node"))),
+        multiprocessing.Pipe(),
+    )
+    multiprocessing.get_context("fork").Process(target=echo, args=(trust, there), daemon=True).start()
     arrived: SimpleQueue[Message] = SimpleQueue()
-    send = open_post(secret, here, arrived.put)
+    send = open_post(trust, here, arrived.put)
     print("bond  MiB      round trip ms  CPU ms a side  saved twice and loaded, ms")
     for bond in bonds:
         site = Site(
@@ -72,7 +75,7 @@ def main() -> None:
             BlockTensor.from_dense(np.random.default_rng().normal(size=(bond, 2, 2 * bond)).view(complex)),
             np.ones(bond),
         )
-        message = Envelope("r1", 1, 1, "n0", 1, "n1", 1, Packet(1, 1, Traveller(site), True, 0, (), 0))
+        message = Envelope("r1", 1, 1, "m-0", 1, "m-1", 1, Packet(1, 1, Traveller(site), True, 0, (), 0))
         times, began_cpu_s = [], time.process_time()
         for _ in range(max(3, min(2000, 2**29 // site.tensor.nbytes))):
             began_s = time.perf_counter()
@@ -82,7 +85,7 @@ def main() -> None:
         cpu_s = (time.process_time() - began_cpu_s) / len(times)
         assert np.array_equal(back.packet.parcel.site.tensor, site.tensor)
         mib, trip_ms = site.tensor.nbytes / 2**20, statistics.median(times) * 1e3
-        saved_ms = checkpoint_s(secret, site) * 1e3
+        saved_ms = checkpoint_s(trust, site) * 1e3
         print(f"{bond:<5} {mib:<8.3f} {trip_ms:<14.2f} {cpu_s * 1e3:<14.2f} {saved_ms:.0f}")
 
 

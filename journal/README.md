@@ -38,6 +38,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | Speed on many cores | |
 |---|---|
 | [transport.md](transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
+| [tls.md](tls.md) | One transport, TLS 1.3, with a certificate for each machine |
 | [exchange.md](exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [batches-and-memory.md](batches-and-memory.md) | Batches of small gates, and where a node's memory went |
 | [threads-or-nodes.md](threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |

@@ -1,5 +1,7 @@
 # The exchange: cheaper bytes, and neighbours that take turns
 
+The streams' own handshake and sealing have since given way to [TLS](tls.md).
+
 ## The problem
 In release 0.1 the left node ran every gate on a cut. So one site crossed the cut in every layer, and the chain of
 gates through that site waited for each crossing: a layer took at least a gate plus a transfer. A round trip of a 32 MiB

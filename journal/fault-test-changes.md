@@ -42,6 +42,8 @@ as strict as before. New faults and new tests need no entry.
 | `test_seeds.py` | Seed 650175 is added to those that once failed | It failed | It only adds a seed; not yet checked |
 | The simulator's forced layouts, and the trap `shuffle` | Each cut also gets a drawn swing. The simulator draws it apart from the world's chance, so a seed deals the faults that it did. The seeds from 7,000 on make all cuts swing, where they made all take turns. The census and the transcripts count each site of a convoy | [Swings replace turns](tiles.md) | Not yet checked |
 | The planted bugs "a site dropped in a migration" and "a site doubled in a migration" | The same faults, written for the new text of `Segment.adopt`. Two bugs are new, for convoys and for swings | The line that they replaced is gone | Not yet checked |
+| "garbage on every port" | Every port gets the same raw garbage, ZeroMQ's greetings included, and the test expects one port for each node. The coup is tried with no certificate, with another authority's and with a mere node's, where it was tried with no CURVE key and a foreign one. The same nonsense and oversized frames go to each service of every node and coordinator, with a packet whose dtype is bad; a node must still give an empty answer to a bad file name. New: a node claims a later term, and a machine's certificate is tried on the store. The control sends the coup with a coordinator's certificate | [ZeroMQ and our handshake are gone](tls.md) | Not yet checked |
+| The campaign's `NODE_PORTS` | A machine's second node listens on 7501, not 7502. They only tell the two nodes apart | A node has one port | Not yet checked |
 
 ## The old seeds
 

@@ -1,6 +1,6 @@
 # The transport: ZeroMQ with CURVE, and reliability only where it is needed
 
-Sites and files have since moved to [streams of their own](exchange.md). Orders and reports still travel as described here.
+ZeroMQ has since given way to [TLS](tls.md). What is said here about reliability still holds.
 
 ## The problem
 Each cut hands a site over and back every second layer. At bond 64 with 16 sites a node that is one send and one

@@ -45,8 +45,10 @@ class Site(LongRun):
         own = self.folder / name
         (own / "keys").mkdir(parents=True, exist_ok=True)
         shutil.copy(self.config, own)
+        self("keys", "--machine", name)
         for key in (self.folder / "keys").iterdir():
-            if key.name == "cluster.key" or (name in HEADS and key.name != "ca.key"):
+            is_for_coordinators = key.suffix != ".pem" and key.name != "ca.key"
+            if key.name == f"machine-{name}.pem" or (name in HEADS and is_for_coordinators):
                 shutil.copy(key, own / "keys")
         role = ["node", "--machine", name, "--host", f"{self.subnet}.{address}"]
         command = [BONDCHAIN, *(["coordinator", "--name", name] if name in HEADS else role)]
@@ -124,6 +126,34 @@ def test_a_lost_machine_is_replaced_under_a_new_name_at_its_address(site: Site) 
     count = len(site.events("restart"))
     site.finish()
     assert len(site.events("restart")) == count
+
+
+def test_a_revoked_machine_is_shut_out_and_new_keys_keep_the_run(site: Site) -> None:
+    def listed(machine: str) -> dict:
+        return next(each for each in json.loads(site("machine", "list", "--json")) if each["name"] == machine)
+
+    eventually(lambda: site.events("checkpoint"))
+    assert "--unlisted" in bondchain("machine", "revoke", "aa", "--config", site.config).stderr
+    site("machine", "revoke", "a")
+    site.await_nodes("b")
+    site.stop("a")
+    site.start("a", 11)
+    eventually(lambda: listed("a")["copy_count"] == 0)
+    assert listed("a")["state"] == "revoked" and not listed("a")["reachable"]
+
+    coordinators = json.loads(site("store", "status", "--json"))
+    leader = next(each["name"] for each in coordinators if each["leading"])
+    assert "new keys" in bondchain("machine", "revoke", leader, "--config", site.config).stderr
+    eventually(lambda: not listed(leader)["reachable"] and listed("b")["reachable"])
+    site.await_nodes("b")
+
+    site.stop("a", "b")
+    site.stop(*HEADS)
+    shutil.rmtree(site.folder / "keys")
+    for name, address in [("a", 11), ("b", 12), *((head, 0) for head in HEADS)]:
+        site.start(name, address)
+    site.await_nodes("b")
+    site.finish()
 
 
 def test_coordinators_are_replaced_and_moved_while_the_run_goes_on(site: Site) -> None:

@@ -54,6 +54,10 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         assert "not gone" in say("machine", "gone", "m1", "--dir", folder, code=2)
         assert "no machine m9" in say("machine", "drain", "m9", "--dir", folder, code=2)
         say("machine", "serve", "m1", "--dir", folder)
+        assert "no coordinator would be left" in say("machine", "revoke", "m0", "--dir", folder, code=2)
+        say("machine", "revoke", "m2", "--dir", folder)
+        assert state_of("m2") == "revoked"
+        assert "is revoked" in say("machine", "drain", "m2", "--dir", folder, code=2)
 
         say("cluster", "down", "--dir", folder)
         eventually(

@@ -26,7 +26,7 @@ from tests.faults.namespaces import Network
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
 
-COORDINATOR_PORT, STORE_PORT, NODE_PORTS = 7400, 7402, (7500, 7502)
+COORDINATOR_PORT, STORE_PORT, NODE_PORTS = 7400, 7402, (7500, 7501)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
 RECOVER_WITHIN_S = 120.0
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.

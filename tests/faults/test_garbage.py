@@ -11,16 +11,17 @@ import httpx
 import msgspec
 import psutil
 import pytest
-import zmq
 
-from bondchain.protocol.messages import Chores, Orders
-from bondchain.runtime import keys, packets, stream, transfer
-from bondchain.runtime.stream import FRAME_BYTES
-from bondchain.runtime.wire import Network, Outbox
+from bondchain.protocol.messages import Chores, Identity, Message, Orders, Report
+from bondchain.protocol.speeds import Timings
+from bondchain.runtime import keys, peers, stream, transfer
+from bondchain.runtime.frames import FrameWriter
+from bondchain.runtime.stream import Trust
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.scene import Scene, scene
+from tests.trusts import impostor
 
-API_PORT, STORE_PORTS, STREAM_PORT = 7401, (7402, 7403, 7404), 7501
+COORDINATOR_PORT, API_PORT, STORE_PORTS = 7400, 7401, (7402, 7403, 7404)
 ZMTP_GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x01"
 # If m1 obeyed this, it would drop the run, and ignore every real leader from then on.
 COUP = Orders((2**40, 1), "m1-0", "127.0.0.1:9", 1.0, (), Chores((2**40, 1), 0, (), ("r1",)))
@@ -61,67 +62,89 @@ def send_raw_garbage(address: Address, draw: random.Random) -> None:
             link.sendall(garbage)
 
 
-def attempt_a_coup(address: Address, cluster: Cluster, context: zmq.Context) -> None:
-    """With no key at all, and with a key of one's own and the cluster's public key."""
-    head = msgspec.msgpack.encode(COUP)
-    for has_key, kind in ((has_key, kind) for has_key in (False, True) for kind in (zmq.PUSH, zmq.DEALER)):
-        with context.socket(kind) as link, link.get_monitor_socket() as monitor:
-            link.linger = 0
-            if has_key:
-                link.curve_publickey, link.curve_secretkey = zmq.curve_keypair()
-                link.curve_serverkey = keys.load_curve(cluster.config).public
-            link.connect(f"tcp://{address[0]}:{address[1]}")
-            with suppress(zmq.Again):  # It may have been turned away already.
-                link.send(len(head).to_bytes(8) + head, zmq.DONTWAIT)
-            while (
-                event := int.from_bytes(monitor.recv_multipart()[0][:2], "little")
-            ) != zmq.EVENT_DISCONNECTED:
-                assert event != zmq.EVENT_HANDSHAKE_SUCCEEDED, f"{address} let a stranger in"
-            link.disable_monitor()
+def trust_of(cluster: Cluster, machine: str) -> Trust:
+    return Trust(keys.load_credentials(cluster.config, cluster.config.machine(machine)))
+
+
+def send(trust: Trust, address: Address, message: Message) -> None:
+    """Returns once the other side has dealt with it, and has hung up."""
+    link = stream.call(trust, f"{address[0]}:{address[1]}", peers.SERVICE, 60)
+    with link.socket, suppress(OSError):
+        link.write(FrameWriter().pieces(message)[0])
+        link.socket.shutdown(socket.SHUT_WR)
+        link.receive()
+
+
+def attempt_a_coup(address: Address, cluster: Cluster) -> None:
+    """With no certificate, with one of another authority, and with that of a mere node."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    with (
+        tls.wrap_socket(socket.create_connection(address, 60)) as link,
+        pytest.raises((ssl.SSLError, ConnectionError)),
+    ):
+        link.sendall(stream.frame(peers.SERVICE))
+        link.sendall(FrameWriter().pieces(COUP)[0])
+        link.recv(1)
+    authority = keys.load_credentials(cluster.config, cluster.config.machine("m0"))
+    with suppress(ConnectionError):  # It may have been turned away already.
+        send(impostor("c0", believing=authority), address, COUP)
+    send(trust_of(cluster, "m0"), address, COUP)
+
+
+def claim_a_later_term(address: Address, cluster: Cluster) -> None:
+    """A leader that believed it would stop for good. The node may report, but the term is made up."""
+    who = Identity("m0-9", 1, "m0", "127.0.0.1:9", "127.0.0.1:9", 0, 0, "", data_dir=str(cluster.files("m0")))
+    send(trust_of(cluster, "m0"), address, Report(who, 1, (2**40, 1), (), None, Timings(), 0.0, False, 0, ""))
 
 
 def nonsense(draw: random.Random) -> list[list[bytes]]:
     """What another version of the software might send."""
-    heads = [b"", draw.randbytes(200), msgspec.msgpack.encode({"type": "Orders"}), b"\x91" * 100_000]
-    messages = [[len(head).to_bytes(8) + head] for head in heads]
-    return [*messages, [b"\xff" * 8], [b"../../../keys/cluster.key", b"0"], [b"r1/input/x", b"-1", b""]]
+    site = {"index": 0, "tensor": [[1, 2, 1], b"", ["(,)f8", [1], None]]}
+    bad_packet = {"type": "Envelope", "packet": {"parcel": {"type": "Traveller", "site": site}}}
+    heads = [
+        b"",
+        draw.randbytes(200),
+        b"\x91" * 100_000,
+        *map(msgspec.msgpack.encode, ({"type": "Orders"}, bad_packet)),
+    ]
+    names = [[b"../../../keys/authority.pem", b"0"], [b"r1/input/x", b"-1", b""]]
+    return [*([head] for head in heads), [b"\xff" * 8], *names]
 
 
-def send_nonsense_with_the_key(address: Address, network: Network, draw: random.Random) -> None:
-    with network.connect(zmq.PUSH, f"{address[0]}:{address[1]}") as link:
-        for frames in nonsense(draw):
-            link.send_multipart(frames)
-        link.send(bytes(8 * FRAME_BYTES))
-        link.linger = 2000
-
-
-def attack_the_streams(address: Address, secret: bytes, strangers_secret: bytes, draw: random.Random) -> None:
-    """Call with another cluster's key; and with this one's, send nonsense to each service."""
+def attack_the_services(address: Address, trust: Trust, strangers: Trust, draw: random.Random) -> None:
+    """Call with another cluster's certificate; and with this one's, send nonsense to each service."""
     where = f"{address[0]}:{address[1]}"
-    for service in (packets.SERVICE, transfer.SERVICE, b"no such service"):
+    for service in (peers.SERVICE, transfer.SERVICE, b"no such service"):
         with pytest.raises(ConnectionError):
-            stream.call(strangers_secret, where, service, 60)
+            stream.call(strangers, where, service, 60)
         for frames in nonsense(draw):
-            link = stream.call(secret, where, service, 60)
+            link = stream.call(trust, where, service, 60)
             with link.socket:
-                if service == transfer.SERVICE:
+                if service == transfer.SERVICE and address[1] != COORDINATOR_PORT:
                     link.send(frames[0])
                     assert link.receive() == b""
                 with suppress(OSError):  # It may have hung up already.
                     for frame in frames:
                         link.send(frame)
-        link = stream.call(secret, where, service, 60)
+        for oversized in (b"\xff" * 8, stream.frame(bytes(2**21))):
+            link = stream.call(trust, where, service, 60)
+            with link.socket, suppress(OSError):
+                link.write(memoryview(oversized))
+        link = stream.call(trust, where, service, 60)
         with link.socket, suppress(OSError):
-            link.socket.sendall((8 * FRAME_BYTES).to_bytes(4) + bytes(8 * FRAME_BYTES))
+            link.socket.sendall(bytes(2**21))  # Not TLS at all.
 
 
-def call_the_store_as_a_stranger(address: Address, stranger: Cluster) -> None:
-    """With no certificate, and with that of another cluster."""
-    for has_certificate in (False, True):
+def call_the_store_as_a_stranger(address: Address, stranger: Cluster, cluster: Cluster) -> None:
+    """With no certificate, with that of another cluster's store, and with that of one of our machines."""
+    keys.generate(cluster.config, [cluster.config.machine("m0")])
+    ours = [cluster.config.keys_dir / "machine-m0.pem"]
+    for files in ([], keys.load_tls(stranger.config, "store")[1:], ours):
         tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
-        if has_certificate:
-            tls.load_cert_chain(*keys.load_tls(stranger.config, "store")[1:])
+        if files:
+            tls.load_cert_chain(*files)
         everything = {"key": "AA==", "range_end": "AA=="}
         with pytest.raises(httpx.TransportError), httpx.Client(verify=tls, trust_env=False) as http:
             http.post(f"https://{address[0]}:{address[1]}/v3/kv/deleterange", json=everything)
@@ -142,21 +165,17 @@ def call_the_api_as_a_stranger(address: Address, run: str) -> None:
 
 
 def attack_every_port(s: Scene, stranger: Cluster) -> None:
-    draw, network = random.Random(0), Network(keys.load_curve(s.cluster.config))
-    with zmq.Context() as context:
-        for address in listeners(s.cluster):
-            send_raw_garbage(address, draw)
-            if address[1] == API_PORT:
-                call_the_api_as_a_stranger(address, s.run)
-            elif address[1] in STORE_PORTS:
-                call_the_store_as_a_stranger(address, stranger)
-            elif address[1] == STREAM_PORT:
-                attempt_a_coup(address, s.cluster, context)
-                secret, strangers = (keys.load_curve(each.config).secret for each in (s.cluster, stranger))
-                attack_the_streams(address, secret, strangers, draw)
-            else:
-                attempt_a_coup(address, s.cluster, context)
-                send_nonsense_with_the_key(address, network, draw)
+    draw = random.Random(0)
+    for address in listeners(s.cluster):
+        send_raw_garbage(address, draw)
+        if address[1] == API_PORT:
+            call_the_api_as_a_stranger(address, s.run)
+        elif address[1] in STORE_PORTS:
+            call_the_store_as_a_stranger(address, stranger, s.cluster)
+        else:
+            attempt_a_coup(address, s.cluster)
+            claim_a_later_term(address, s.cluster)
+            attack_the_services(address, trust_of(s.cluster, "c0"), trust_of(stranger, "c0"), draw)
 
 
 def test_garbage_on_every_port_changes_nothing_and_crashes_nothing(tmp_path: Path) -> None:
@@ -164,7 +183,7 @@ def test_garbage_on_every_port_changes_nothing_and_crashes_nothing(tmp_path: Pat
     stranger = Cluster(tmp_path / "stranger", loopback_hosts(["c0", "c1", "c2"]), grace_s=10)
     with scene(tmp_path, coordinators=3) as s:
         s.save_at(40)
-        expected = 3 * 5 + 2 * len(s.cluster.hosts)
+        expected = 3 * 5 + len(s.cluster.hosts)
         wait_for("every port to open", lambda: len(listeners(s.cluster)) >= expected)
         before = listeners(s.cluster)
         assert len(before) == expected, "a port that this test knows nothing of"
@@ -176,12 +195,11 @@ def test_garbage_on_every_port_changes_nothing_and_crashes_nothing(tmp_path: Pat
         assert s.finish()["counts"]["restarts"] == 0
 
 
-def test_the_coup_would_succeed_with_the_clusters_key(tmp_path: Path) -> None:
-    """So it is the key, and not the shape of the message, that keeps it out above."""
+def test_the_coup_would_succeed_with_a_coordinators_certificate(tmp_path: Path) -> None:
+    """So it is the certificate, and not the shape of the message, that keeps it out above."""
     with scene(tmp_path) as s:
         s.save_at(40)
-        outbox = Outbox(Network(keys.load_curve(s.cluster.config)))
-        outbox.send(f"{s.cluster.hosts['m1']}:7500", COUP)
+        send(trust_of(s.cluster, "c0"), (s.cluster.hosts["m1"], 7500), COUP)
         wait_for("m1 to obey", lambda: not (s.cluster.files("m1") / s.run).exists())
         s.cluster.kill(*s.cluster.hosts)
         s.cluster.record.add("fault", fault="coup", began=0, damages=["m1"])

@@ -30,7 +30,7 @@ def test_defaults_fill_entries_and_stand_in_for_missing_ones(tmp_path: Path) -> 
     assert config.machine("m95", "10.0.0.96") == Machine(
         name="m95", host="10.0.0.96", data_dir=tmp_path / "data/m95", nodes=8, threads=1, first_node_port=9000
     )
-    assert config.machine("m95").node_ports(2) == (9004, 9005)
+    assert config.machine("m95").node_port(2) == 9002
     assert [each.host for each in config.coordinators] == ["10.0.0.1", "m1", "m2"]
     assert config.keys_dir == tmp_path / "keys"
 
@@ -64,7 +64,7 @@ def test_only_loopback_goes_without_tls(tmp_path: Path) -> None:
         (ONE + 'machines = [{name = "../up"}]', "name"),
         (ONE + 'machines = [{name = "a"}, {name = "a"}]', "name a is used 2 times"),
         (ONE + 'machines = [{name = "a", host = "127.0.0.1", first_node_port = 7401}]', "127.0.0.1:7401"),
-        (ONE + 'machines = [{name = "a", first_node_port = 65535}]', "out of ports"),
+        (ONE + 'machines = [{name = "a", first_node_port = 65535, nodes = 2}]', "out of ports"),
         ('coordinators = [{name = "a"}, {name = "b"}]', "SQLite"),
     ],
 )

@@ -11,19 +11,18 @@ from bondchain.runtime import transfer
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.stream import Listener, Stream
 from bondchain.runtime.transfer import fetch_file, file_service
+from tests.trusts import trust_of
 
-HOST, SECRET = "127.0.0.1", b"the cluster's key"
+HOST, TRUST = "127.0.0.1", trust_of("m0")
 DATA = np.random.default_rng(0).bytes(10_000_001)
 
 
 def serve(tmp_path) -> tuple[Want, Disk]:
     """A file that another machine has, and the disk of this one."""
-    listener, there = Listener(SECRET, HOST, HOST, 0), FileSystem(tmp_path / "there")
+    listener, there = Listener(TRUST, HOST, HOST, 0), FileSystem(tmp_path / "there")
     name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA))
     listener.start({transfer.SERVICE: file_service(there)})
-    return Want(name, name, listener.address), Disk(
-        FileSystem(tmp_path / "here"), partial(fetch_file, SECRET)
-    )
+    return Want(name, name, listener.address), Disk(FileSystem(tmp_path / "here"), partial(fetch_file, TRUST))
 
 
 def test_files_are_copied_whole_and_only_from_the_folder(tmp_path):
@@ -49,7 +48,7 @@ def test_a_crowd_shares_one_check_and_damage_is_never_copied(tmp_path, monkeypat
 
 def test_a_fetcher_that_is_paused_does_not_hold_a_thread_for_ever(tmp_path, monkeypatch):
     monkeypatch.setattr(transfer, "SERVING_PATIENCE_S", 0.5)
-    listener, there, has_left = Listener(SECRET, HOST, HOST, 0), FileSystem(tmp_path), threading.Event()
+    listener, there, has_left = Listener(TRUST, HOST, HOST, 0), FileSystem(tmp_path), threading.Event()
     name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA * 5))
 
     def service(stream: Stream) -> None:
@@ -58,6 +57,6 @@ def test_a_fetcher_that_is_paused_does_not_hold_a_thread_for_ever(tmp_path, monk
         has_left.set()
 
     listener.start({transfer.SERVICE: service})
-    with closing(fetch_file(SECRET, listener.address, name)) as frames:
+    with closing(fetch_file(TRUST, listener.address, name)) as frames:
         next(frames)
         assert has_left.wait(60)

@@ -1,5 +1,6 @@
 """A cluster on this host that lives for as long as some jobs need it."""
 
+import hashlib
 import math
 import shutil
 import tempfile
@@ -83,7 +84,7 @@ class HostCluster:
     @property
     def identity(self) -> str:
         """Random, but the same whenever this folder is used."""
-        return keys.load_curve(self._config).public.hex()
+        return hashlib.blake2s(keys.load_operator_token(self._config).encode()).hexdigest()
 
     def wait_for_nodes(self) -> None:
         """So that the first layout has them all. One that is slow to start can still join later."""

@@ -9,7 +9,7 @@ from pathlib import Path
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.memory import total_bytes
 from bondchain.protocol.status import Process, Role
-from bondchain.runtime import local, private
+from bondchain.runtime import keys, local, private
 from bondchain.runtime.config import Config, Coordinator, Machine
 from bondchain.runtime.node_process import NodeProcess
 from bondchain.runtime.supervisor import Notice, log_as_json, supervise
@@ -60,6 +60,7 @@ def run_everything(folder: Path, attached: bool) -> None:
         return {name: partial(be, name) for name in children}
 
     config, first = local.load_config(folder), 0
+    keys.generate(config)
     head = config.coordinators[0]
     notice = Notice([head.name], SAVE_WITHIN_S)  # On SIGTERM, runs are first suspended to a checkpoint.
     children = announced(coordinator_child(config, head.name, notice), "coordinator", head, head.machine)

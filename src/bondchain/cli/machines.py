@@ -5,20 +5,32 @@ from pathlib import Path
 from typing import Annotated
 
 from msgspec.structs import replace
-from typer import Option
+from typer import Argument, Option
 
 from bondchain.cli.host import coordinator_child, node_children
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime.config import Config
-from bondchain.runtime.keys import generate, load_curve
+from bondchain.runtime.keys import generate, load_credentials
 from bondchain.runtime.supervisor import Notice, log_as_json, supervise
 
 ConfigFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 
 
-def keys(config_file: ConfigFile) -> None:
-    """Generate the keys that the cluster lacks. Do it once, then copy them to each machine."""
-    for path in generate(Config.load(config_file)):
+def keys(
+    config_file: ConfigFile,
+    machine: Annotated[
+        list[str] | None,
+        Option(metavar="NAME...", help="Also make a certificate for each of these machines."),
+    ] = None,
+    more_machines: Annotated[list[str] | None, Argument(hidden=True, metavar="")] = None,
+    guest: Annotated[bool, Option("--guest", help="They are guests, which keep no copies.")] = False,
+) -> None:
+    """Generate the keys that the cluster and the machines in its file lack, and print their paths."""
+    config = Config.load(config_file)
+    named = [config.machine(name) for name in [*(machine or ()), *(more_machines or ())]]
+    named = [replace(each, guest=guest or each.guest) for each in named]
+    listed = [*config.machines, *(config.machine(each.machine) for each in config.coordinators)]
+    for path in generate(config, [*named, *listed]):
         print(path)
 
 
@@ -42,9 +54,9 @@ def node(
 ) -> None:
     """Run this machine's nodes until stopped. They join the cluster, and rejoin, by themselves."""
     config = Config.load(config_file)
-    load_curve(config)
     entry = config.machine(machine or socket.gethostname(), host, rack)
     entry = replace(entry, nodes=entry.nodes if nodes is None else nodes, threads=threads or entry.threads)
+    load_credentials(config, entry)
     log_as_json()
     names = [f"{entry.name}-{k}" for k in range(entry.nodes)]
     notice = Notice(names, notice_s)
@@ -56,10 +68,10 @@ def node(
 def coordinator(config_file: ConfigFile, name: Annotated[str, Option(help="As in the file.")]) -> None:
     """Run a coordinator and its etcd member until stopped, with a node that keeps this machine's files."""
     config = Config.load(config_file)
-    load_curve(config)
     settings = config.coordinator(name)
     entry = config.machine(settings.machine, settings.host)
-    if entry.first_node_port:  # The two ports after those of the machine's own nodes.
-        entry = replace(entry, first_node_port=entry.node_ports(entry.nodes)[0])
+    if entry.first_node_port:  # The port after those of the machine's own nodes.
+        entry = replace(entry, first_node_port=entry.node_port(entry.nodes))
+    load_credentials(config, entry)
     log_as_json()
     supervise(coordinator_child(config, name) | node_children(config, entry, [], 1, keeper=f"{name}-files"))

@@ -46,7 +46,7 @@ def up(
     nodes = nodes or max(machines, local.usable_cores() // threads)
     config, supervisor = local.start(folder, nodes, threads, machines, grace, attached=False, racks=racks)
     client, deadline_s = Client.as_operator(config, patience_s=0.5), time.monotonic() + UP_WITHIN_S
-    while not _has_nodes(client, nodes):
+    while not _has_nodes(client, config):
         if supervisor.poll() is not None or time.monotonic() > deadline_s:
             local.stop(folder)
             raise Unreachable(f"the cluster did not start. The end of its log:\n{local.last_words(folder)}")
@@ -125,7 +125,7 @@ def drain(
 
 @machine.command()
 def serve(name: MachineName, folder: Folder = None, config_file: ConfigFile = None) -> None:
-    """Put a drained machine back into service."""
+    """Put a drained or revoked machine back into service."""
     connect(folder, config_file).declare(name, "serving")
 
 
@@ -133,6 +133,25 @@ def serve(name: MachineName, folder: Folder = None, config_file: ConfigFile = No
 def gone(name: MachineName, folder: Folder = None, config_file: ConfigFile = None) -> None:
     """Say that a machine and its disk are lost for good, so that no run waits for its files."""
     connect(folder, config_file).declare(name, "gone")
+
+
+@machine.command("revoke")
+def revoke_machine(
+    name: MachineName,
+    unlisted: Annotated[bool, Option("--unlisted", help="Even if `machine list` does not show it.")] = False,
+    folder: Folder = None,
+    config_file: ConfigFile = None,
+) -> None:
+    """Shut a machine out at once, whatever keys it has. Its work and its copies are made again elsewhere."""
+    client = connect(folder, config_file)
+    if not unlisted and all(each.name != name for each in client.machines()):
+        raise BadInput(f"the cluster knows no machine {name}.", "check the name, or add --unlisted.")
+    client.declare(name, "revoked")
+    members = Config.load(config_file).coordinators if config_file else ()
+    answering = [process for each in client.coordinators() for process in each.processes]
+    if any(each.machine == name for each in members or answering):
+        print(f"{name} is a coordinator, so it still has the keys of the store and the API.", file=sys.stderr)
+        print("To shut it out of those, give the cluster new keys: see docs/operating.md.", file=sys.stderr)
 
 
 @store.command("status")
@@ -183,13 +202,18 @@ def _machine_row(each: MachineStatus) -> list[object]:
 
 def _state_of(machine: MachineStatus) -> str:
     state = "drained" if machine.drained else machine.state
-    notes = ["guest"] * machine.guest + ["unreachable"] * (not machine.reachable and state != "gone")
+    notes = ["guest"] * machine.guest + ["unreachable"] * (
+        not machine.reachable and state not in ("gone", "revoked")
+    )
     return ", ".join([state, *notes])
 
 
-def _has_nodes(client: Client, count: int) -> bool:
+def _has_nodes(client: Client, config: Config) -> bool:
+    """Do all nodes answer, but for those of revoked machines?"""
     try:
-        nodes = [node for each in client.machines() for node in each.nodes]
+        found = client.machines()
     except Unreachable:
         return False
-    return sum(node.responsive and node.threads > 0 for node in nodes) >= count
+    revoked = {each.name for each in found if each.state == "revoked"}
+    expected = sum(each.nodes for each in config.machines if each.name not in revoked)
+    return sum(node.responsive and node.threads > 0 for each in found for node in each.nodes) >= expected

@@ -84,11 +84,13 @@ def add(
     cores: Cores = None,
     threads: Threads = 1,
     notice_s: NoticeSeconds = 120,
+    certificate: Annotated[str, Option(help="The name of the one that the guests share.")] = "guests",
 ) -> None:
     """Add guests to a cluster, and print their job's id. At each time limit they hand over and requeue."""
     path = _config_path(folder, config_file)
-    keys.load_curve(Config.load(path))
-    task = [*_task(path, cores, threads, notice_s), "--guest"]
+    config = Config.load(path)
+    keys.load_credentials(config, replace(config.machine(f"any.{certificate}"), guest=True))
+    task = [*_task(path, cores, threads, notice_s), f"--guest={certificate}"]
     log = [_output(path.with_name("guests.log"))] if folder else []
     options = [*_hosts(machines, cores), *log, *(sbatch_options or ())]
     print(slurm.submit(f"{_job_name(path)}-guests", task, options, notice_s))
@@ -125,11 +127,13 @@ def head(folder: SharedFolder, srun: list[str], notice_s: NoticeSeconds = 600) -
 
 
 @app.command(hidden=True)
-def task(config_file: Path, threads: Threads = 1, notice_s: NoticeSeconds = 600, guest: bool = False) -> None:
-    """One host's nodes."""
+def task(config_file: Path, threads: Threads = 1, notice_s: NoticeSeconds = 600, guest: str = "") -> None:
+    """One host's nodes. A guest is given the name of its certificate."""
     log_as_json()
     name = (
-        f"job{os.environ['SLURM_JOB_ID']}-{slurm.own_name()}" if guest else f"m{os.environ['SLURM_PROCID']}"
+        f"job{os.environ['SLURM_JOB_ID']}-{slurm.own_name()}.{guest}"
+        if guest
+        else f"m{os.environ['SLURM_PROCID']}"
     )
     threads = min(threads, slurm.own_cores())
     machine = replace(Config.load(config_file).machine(name, slurm.own_address()), threads=threads)

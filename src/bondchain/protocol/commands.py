@@ -95,6 +95,8 @@ def carry_out(
         case Declare(machine, state):
             if state == "gone" and is_answering(machine):
                 raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
+            if machine in ledger.cluster.revoked and state in ("draining", "gone"):
+                raise Refused(f"{machine} is revoked, so it has no work, and its files are given up already")
             others = {name: was for name, was in ledger.cluster.machines.items() if name != machine}
             machines = others if state == "serving" else others | {machine: state}
             return ledger.cluster_with(machines=machines), ""

@@ -246,7 +246,7 @@ class Coordinator:
     def _index(self, term: Term, changed: Iterable[str]) -> None:
         """Put runs whose records have changed into the tables where they now belong."""
         ledger = term.ledger
-        self.roster.declared = ledger.cluster.machines
+        self.roster.declare(ledger.cluster.machines)
         for name in changed:
             run = ledger.runs.get(name)
             term.waiting.remove(name)

@@ -54,7 +54,7 @@ class Dispatcher:
                 assignments[name].append(assignment)
         self._sweep(ledger)
 
-        stamp = roster.next_stamp()
+        stamp, revoked = roster.next_stamp(), ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
         sends = []
         for name, node in roster.nodes.items():
@@ -67,9 +67,11 @@ class Dispatcher:
                 chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead, scan_s)
             own = tuple(assignments.get(name, ()))
             sent_s, sent = self._sent.get(name, (0.0, None))
-            if (content := (identity.incarnation, own, chores)) != sent or now_s - sent_s >= HEARTBEAT_S:
+            if (
+                content := (identity.incarnation, own, chores, revoked)
+            ) != sent or now_s - sent_s >= HEARTBEAT_S:
                 self._sent[name] = now_s, content
-                orders = Orders(stamp, name, self._address, report_every_s, own, chores)
+                orders = Orders(stamp, name, self._address, report_every_s, own, chores, revoked)
                 sends.append(Send(identity.address, orders))
         return sends
 

@@ -223,12 +223,16 @@ class Saved(Struct, frozen=True):
         return bool(self.points) and self.points[-1].final
 
 
-MachineState = Literal["serving", "draining", "gone"]
+MachineState = Literal["serving", "draining", "gone", "revoked"]
 
 
 class Cluster(Struct, frozen=True):
     last_run: int = 0
     machines: dict[str, MachineState] = {}  # As the operator declared; "serving" is left out.
+
+    @property
+    def revoked(self) -> tuple[str, ...]:
+        return tuple(name for name, state in self.machines.items() if state == "revoked")
 
 
 _decode_run = msgspec.msgpack.Decoder(Run).decode

@@ -93,8 +93,21 @@ class Roster:
             machine.listed_s = self.clock.now_s
             self._dismiss_keeper(machine)
 
+    def declare(self, states: dict[str, MachineState]) -> None:
+        """Take in what the operator has declared. A revoked machine's nodes count as silent at once."""
+        if states != self.declared:
+            self.declared = states
+            for node in self.nodes.values():
+                if self.is_revoked(node.identity.machine):
+                    node.answered_s = min(node.answered_s, self.clock.now_s - 2 * SILENT_AFTER_S)
+
+    def is_revoked(self, machine: str) -> bool:
+        return self.declared.get(machine) == "revoked"
+
     def hear(self, report: Report) -> None:
         identity, now_s = report.identity, self.clock.now_s
+        if self.is_revoked(identity.machine):
+            return
         machine = self.machines.setdefault(identity.machine, Machine(identity.data_dir, listed_s=now_s))
         node, runs = self.nodes.get(identity.name), {run.run: run for run in report.runs}
         if node is None or node.identity.incarnation != identity.incarnation:
@@ -147,6 +160,8 @@ class Roster:
         long beyond the grace period. By then it knows whether one of them reaches more (succession.py).
         """
         node = self.nodes.get(name)
+        if node and self.is_revoked(node.identity.machine):
+            return True
         waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
         return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_rivals else 0.0)
 
@@ -245,7 +260,7 @@ class Roster:
         """Whether the machine has this file; None if there is no telling."""
         known = self.machines.get(machine)
         if known is None or not known.is_listed:
-            return False if self.declared.get(machine) == "gone" else None
+            return False if self.declared.get(machine) in ("gone", "revoked") else None
         return name in known.files or (False if known.is_complete else None)
 
     def is_listing(self, machine: str) -> bool:

@@ -67,13 +67,12 @@ class Machine(_Section, frozen=True, kw_only=True):
     data_dir: Path
     nodes: Count
     threads: Threads
-    first_node_port: Port = 0  # Each node takes two ports from here on. With 0, any that are free.
+    first_node_port: Port = 0  # Each node takes a port from here on. With 0, any that are free.
     guest: bool = False  # It may leave with its disk at any time, so it computes but no copy there counts.
     rack: Name | None = None  # Machines that may fail together. The two copies go to different racks.
 
-    def node_ports(self, node_index: int) -> tuple[int, int]:
-        first = self.first_node_port + 2 * node_index
-        return (first, first + 1) if self.first_node_port else (0, 0)
+    def node_port(self, node_index: int) -> int:
+        return self.first_node_port + node_index if self.first_node_port else 0
 
 
 class Coordinator(_Section, frozen=True, kw_only=True):
@@ -257,8 +256,8 @@ def _check(config: Config) -> None:
             raise BadInput(f"Coordinator {each.name} needs fixed etcd ports, not 0.")
         ports += [(each.host, port) for port in etcd_ports]
     for machine in config.machines:
-        ports += [(machine.host, port) for i in range(machine.nodes) for port in machine.node_ports(i)]
-        if machine.node_ports(machine.nodes - 1)[1] > 65535:
+        ports += [(machine.host, machine.node_port(index)) for index in range(machine.nodes)]
+        if machine.node_port(machine.nodes - 1) > 65535:
             raise BadInput(f"The nodes of {machine.name} run out of ports.", "lower first_node_port.")
 
     entries: list[Machine | Coordinator] = [*config.machines, *config.coordinators]

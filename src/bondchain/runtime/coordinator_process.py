@@ -1,5 +1,6 @@
 """The shell around protocol.coordinator: sockets, the store and its lease."""
 
+import hmac
 import logging
 import threading
 import time
@@ -8,9 +9,11 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
+from queue import Empty, Queue
 from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from bondchain.mps.memory import limit_heaps
 from bondchain.protocol.commands import Command, NotLeader
@@ -26,15 +29,17 @@ from bondchain.protocol.coordinator import (
 )
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Tick
 from bondchain.protocol.ledger import Changes, timeline_key
+from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.keys import load_curve
+from bondchain.runtime.keys import load_credentials, load_operator_token
+from bondchain.runtime.peers import SERVICE, Peers, receive_messages
 from bondchain.runtime.standby import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store import StoreError, open_store
+from bondchain.runtime.stream import Listener, Trust
 from bondchain.runtime.supervisor import Notice, crash_on_error
 from bondchain.runtime.transfer import fetch_file
-from bondchain.runtime.wire import Inbox, Network, Outbox
 
 if TYPE_CHECKING:
     from bondchain.runtime.etcd_member import EtcdMember
@@ -44,6 +49,8 @@ SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
 ANSWER_WITHIN_S = 20.0
 PARALLEL_READS = 8
+QUEUED_REPORTS = 4096
+LARGEST_REPORT_BYTES = 2**26  # A report lists sites and files a page at a time.
 
 log = logging.getLogger(__name__)
 
@@ -52,10 +59,11 @@ class CoordinatorProcess:
     def __init__(self, config: Config, name: str) -> None:
         limit_heaps(1)
         self.config, self.settings = config, config.coordinator(name)
-        settings, curve = self.settings, load_curve(config)
-        network = Network(curve)
-        self._inbox = Inbox(network, config.bind_address(settings.host), settings.host, settings.port)
-        self._outbox = Outbox(network)
+        settings = self.settings
+        self._trust = trust = Trust(load_credentials(config, config.machine(settings.machine)))
+        self._listener = Listener(trust, config.bind_address(settings.host), settings.host, settings.port)
+        self._peers, self._reports = Peers(trust), Queue[Report](QUEUED_REPORTS)
+        self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
         self._standby = Standby(self.store)
         self.member: EtcdMember | None = None
@@ -64,9 +72,9 @@ class CoordinatorProcess:
 
             self.member = etcd_member.EtcdMember(config, name)
         self.disk_root = config.machine(settings.machine).data_dir
-        self.disk = Disk(FileSystem(self.disk_root), partial(fetch_file, curve.secret))
+        self.disk = Disk(FileSystem(self.disk_root), partial(fetch_file, trust))
         self.event_counts: Counter[str] = Counter()
-        self._core = Coordinator(self._inbox.address, settings.machine, config.grace_s, config.copy_count)
+        self._core = Coordinator(self._listener.address, settings.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read inside `view` or `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self._renewed_s = 0.0
@@ -115,6 +123,9 @@ class CoordinatorProcess:
 
     def run(self, notice: Notice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
+        self._listener.start(
+            {SERVICE: partial(receive_messages, self._receive, most_bytes=LARGEST_REPORT_BYTES)}
+        )
         threading.Thread(target=self._keep_lease, name="lease", daemon=True).start()
         if len(self.config.coordinators) > 1:
             for chore in (self._compare_standings, self._keep_standing_by):
@@ -125,7 +136,10 @@ class CoordinatorProcess:
             ).start()
         while True:
             began_s, self._has_news = time.monotonic(), False
+            self._trust.revoked = frozenset(self._standby.ledger.cluster.revoked)
             self._feed(Tick(began_s, time.time()))
+            with self._lock:
+                self._peers.close_idle()
             if notice and notice.is_given:
                 with self._lock:
                     notice.answer(self.settings.name, self._core.close())
@@ -134,22 +148,40 @@ class CoordinatorProcess:
             soonest_s = began_s + max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), 2 * cost_s)
             latest_s = max(soonest_s, began_s + LONGEST_TICK_S)
             while time.monotonic() < (soonest_s if self._has_news else latest_s):
-                if message := self._inbox.receive(SHORTEST_TICK_S):
-                    self._feed(message)
+                with suppress(Empty):
+                    self._feed(self._reports.get(timeout=SHORTEST_TICK_S))
+
+    def _receive(self, report: Message) -> None:
+        """A leader stops on hearing of a later term than its own, so no node's bare word for one is taken."""
+        if isinstance(report, Report):
+            term = report.echo[0]
+            if term > self.roster.highest_term and not hmac.compare_digest(
+                report.term_proof, self._proof(term)
+            ):
+                report = replace(report, echo=(0, 0))
+            self._reports.put(report)
+
+    def _proof(self, term: int) -> bytes:
+        return hmac.new(self._secret, b"term %d" % term, "sha256").digest()[:16]
 
     def _feed(self, event: Event) -> None:
+        to_flush = []
         with self._lock:
             self._has_news |= not isinstance(event, Tick)
             for effect in self._core.handle(event):
                 match effect:
                     case Send(address, message):
-                        self._outbox.send(address, message)
+                        if isinstance(message, Orders):
+                            message = replace(message, term_proof=self._proof(message.stamp[0]))
+                        to_flush.append(self._peers.post(address, message))
                     case Commit():
                         self._store_thread.submit(crash_on_error(self._commit), effect)
                     case LogBug(run, error):
                         log.error("cannot conduct %s", run, exc_info=error)
                     case Job():
                         self._disk_threads.submit(crash_on_error(self._do_job), effect)
+        for peer in filter(None, to_flush):
+            peer.flush()
 
     def _do_job(self, job: Job) -> None:
         try:

@@ -1,37 +1,39 @@
 """The cluster's secrets: files in `keys_dir` that only their owner can read.
 
-    cluster.key            every machine    the CURVE secret key: whoever holds it is part of the cluster
+    machine-NAME.pem       that machine     its key and certificate, and the certificate of their authority
     operator.token         coordinators     may do anything through the API
     store.key, store.crt   coordinators     mutual TLS between etcd's members, their guards and their clients
     api.key, api.crt       coordinators     the HTTPS API
     ca.crt                 everyone         public: what researchers' clients trust
-    ca.key                 the operator     signs the certificates
+    ca.key                 the operator     signs the certificates of the store and the API
+    authority.pem          the operator     signs those of machines
 
+On one host and under Slurm every process can read all of these, and makes its own certificate as it starts.
 After changing a coordinator's host, delete store.crt and api.crt and generate again.
+
+A client needs only the token, so the functions that need certificates.py import it late.
 """
 
-import ipaddress
+import logging
 import os
 import secrets
 import tempfile
-from collections.abc import Callable
-from datetime import UTC, datetime, timedelta
+from collections.abc import Callable, Iterable
+from functools import partial
 from pathlib import Path
-from typing import Literal, NamedTuple
-
-import zmq
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from bondchain.errors import BadInput
-from bondchain.runtime.config import Config
+from bondchain.runtime.config import Config, Machine
 
-_VALID_FOR = timedelta(days=20 * 365)  # An expiry would stop the store at a moment nobody chose.
+if TYPE_CHECKING:
+    from bondchain.runtime.certificates import Credentials, Holder
 
+AUTHORITY = "authority.pem"
+WARN_OF_EXPIRY_DAYS = 2 * 365
+_NEW_KEYS = "check this machine's date. If it is right, give the cluster new keys: see docs/operating.md."
 
-class CurveKeys(NamedTuple):
-    """In Z85, as ZeroMQ's socket options take them."""
-
-    public: bytes
-    secret: bytes
+log = logging.getLogger(__name__)
 
 
 class TlsFiles(NamedTuple):
@@ -40,41 +42,90 @@ class TlsFiles(NamedTuple):
     key: Path
 
 
-def generate(config: Config) -> list[Path]:
-    """Write the keys that this cluster needs and does not have yet, and return their paths."""
+def generate_token(config: Config) -> list[Path]:
+    return _ensure(config.keys_dir / "operator.token", lambda: secrets.token_urlsafe(32).encode() + b"\n")
+
+
+def generate(config: Config, machines: Iterable[Machine] = ()) -> list[Path]:
+    """Write the keys that this cluster and these machines do not have yet, and return their paths."""
+    from bondchain.runtime import certificates
+
     folder = config.keys_dir
-    written = []
 
-    def ensure(name: str, make: Callable[[], bytes]) -> None:
-        if not (folder / name).exists() and _write_once(folder / name, make()):
-            written.append(folder / name)
+    def for_servers(name: str) -> bytes:
+        key, signer = (
+            certificates.key_from_pem(_private(folder / f"{x}.key").read_bytes()) for x in (name, "ca")
+        )
+        hosts = {"localhost", "127.0.0.1", "::1"} | {each.host for each in config.coordinators}
+        return certificates.to_pem(certificates.for_servers(name, key, signer, hosts))
 
-    def ensure_certificate(name: str) -> None:
+    def for_machine(machine: Machine) -> bytes:
+        return certificates.issue(_credentials_in(folder / AUTHORITY), _holder(config, machine)).to_pem()
+
+    if not (folder / AUTHORITY).exists() and any(folder.glob("machine-*.pem")):
+        raise BadInput(
+            f"{folder} has certificates of machines, but not the {AUTHORITY} that signed them.",
+            "run this where the cluster's keys were first made.",
+        )
+    written = generate_token(config)
+    written += _ensure(folder / AUTHORITY, lambda: certificates.new_machine_authority().to_pem())
+    has_etcd = config.store == "etcd"
+    for name in ["ca", "api"] * (has_etcd or config.api_needs_tls) + ["store"] * has_etcd:
         if not (folder / f"{name}.crt").exists():
-            ensure(f"{name}.key", _new_tls_key)
-            ensure(f"{name}.crt", lambda: _new_certificate(config, name))
-
-    try:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        ensure("cluster.key", lambda: zmq.curve_keypair()[1] + b"\n")
-        ensure("operator.token", lambda: secrets.token_urlsafe(32).encode() + b"\n")
-        if config.store == "etcd" or config.api_needs_tls:
-            ensure_certificate("ca")
-            ensure_certificate("api")
-        if config.store == "etcd":
-            ensure_certificate("store")
-    except OSError as error:
-        raise BadInput(f"{folder}: cannot write the cluster's keys: {error.strerror}.") from None
+            written += _ensure(
+                folder / f"{name}.key", lambda: certificates.key_to_pem(certificates.new_key())
+            )
+            written += _ensure(folder / f"{name}.crt", partial(for_servers, name))
+    for machine in machines:
+        written += _ensure(folder / f"machine-{machine.name}.pem", partial(for_machine, machine))
     return written
 
 
-def load_curve(config: Config) -> CurveKeys:
-    path = _private(config.keys_dir / "cluster.key")
-    secret = path.read_bytes().strip()
+def load_credentials(config: Config, machine: Machine, node: str = "") -> "Credentials":
+    """What a process on this machine shows to the others."""
+    from bondchain.runtime import certificates
+
+    path, holder = config.keys_dir / AUTHORITY, _holder(config, machine, node)
+    if os.access(path, os.R_OK):
+        return certificates.issue(_credentials_in(path), holder)
+    path = config.keys_dir / f"machine-{machine.name}.pem"
+    if machine.guest and not os.access(path, os.R_OK):
+        path = config.keys_dir / f"machine-{machine.name.rpartition('.')[2]}.pem"  # See Holder.is_machine.
+    name = path.stem.removeprefix("machine-")
+    command = f"bondchain keys --machine {name}{' --guest' * machine.guest}"
+    fix = f"where the cluster's keys were made, run `{command}`"
+    if not os.access(path, os.R_OK):
+        raise BadInput(f"{path} is missing or cannot be read.", f"{fix}, and copy that file here.")
+    found = certificates.holder_of((credentials := _credentials_in(path)).certificate)
+    if not found.is_machine(machine.name) or (holder.role == "coordinator" and found.role != "coordinator"):
+        raise BadInput(
+            f"{path} is for the {found.role} {found.machine}, and this is the {holder.role} {machine.name}.",
+            f"delete it everywhere; {fix}, and copy the new file here.",
+        )
+    return credentials
+
+
+def _holder(config: Config, machine: Machine, node: str = "") -> "Holder":
+    from bondchain.runtime.certificates import Holder
+
+    if any(each.machine == machine.name for each in config.coordinators):
+        return Holder(machine.name, "coordinator", node)
+    return Holder(machine.name, "guest" if machine.guest else "node", node)
+
+
+def _credentials_in(path: Path) -> "Credentials":
+    from bondchain.runtime.certificates import Credentials
+
+    pem = _private(path).read_bytes()
     try:
-        return CurveKeys(zmq.curve_public(secret), secret)
-    except (ValueError, zmq.ZMQError):
-        raise BadInput(f"{path} is not a CURVE key.", "copy it again from another machine.") from None
+        credentials = Credentials.from_pem(pem)
+    except (ValueError, TypeError):
+        raise BadInput(f"{path} is damaged.", "copy it again from where it was made.") from None
+    if (days_left := credentials.time_left.days) < 0:
+        raise BadInput(f"{path} expired {-days_left} days ago.", _NEW_KEYS)
+    if days_left < WARN_OF_EXPIRY_DAYS:
+        log.warning("%s expires in %d days; %s", path, days_left, _NEW_KEYS)
+    return credentials
 
 
 def load_operator_token(config: Config) -> str:
@@ -105,6 +156,15 @@ def _private(path: Path) -> Path:
     return path
 
 
+def _ensure(path: Path, make: Callable[[], bytes]) -> list[Path]:
+    """Write the file unless it exists. The list holds it if we did."""
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        return [path] if not path.exists() and _write_once(path, make()) else []
+    except OSError as error:
+        raise BadInput(f"{path.parent}: cannot write the cluster's keys: {error.strerror}.") from None
+
+
 def _write_once(path: Path, content: bytes) -> bool:
     """The file appears whole or not at all, and never replaces one that another process wrote first."""
     with tempfile.NamedTemporaryFile(dir=path.parent) as draft:  # Created with mode 600.
@@ -121,66 +181,3 @@ def _write_once(path: Path, content: bytes) -> bool:
     finally:
         os.close(folder)
     return True
-
-
-# Nodes import this module at each start and never make a certificate, so `cryptography` is imported late.
-
-
-def _new_tls_key() -> bytes:
-    from cryptography.hazmat.primitives.asymmetric import ec
-    from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
-
-    key = ec.generate_private_key(ec.SECP256R1())
-    return key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-
-
-def _new_certificate(config: Config, name: str) -> bytes:
-    from cryptography import x509
-    from cryptography.hazmat.primitives import hashes, serialization
-    from cryptography.hazmat.primitives.asymmetric import ec
-    from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
-
-    def key_of(owner: str) -> ec.EllipticCurvePrivateKey:
-        pem = _private(config.keys_dir / f"{owner}.key").read_bytes()
-        key = serialization.load_pem_private_key(pem, password=None)
-        assert isinstance(key, ec.EllipticCurvePrivateKey)
-        return key
-
-    def subject(owner: str) -> x509.Name:
-        return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"bondchain {owner}")])
-
-    def address(host: str) -> x509.GeneralName:
-        try:
-            return x509.IPAddress(ipaddress.ip_address(host))
-        except ValueError:
-            return x509.DNSName(host)
-
-    is_ca, signer, public = name == "ca", key_of("ca"), key_of(name).public_key()
-    usage = x509.KeyUsage(
-        digital_signature=True,
-        key_cert_sign=is_ca,
-        crl_sign=is_ca,
-        content_commitment=False,
-        key_encipherment=False,
-        data_encipherment=False,
-        key_agreement=False,
-        encipher_only=False,
-        decipher_only=False,
-    )
-    builder = (
-        x509.CertificateBuilder(subject("ca"), subject(name), public, x509.random_serial_number())
-        .not_valid_before(datetime(2000, 1, 1, tzinfo=UTC))  # A machine with a wrong clock may still join.
-        .not_valid_after(datetime.now(UTC) + _VALID_FOR)
-        .add_extension(x509.BasicConstraints(ca=is_ca, path_length=None), critical=True)
-        .add_extension(usage, critical=True)
-        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
-        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), False)
-    )
-    if not is_ca:
-        hosts = {"localhost", "127.0.0.1", "::1"} | {each.host for each in config.coordinators}
-        roles = [ExtendedKeyUsageOID.SERVER_AUTH]
-        if name == "store":  # The API's key must not open the store.
-            roles.append(ExtendedKeyUsageOID.CLIENT_AUTH)
-        builder = builder.add_extension(x509.SubjectAlternativeName(map(address, sorted(hosts))), False)
-        builder = builder.add_extension(x509.ExtendedKeyUsage(roles), critical=False)
-    return builder.sign(signer, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)

@@ -145,7 +145,7 @@ def start(
         config = configure(folder, nodes, threads, machines, grace_s, racks=racks)
         config.save(config_path(folder))
         private.close_to_others(config_path(folder))
-        keys.generate(config)
+        keys.generate_token(config)  # The supervisor makes the rest, as it loads that library anyway.
         command = [
             sys.executable,
             "-P",  # A module in the working folder must not stand in for one of ours.

@@ -10,8 +10,9 @@ import secrets
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
-from queue import SimpleQueue
+from queue import Empty, SimpleQueue
 from typing import NoReturn
 
 from bondchain.errors import BadInput, OutOfMemory
@@ -20,18 +21,17 @@ from bondchain.mps.memory import Budget, limit_heaps
 from bondchain.mps.native import kernel
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Spot
-from bondchain.protocol.messages import Envelope, Identity, Message
+from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node import Node
-from bondchain.runtime import packets, transfer
+from bondchain.runtime import peers, transfer
 from bondchain.runtime.config import Config, Machine, host_port
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.keys import load_curve
+from bondchain.runtime.keys import load_credentials
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.slow_link import slowed_if_wanted
-from bondchain.runtime.stream import Listener, Service
+from bondchain.runtime.stream import Listener, Service, Trust
 from bondchain.runtime.supervisor import Notice, crash_on_error, inheritance
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.runtime.wire import Inbox, Network, Outbox
 
 TICK_S = 0.04
 IDLE_TICK_S = 0.2
@@ -54,29 +54,28 @@ class NodeProcess:
         arithmetic: str,
     ) -> None:
         limit_heaps(2 * threads - 1)  # With one heap, cores that run small gates would queue for its lock.
-        keys, system = load_curve(config), FileSystem(machine.data_dir)
-        network = Network(keys)
-        bind_address, (port, data_port) = config.bind_address(machine.host), machine.node_ports(index)
-        self._inbox, self._outbox = Inbox(network, bind_address, machine.host, port), Outbox(network)
-        self._listener = Listener(keys.secret, bind_address, machine.host, data_port)
+        self._trust = trust = Trust(load_credentials(config, machine, name))
+        system, port = FileSystem(machine.data_dir), machine.node_port(index)
+        self._listener = Listener(trust, config.bind_address(machine.host), machine.host, port)
         self._services: dict[bytes, Service] = {
-            packets.SERVICE: partial(packets.receive_packets, slowed_if_wanted(crash_on_error(self._feed))),
+            peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
             transfer.SERVICE: transfer.file_service(system),
         }
-        self._peers = packets.Peers(keys.secret)
-        self._disk = Disk(system, partial(transfer.fetch_file, keys.secret))
+        self._orders: SimpleQueue[Orders] = SimpleQueue()
+        self._peers = peers.Peers(trust, self._is_due)
+        self._disk = Disk(system, partial(transfer.fetch_file, trust))
         identity = Identity(
             name=name,
             incarnation=secrets.randbits(62),
             machine=machine.name,
-            address=self._inbox.address,
+            address=self._listener.address,
             files_address=self._listener.address,
             threads=threads,
             memory_bytes=memory_bytes,
             arithmetic=arithmetic,
             pid=os.getpid(),
             data_dir=str(machine.data_dir),
-            guest=machine.guest,
+            guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
         )
         self._budget, self._measured_s = Budget(memory_bytes), 0.0
@@ -92,7 +91,7 @@ class NodeProcess:
         self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
 
     def run(self, notice: Notice | None = None) -> NoReturn:
-        log.info("listening on %s with arithmetic %s", self._inbox.address, self._node.identity.arithmetic)
+        log.info("listening on %s with arithmetic %s", self._listener.address, self._node.identity.arithmetic)
         with single_threaded():
             for worker in self._workers:
                 worker.start()
@@ -110,8 +109,24 @@ class NodeProcess:
                         with self._lock:
                             notice.answer(self._node.identity.name, self._node.leave())
                     ticked_s = time.monotonic()  # From its end, or slow ticks would leave no time for orders.
-                elif message := self._inbox.receive(wait_s):
-                    self._feed(message)
+                else:
+                    with suppress(Empty):
+                        self._feed(self._orders.get(timeout=wait_s))
+                        self._trust.revoked = self._node.revoked
+
+    def _receive(self, message: Message) -> None:
+        """Orders go to the main thread, which must tick more often once they have brought work."""
+        if isinstance(message, Orders):
+            self._orders.put(message)
+        else:
+            self._feed(message)
+
+    def _is_due(self, message: Message) -> bool:
+        """A packet of an attempt that is over would only hold up those behind it. Any thread may ask."""
+        if not isinstance(message, Envelope):
+            return True
+        part = self._node.parts.get(message.run)
+        return part is not None and part.joined == message.sender_joined
 
     def _tick(self, now_s: float) -> Tick:
         tick = Tick(now_s, task_cpu_s=self._task_cpu_s())
@@ -128,12 +143,10 @@ class NodeProcess:
             since = tracer.now()
         with self._lock:
             for effect in self._node.handle(event):
-                if isinstance(effect, Send) and isinstance(effect.message, Envelope):
+                if isinstance(effect, Send):
                     if tracer:
                         tracer.passed(effect.message)
                     to_flush.append(self._peers.post(effect.address, effect.message))
-                elif isinstance(effect, Send):
-                    self._outbox.send(effect.address, effect.message)
                 elif isinstance(effect, Task):
                     if as_worker and own is None:
                         own = effect

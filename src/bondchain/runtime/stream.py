@@ -1,120 +1,187 @@
-"""Encrypted TCP connections between holders of the cluster's key, for all that is large: sites and files.
+"""Connections between a cluster's machines: mutual TLS 1.3, by OpenSSL. Everything they say goes this way.
 
-ZeroMQ's CURVE copies each byte several times, on one thread, with a cipher that has no help from the
-processor. Here the thread that has the bytes seals them with AES-GCM straight from their array, and the
-thread that wants them opens them straight into theirs. journal/exchange.md has the measurements.
+Each side shows its machine's certificate (certificates.py). Until a caller has done so it is a *stranger*:
+it gets no thread, and holds one of a limited number of sockets for a limited time. Then it names the
+*service* that it wants. A *frame* is a length of eight bytes and so many bytes.
 
-    caller -> listener    the *greeting*: MAGIC, a fresh X25519 public key, and a proof over that key
-    listener -> caller    a fresh X25519 public key, and a proof over both keys
-    caller -> listener    a proof over both keys; then frames, of which the first names the *service* it wants
-
-A *proof* is an HMAC under the cluster's key. The first could have been overheard, and earns only an answer.
-The other two cover a key that their reader has just made, so they cannot be replayed. Until a caller has
-given both of its own, it gets no thread, and holds one of a limited number of sockets for a limited time.
-
-Each direction has its own AES key, which HKDF derives from the X25519 secret, both public keys and the
-cluster's key. A *frame* is a length of four bytes and so many sealed bytes. Its nonce is its number in the
-stream. So a frame that is forged, altered, replayed or out of order fails to open, which ends the connection.
+TLS cuts everything into records of 16 KiB, and OpenSSL reads one at a time. A Python loop would queue for the
+interpreter's lock after each, which is 2,000 times for a site at bond 1,024. So that loop is in _records.c.
+journal/tls.md has the measurements.
 """
 
-import hmac
-import itertools
+import ctypes
+import importlib.util
 import resource
 import selectors
 import socket
+import struct
 import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import cached_property
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-from cryptography.hazmat.primitives.hashes import SHA256
-from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+import numpy as np
+from cryptography.hazmat.bindings.openssl.binding import Binding
+from OpenSSL import SSL, crypto
 
 from bondchain.errors import BadInput
+from bondchain.runtime.certificates import Credentials, Holder, holder_of
 from bondchain.runtime.config import host_port
 from bondchain.runtime.supervisor import crash_on_error
 
-MAGIC = b"bondch\x00\x01"
-FRAME_BYTES = 2**18  # Small enough to stay in cache, and for sealing, sending and opening to overlap.
 CONNECT_S = 2.0
-GREETING_S = 10.0  # For a caller to show that it holds the key, however it spreads its bytes.
-MOST_STRANGERS = 1024  # Callers that have not shown it yet. Beyond, the one that came first is sent away.
+GREETING_S = 10.0  # For a stranger to show a certificate, however it spreads its bytes.
+MOST_STRANGERS = 1024  # Beyond, the one that came first is sent away.
 UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
-_KEY_BYTES, _PROOF_BYTES, _LENGTH_BYTES, _TAG_BYTES, _NONCE_BYTES = 32, 32, 4, 16, 12
-_GREETING_BYTES = len(MAGIC) + _KEY_BYTES + _PROOF_BYTES
+RECORD_BYTES = 2**14
+_LENGTH_BYTES = 8
+_TCP_ESTABLISHED = b"\x01"  # The first byte of Linux's TCP_INFO is the connection's state.
+
+
+def _address_of(pointer: object) -> int:
+    return int(Binding.ffi.cast("size_t", pointer))
+
+
+_SSL_READ, _SSL_WRITE = _address_of(Binding.lib.SSL_read), _address_of(Binding.lib.SSL_write)
+_MOVE = "move", ctypes.CDLL(getattr(importlib.util.find_spec("bondchain.runtime._records"), "origin", ""))
+_MOVE_TYPES = ctypes.c_long, *[ctypes.c_void_p] * 3, ctypes.c_long, ctypes.c_long
+_move = ctypes.CFUNCTYPE(*_MOVE_TYPES)(_MOVE)
+# For a small write that cannot wait. Getting the interpreter's lock back may take far longer than it does.
+_move_without_yielding = ctypes.PYFUNCTYPE(*_MOVE_TYPES)(_MOVE)
+
+
+class Trust:
+    """Who this process is, and whom it talks to: all whom its authority has signed, unless revoked."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self.own = holder_of(credentials.certificate)
+        self.revoked: frozenset[str] = frozenset()  # Names of machines. Open connections to them end too.
+        self.context = context = SSL.Context(SSL.TLS_METHOD)
+        context.set_min_proto_version(SSL.TLS1_3_VERSION)
+        context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")
+        context.use_certificate(credentials.certificate)
+        context.use_privatekey(credentials.key)
+        authorities = context.get_cert_store()
+        assert authorities is not None
+        authorities.add_cert(crypto.X509.from_cryptography(credentials.authority))
+        context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+        context.set_options(SSL.OP_NO_TICKET)  # No session is resumed, so each caller shows its certificate.
+        context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+
+
+class HandshakeError(ConnectionError):
+    """The other side speaks, but we do not trust it, or it does not speak TLS."""
 
 
 class Stream:
     """One end of a connection, for one thread at a time. Whatever goes wrong with it is an OSError."""
 
-    def __init__(self, connection: socket.socket, sending_key: bytes, receiving_key: bytes) -> None:
-        self.socket = connection
-        self._sealer, self._opener = AESGCM(sending_key), AESGCM(receiving_key)
-        self._sealed, self._opened = itertools.count(), itertools.count()
-        self._buffer = memoryview(bytearray(_LENGTH_BYTES + FRAME_BYTES + _TAG_BYTES))
+    def __init__(self, trust: Trust, connection: socket.socket, is_caller: bool) -> None:
+        self.socket, self._trust, self._tls = connection, trust, SSL.Connection(trust.context, connection)
+        self._pointer = _address_of(self._tls._ssl)  # The one private name that we use of pyOpenSSL.
+        self._may_wait = True
+        self._tls.set_connect_state() if is_caller else self._tls.set_accept_state()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in ("TCP_NODELAY", 1), ("TCP_KEEPIDLE", 60):
+            _set_tcp_option(connection, option, value)
 
-    def seal(self, data: bytes | memoryview) -> memoryview:
-        """The next frame, to be written to the socket before this stream is used for anything else."""
-        frame = self._buffer[: _LENGTH_BYTES + len(data) + _TAG_BYTES]
-        frame[:_LENGTH_BYTES] = len(data).to_bytes(_LENGTH_BYTES)
-        self._sealer.encrypt_into(
-            next(self._sealed).to_bytes(_NONCE_BYTES), data, None, frame[_LENGTH_BYTES:]
-        )
-        return frame
+    def shake_hands(self) -> bool:
+        """Take the handshake as far as the bytes that have come allow, and say whether it is complete."""
+        try:
+            self._tls.do_handshake()
+        except SSL.WantReadError:
+            return False
+        except SSL.SysCallError as error:
+            raise ConnectionError(f"the other side has hung up: {error}") from None
+        except SSL.Error as error:
+            raise HandshakeError(str(error)) from None
+        return True
 
-    def send(self, data: bytes | memoryview) -> None:
-        self.socket.sendall(self.seal(data))
+    @cached_property
+    def peer(self) -> Holder:
+        certificate = self._tls.get_peer_certificate(as_cryptography=True)
+        assert certificate is not None
+        return holder_of(certificate)
 
-    def receive(self) -> bytearray:
-        data = bytearray(self._next_length())
-        self._open_into(memoryview(data))
+    def set_patience(self, seconds: float | None) -> None:
+        """How long to wait for the next bytes, or for room. With 0 not at all, and with None for ever."""
+        self._may_wait = seconds != 0
+        self.socket.setblocking(self._may_wait)
+        limit = struct.pack("ll", *divmod(round(1e6 * (seconds or 0)), 10**6))
+        for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+            self.socket.setsockopt(socket.SOL_SOCKET, option, limit)
+
+    def write(self, data: memoryview) -> memoryview:
+        """Send bytes while patience lasts, and return the rest, which must be the next to be sent."""
+        if len(data) <= RECORD_BYTES:
+            move = _move if self._may_wait else _move_without_yielding
+            return data[self._run(move, _SSL_WRITE, data, len(data)) :]
+        _set_tcp_option(self.socket, "TCP_CORK", 1)  # Many records then share a packet.
+        count = self._run(_move, _SSL_WRITE, data, len(data))
+        _set_tcp_option(self.socket, "TCP_CORK", 0)
+        return data[count:]
+
+    def send(self, data: bytes) -> None:
+        if self.write(frame(data)):
+            raise TimeoutError("the other side does not read")
+
+    def receive(self, most_bytes: int = RECORD_BYTES) -> memoryview:
+        """The next frame. It begins a record and ends one, so a short frame takes a single read."""
+        record = _empty(RECORD_BYTES)
+        begun = record[_LENGTH_BYTES : self.receive_into(record, least=_LENGTH_BYTES)]
+        if not len(begun) <= (length := int.from_bytes(record[:_LENGTH_BYTES])) <= most_bytes:
+            raise ConnectionError("a frame has the wrong length")
+        if length == len(begun):
+            return begun
+        data = _empty(length)
+        data[: len(begun)] = begun
+        self.receive_into(data[len(begun) :])
         return data
 
-    def receive_into(self, data: memoryview) -> None:
-        if self._next_length() != len(data):
-            raise ConnectionError("a frame has the wrong length")
-        self._open_into(data)
+    def receive_into(self, data: memoryview, least: int | None = None) -> int:
+        least = least or len(data)
+        if (count := self._run(_move, _SSL_READ, data, least)) < least:
+            raise TimeoutError("the other side is silent")
+        self._check_peer()  # It may have been revoked while we waited.
+        return count
 
-    def _next_length(self) -> int:
-        length = int.from_bytes(_fill(self.socket, self._buffer[:_LENGTH_BYTES]))
-        if length > FRAME_BYTES:
-            raise ConnectionError("a frame is too long")
-        return length
+    def has_hung_up(self) -> bool:
+        if not hasattr(socket, "TCP_INFO"):
+            return False
+        return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
-    def _open_into(self, data: memoryview) -> None:
-        sealed = _fill(self.socket, self._buffer[: len(data) + _TAG_BYTES])
-        try:
-            self._opener.decrypt_into(next(self._opened).to_bytes(_NONCE_BYTES), sealed, None, data)
-        except InvalidTag:
-            raise ConnectionError("a frame is forged or damaged") from None
+    def _run(self, move: Callable[..., int], step: int, data: memoryview, least: int) -> int:
+        self._check_peer()
+        if (
+            count := move(step, self._pointer, _address_of(Binding.ffi.from_buffer(data)), least, len(data))
+        ) < 0:
+            raise ConnectionError("the connection is closed, or its bytes were altered")
+        return count
+
+    def _check_peer(self) -> None:
+        if self.peer.machine in self._trust.revoked:
+            raise ConnectionError(f"{self.peer.machine} is revoked")
 
 
 Service = Callable[[Stream], None]
 
 
-def call(secret: bytes, address: str, service: bytes, patience_s: float | None = None) -> Stream:
-    """Connect to a listener. With `patience_s`, the stream waits no longer than that for any bytes."""
+def frame(data: bytes) -> memoryview:
+    return memoryview(len(data).to_bytes(_LENGTH_BYTES) + data)
+
+
+def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
     host, _, port = address.rpartition(":")
     connection = socket.create_connection((host.strip("[]"), int(port)), CONNECT_S)
     try:
-        _tune(connection)
-        if hasattr(socket, "TCP_USER_TIMEOUT"):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
-        connection.settimeout(patience_s or UNACKNOWLEDGED_MS / 1000)
-        own = X25519PrivateKey.generate()
-        public = own.public_key().public_bytes_raw()
-        connection.sendall(_greeting(secret, public))
-        answer = bytes(_fill(connection, memoryview(bytearray(_KEY_BYTES + _PROOF_BYTES))))
-        listeners_public = answer[:_KEY_BYTES]
-        if not hmac.compare_digest(answer, _answer(secret, public, listeners_public)):
-            raise ConnectionError(f"{address} does not hold the cluster's key")
-        stream = Stream(connection, *_derive_keys(secret, own, listeners_public))
-        connection.sendall(_confirmation(secret, public, listeners_public) + stream.seal(service))
-        connection.settimeout(patience_s)
+        _set_tcp_option(connection, "TCP_USER_TIMEOUT", UNACKNOWLEDGED_MS)
+        stream = Stream(trust, connection, is_caller=True)
+        stream.set_patience(patience_s)
+        if not stream.shake_hands():
+            raise TimeoutError(f"{address} does not answer")
+        stream.send(service)
     except BaseException:
         connection.close()
         raise
@@ -123,25 +190,14 @@ def call(secret: bytes, address: str, service: bytes, patience_s: float | None =
 
 @dataclass
 class _Stranger:
-    """A caller that has not yet shown that it holds the key."""
-
     deadline_s: float
-    heard: bytearray = field(default_factory=bytearray)
-    own_key: X25519PrivateKey | None = None  # Ours for this connection, once its greeting has been answered.
-
-    @property
-    def public(self) -> bytes:
-        return bytes(self.heard[len(MAGIC) :][:_KEY_BYTES])
-
-    @property
-    def owed_bytes(self) -> int:
-        return _GREETING_BYTES + (_PROOF_BYTES if self.own_key else 0) - len(self.heard)
+    stream: Stream | None = None  # Made when its first bytes come, so that silent ones cost no memory.
 
 
 class Listener:
-    """Gives each caller that holds the cluster's key a thread, which runs the service that it names."""
+    """Gives each caller that shows a certificate a thread, which runs the service that it names."""
 
-    def __init__(self, secret: bytes, bind_address: str, host: str, port: int) -> None:
+    def __init__(self, trust: Trust, bind_address: str, host: str, port: int) -> None:
         family = socket.AF_INET6 if ":" in bind_address else socket.AF_INET
         try:
             self._socket = socket.create_server(
@@ -151,7 +207,7 @@ class Listener:
             raise BadInput(f"cannot listen on {host_port(bind_address, port)}: {error.strerror}.") from None
         self._socket.setblocking(False)
         self.address = host_port(host, self._socket.getsockname()[1])
-        self._secret, self._selector = secret, selectors.DefaultSelector()
+        self._trust, self._selector = trust, selectors.DefaultSelector()
         self._strangers: dict[socket.socket, _Stranger] = {}  # Oldest first.
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for the disk and peers.
         self._most_strangers = min(MOST_STRANGERS, most_files // 8)
@@ -192,27 +248,11 @@ class Listener:
         self._selector.register(connection, selectors.EVENT_READ)
 
     def _hear(self, connection: socket.socket) -> None:
-        """Take the handshake as far as the bytes that have come allow. It never waits."""
         stranger = self._strangers[connection]
-        more = connection.recv(stranger.owed_bytes)
-        stranger.heard += more
-        if not more or not MAGIC.startswith(stranger.heard[: len(MAGIC)]):
-            raise ConnectionError("it has hung up, or speaks another protocol")
-        if stranger.owed_bytes:
-            return
-        own = stranger.own_key
-        expected = _greeting(self._secret, stranger.public)
-        if own:
-            expected += _confirmation(self._secret, stranger.public, own.public_key().public_bytes_raw())
-        if not hmac.compare_digest(stranger.heard, expected):
-            raise ConnectionError("it does not hold the cluster's key")
-        if own:
+        stream = stranger.stream = stranger.stream or Stream(self._trust, connection, is_caller=False)
+        if stream.shake_hands():
             self._forget(connection)
-            arguments = connection, own, stranger.public
-            threading.Thread(None, crash_on_error(self._serve), "stream", arguments, daemon=True).start()
-        else:
-            own = stranger.own_key = X25519PrivateKey.generate()
-            connection.sendall(_answer(self._secret, stranger.public, own.public_key().public_bytes_raw()))
+            threading.Thread(None, crash_on_error(self._serve), "stream", [stream], daemon=True).start()
 
     def _forget(self, connection: socket.socket) -> None:
         if self._strangers.pop(connection, None):
@@ -222,60 +262,20 @@ class Listener:
         self._forget(connection)
         connection.close()
 
-    def _serve(self, connection: socket.socket, own: X25519PrivateKey, callers_public: bytes) -> None:
-        with connection, suppress(OSError, MemoryError):
-            _tune(connection)
-            connection.settimeout(GREETING_S)
-            stream = Stream(connection, *_derive_keys(self._secret, own, callers_public))
+    def _serve(self, stream: Stream) -> None:
+        with stream.socket, suppress(OSError, MemoryError):
+            stream.set_patience(GREETING_S)
             if service := self._services.get(bytes(stream.receive())):
-                connection.settimeout(None)
+                stream.set_patience(None)
                 service(stream)
 
 
-def _proof(secret: bytes, purpose: bytes, keys: bytes) -> bytes:
-    """No proof can stand in for one with another purpose, so it is useless to send one back."""
-    return hmac.digest(secret, MAGIC + purpose + keys, "sha256")
+def _set_tcp_option(connection: socket.socket, name: str, value: int) -> None:
+    """Some exist only on Linux."""
+    if hasattr(socket, name):
+        connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
-def _greeting(secret: bytes, callers: bytes) -> bytes:
-    return MAGIC + callers + _proof(secret, b"greeting", callers)
-
-
-def _answer(secret: bytes, callers: bytes, listeners: bytes) -> bytes:
-    return listeners + _proof(secret, b"answer", callers + listeners)
-
-
-def _confirmation(secret: bytes, callers: bytes, listeners: bytes) -> bytes:
-    return _proof(secret, b"confirmation", callers + listeners)
-
-
-def _derive_keys(secret: bytes, own: X25519PrivateKey, others_public: bytes) -> tuple[bytes, bytes]:
-    """The keys for sending and for receiving. Each is bound to the public keys of its sender and receiver."""
-    public = own.public_key().public_bytes_raw()
-    try:
-        shared = own.exchange(X25519PublicKey.from_public_bytes(others_public))
-    except ValueError:
-        raise ConnectionError("the other side's key is unusable") from None
-    if public == others_public:
-        raise ConnectionError("our own key has come back")
-
-    def key(senders: bytes, receivers: bytes) -> bytes:
-        return HKDF(SHA256(), _KEY_BYTES, salt=secret, info=MAGIC + senders + receivers).derive(shared)
-
-    return key(public, others_public), key(others_public, public)
-
-
-def _tune(connection: socket.socket) -> None:
-    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    if hasattr(socket, "TCP_KEEPIDLE"):
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
-
-
-def _fill(connection: socket.socket, buffer: memoryview) -> memoryview:
-    rest = buffer
-    while rest:
-        if not (count := connection.recv_into(rest, 0, socket.MSG_WAITALL)):
-            raise ConnectionError("the other side has closed the connection")
-        rest = rest[count:]
-    return buffer
+def _empty(size: int) -> memoryview:
+    """Unlike a bytearray it is not cleared, so it takes memory only as bytes arrive."""
+    return np.empty(size, np.uint8).data

@@ -22,7 +22,6 @@ from bondchain.protocol.messages import Envelope, Identity, travellers_in
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
 _KINDS_OF_THREAD = {
-    "ZMQbg": "wire",
     "stream": "wire",
     "MainThread": "wire",
     "disk": "disk",
@@ -130,7 +129,7 @@ def read_events(path: Path) -> list[Event]:
 
 
 def _cpu_by_kind_of_thread() -> dict[str, float]:
-    """Only Linux tells of threads that Python did not start, such as ZeroMQ's and the kernel's helpers."""
+    """Only Linux tells of threads that Python did not start, such as the kernel's helpers."""
     names = {str(thread.native_id): thread.name for thread in threading.enumerate()}
     cpu_s: dict[str, float] = defaultdict(float)
     with suppress(OSError):

@@ -7,8 +7,8 @@ from contextlib import suppress
 from functools import partial
 
 from bondchain.protocol.files import size_of
-from bondchain.runtime.disk import NAME, Disk, FileSystem
-from bondchain.runtime.stream import FRAME_BYTES, Service, Stream, call
+from bondchain.runtime.disk import CHUNK_BYTES, NAME, Disk, FileSystem
+from bondchain.runtime.stream import Service, Stream, Trust, call
 
 SERVICE = b"file"
 PATIENCE_S = 5.0
@@ -25,12 +25,12 @@ def file_service(system: FileSystem) -> Service:
             if NAME.fullmatch(name):
                 checker.check(name)
                 with system.open(name) as file:
-                    yield from iter(partial(file.read, FRAME_BYTES), b"")
+                    yield from iter(partial(file.read, CHUNK_BYTES), b"")
         yield b""
 
     def serve(stream: Stream) -> None:
-        stream.socket.settimeout(SERVING_PATIENCE_S)
-        for frame in frames_of(stream.receive().decode(errors="replace")):
+        stream.set_patience(SERVING_PATIENCE_S)
+        for frame in frames_of(bytes(stream.receive(CHUNK_BYTES)).decode(errors="replace")):
             stream.send(frame)
 
     return serve
@@ -55,12 +55,12 @@ class _Checker:
                 self._trusted_until_s[name] = began_s + TRUST_PER_CHECK_S * (time.monotonic() - began_s)
 
 
-def fetch_file(secret: bytes, address: str, name: str) -> Iterator[bytes]:
-    stream, lacking_bytes = call(secret, address, SERVICE, PATIENCE_S), size_of(name)
+def fetch_file(trust: Trust, address: str, name: str) -> Iterator[bytes]:
+    stream, lacking_bytes = call(trust, address, SERVICE, PATIENCE_S), size_of(name)
     with stream.socket:
         stream.send(name.encode())
         while lacking_bytes > 0:
-            if not (data := stream.receive()):
+            if not (data := stream.receive(CHUNK_BYTES)):
                 raise FileNotFoundError(f"{address} does not have it")
             lacking_bytes -= len(data)
             yield bytes(data)

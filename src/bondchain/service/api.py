@@ -196,7 +196,7 @@ def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess, peers: Peers
 
     @api.endpoint("PUT", "/machines/{machine}", NotFound, Refused, operator_only=True)
     def declare(caller: Caller, machine: Name, body: schemas.Declaration) -> None:
-        """Move work and files off a machine, put it back into service, or say that it is lost for good."""
+        """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
         desk.declare(machine, body.state)
         _note(caller, "declared a machine", machine=machine, state=body.state)
 

@@ -150,7 +150,11 @@ class Desk:
                 *term.ledger.cluster.machines,
                 *+term.ledger.copy_counts,
             }
-        if machine not in known:
+        if state == "revoked" and all(each.machine == machine for each in config.coordinators):
+            raise Refused(
+                f"no coordinator would be left without {machine}; give the cluster new keys instead"
+            )
+        if machine not in known and state != "revoked":  # One that has long been off may still have its key.
             raise NotFound(f"there is no machine {machine}; `bondchain machine list` names them")
         self._process.ask(Declare(machine, state))
 

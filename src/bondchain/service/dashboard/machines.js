@@ -11,7 +11,7 @@ const answering = (machines) =>
 const gibibytes = (nodes) => `${number(sum(nodes, (node) => node.memory_bytes) / 2 ** 30)} GiB`;
 
 export function capacity(machines) {
-  const expected = machines.filter((machine) => machine.state !== "gone");
+  const expected = machines.filter((machine) => !["gone", "revoked"].includes(machine.state));
   return {
     threads: sum(answering(machines), (node) => node.threads),
     reachable: expected.filter((machine) => machine.reachable).length,
@@ -125,6 +125,6 @@ export class MachinesPage {
 }
 
 function stateOf({ state, reachable, disk_error: diskError }) {
-  if (state === "gone") return state;
+  if (state === "gone" || state === "revoked") return state;
   return !reachable ? "unreachable" : diskError ? "disk failing" : state;
 }

@@ -1,0 +1,155 @@
+"""Making and reading certificates. keys.py says which files hold them.
+
+A cluster has two authorities. One vouches for the API and the store, and the other for machines. etcd admits
+any client that its authority has signed, so a machine's certificate must not come from that one.
+"""
+
+import ipaddress
+from collections.abc import Iterable
+from datetime import UTC, datetime, timedelta
+from typing import Literal, NamedTuple, cast
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+# Every certificate is valid from long ago until far ahead. So a clock that is years off shuts nobody out,
+# and no expiry stops a run at a moment that nobody chose. What ends trust in a machine is revoking it.
+VALID_FROM = datetime(2000, 1, 1, tzinfo=UTC)
+VALID_FOR = timedelta(days=20 * 365)
+
+Key = ec.EllipticCurvePrivateKey
+Role = Literal["coordinator", "node", "guest"]
+_HOLDER_FIELDS = NameOID.USER_ID, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.TITLE
+
+
+class Holder(NamedTuple):
+    """What a machine's certificate says."""
+
+    machine: str
+    role: Role
+    node: str = ""  # A node that is not named after its machine, as those of one host are not.
+
+    def is_machine(self, name: str) -> bool:
+        """Slurm's guests are not known beforehand. They share a certificate, and end their names with its."""
+        return name == self.machine or (self.role == "guest" and name.endswith(f".{self.machine}"))
+
+    def runs(self, node: str) -> bool:
+        """The nodes of machine m are named m-0, m-1 and so on. A coordinator is trusted with any name."""
+        return node == self.node or self.role == "coordinator" or self.is_machine(node.rpartition("-")[0])
+
+
+class Credentials(NamedTuple):
+    """A private key, its certificate, and that of the authority. An authority signs its own."""
+
+    key: Key
+    certificate: x509.Certificate
+    authority: x509.Certificate
+
+    @classmethod
+    def from_pem(cls, pem: bytes) -> "Credentials":
+        """Raises ValueError if that is not what it holds."""
+        certificate, authority = x509.load_pem_x509_certificates(pem)
+        return cls(key_from_pem(pem), certificate, authority)
+
+    def to_pem(self) -> bytes:
+        return key_to_pem(self.key) + to_pem(self.certificate) + to_pem(self.authority)
+
+    @property
+    def time_left(self) -> timedelta:
+        return min(self.certificate.not_valid_after_utc, self.authority.not_valid_after_utc) - datetime.now(
+            UTC
+        )
+
+
+def holder_of(certificate: x509.Certificate) -> Holder:
+    fields = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
+    machine, role, node = (fields.get(oid, "") for oid in _HOLDER_FIELDS)
+    return Holder(machine, cast(Role, role), node)
+
+
+def new_machine_authority() -> Credentials:
+    key, name = new_key(), _named("machines")
+    certificate = _sign(name, key, name, key)
+    return Credentials(key, certificate, certificate)
+
+
+def issue(authority: Credentials, holder: Holder) -> Credentials:
+    key, fields = new_key(), zip(_HOLDER_FIELDS, holder, strict=True)
+    subject = x509.Name([x509.NameAttribute(oid, value) for oid, value in fields if value])
+    certificate = _sign(subject, key, authority.certificate.subject, authority.key)
+    return Credentials(key, certificate, authority.certificate)
+
+
+def for_servers(name: str, key: Key, signer: Key, hosts: Iterable[str]) -> x509.Certificate:
+    """The certificate of the "api" or the "store" on these hosts, or of their authority, the "ca"."""
+
+    def address(host: str) -> x509.GeneralName:
+        try:
+            return x509.IPAddress(ipaddress.ip_address(host))
+        except ValueError:
+            return x509.DNSName(host)
+
+    uses = [ExtendedKeyUsageOID.SERVER_AUTH]
+    if name == "store":  # The API's key must not open the store.
+        uses.append(ExtendedKeyUsageOID.CLIENT_AUTH)
+    extensions = x509.SubjectAlternativeName(map(address, sorted(hosts))), x509.ExtendedKeyUsage(uses)
+    return _sign(_named(name), key, _named("ca"), signer, extensions if name != "ca" else ())
+
+
+def new_key() -> Key:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def key_to_pem(key: Key) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def key_from_pem(pem: bytes) -> Key:
+    if not isinstance(key := serialization.load_pem_private_key(pem, password=None), Key):
+        raise ValueError("the key is of another kind")
+    return key
+
+
+def to_pem(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)
+
+
+def _named(name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"bondchain {name}")])
+
+
+def _sign(
+    subject: x509.Name,
+    key: Key,
+    issuer: x509.Name,
+    signer: Key,
+    extensions: Iterable[x509.ExtensionType] = (),
+) -> x509.Certificate:
+    is_authority, public = subject == issuer, key.public_key()
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        x509.CertificateBuilder(issuer, subject, public, x509.random_serial_number())
+        .not_valid_before(VALID_FROM)
+        .not_valid_after(datetime.now(UTC) + VALID_FOR)
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(public), critical=False)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(signer.public_key()), False)
+    )
+    for extension in extensions:
+        builder = builder.add_extension(extension, critical=False)
+    return builder.sign(signer, hashes.SHA256())
