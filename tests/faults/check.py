@@ -8,6 +8,7 @@ Each check yields its breaches. Only a fault that the record owns up to excuses 
 import argparse
 import math
 import random
+import re
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
@@ -24,6 +25,21 @@ SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
 BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
 LONG_CUT = "long cut between the leader and the nodes"  # A kind of fault that leaves the nodes alone.
+STARVED, SLOW_DISK, WORKERS_CUT = "a starved machine", "a slow disk", "workers cut off from each other"
+WARNINGS = {STARVED: "{} is starved of CPU time", SLOW_DISK: "the disk of {} is slow"}  # Of the victim.
+# Words of the reasons that blame somebody, and the faults aimed at a worker that each of them may follow from.
+SILENCING = {"kill a node", "kill a machine", "pause a node", "pause a machine", "reboot a machine", STARVED}
+SILENCING |= {"cut off a machine", "one-way cut at a machine", "empty disk", "old disk", "corrupt disk"}
+CRASHING = {"kill a node", "kill a machine", "reboot a machine", "empty disk", "old disk", "corrupt disk"}
+BLAMES = {
+    "no answer from": SILENCING,
+    "was restarted": CRASHING | {"a node short of memory"},
+    "is cut off from": SILENCING | {WORKERS_CUT},
+    "has not arrived": SILENCING | {WORKERS_CUT},
+    "the disk of": {SLOW_DISK, "full disk", STARVED},
+    "no node has anything to do": set(),
+}
+TOLD_AFTER_S = 2.5  # A reason that shows sooner after a fault began belongs to the fault before.
 ENDED = ("done", "cancelled", "failed")
 LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
 UNSAVED_SLACK_S = 3.0  # A client cannot see a short pause, in which no work adds up.
@@ -345,6 +361,28 @@ def pauses_are_reported(trial: Trial) -> Iterator[str]:
                 yield f"{run}: failed: {status['reason']}"
 
 
+def reasons_fit_the_faults(trial: Trial) -> Iterator[str]:
+    """While one fault strikes a worker, status blames nobody else, and nothing that the fault cannot do."""
+    for fault in (each for each in trial.lines["fault"] if each.get("victims")):
+        kind, victims = fault["fault"], set(fault["victims"])
+        if kind == "several at once":
+            continue
+        since, until = fault["began"] + TOLD_AFTER_S + trial.skew_s, fault["time"] - trial.skew_s
+        for run in trial.jobs:
+            earlier = {call["body"]["reason"] for call in trial.statuses(run) if call["began"] < since}
+            during = (
+                call["body"] for call in trial.statuses(run) if since <= call["began"] < call["time"] < until
+            )
+            for reason in {status["reason"] for status in during if status["state"] == "paused"} - earlier:
+                trial.counts["reasons held against a fault"] += 1
+                names_victim = not victims.isdisjoint(re.findall(r"\w+", reason))
+                if any(
+                    words in reason and not (kind in kinds and names_victim)
+                    for words, kinds in BLAMES.items()
+                ):
+                    yield f"{run}: paused for {reason!r}, but the fault was {kind} at {', '.join(sorted(victims))}"
+
+
 def a_hand_over_costs_no_rollback(trial: Trial) -> Iterator[str]:
     for fault in (line for line in trial.lines["fault"] if line.get("fault") == LONG_CUT):
         trial.counts["hand-overs"] += 1
@@ -420,6 +458,7 @@ CHECKS = (
     each_site_has_one_owner,
     history_only_grows,
     pauses_are_reported,
+    reasons_fit_the_faults,
     a_hand_over_costs_no_rollback,
     a_submission_is_one_run,
     confirmed_runs_end_once,

@@ -71,6 +71,11 @@ def fill(disk: Path) -> None:
             ballast.write(bytes(2**16))
 
 
+def leave_room(disk: Path, free_bytes: int) -> None:
+    with suppress(subprocess.CalledProcessError):  # More than that may have been written meanwhile.
+        sh(f"mount -o remount,size={shutil.disk_usage(disk).used + free_bytes} {disk}")
+
+
 def make_room(disk: Path) -> None:
     sh(f"mount -o remount,size={DISK_BYTES} {disk}")
-    (disk / "ballast").unlink()
+    (disk / "ballast").unlink(missing_ok=True)

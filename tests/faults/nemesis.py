@@ -6,6 +6,7 @@ import resource
 import shutil
 import signal
 import ssl
+import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -17,7 +18,7 @@ import psutil
 
 from tests.faults import namespaces
 from tests.faults.caller import UNSETTLED, Caller
-from tests.faults.check import LONG_CUT
+from tests.faults.check import LONG_CUT, SLOW_DISK, STARVED, WARNINGS, WORKERS_CUT
 from tests.faults.cluster import Cluster, wait_for
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
@@ -29,6 +30,7 @@ from tests.faults.scene import Traps
 COORDINATOR_PORT, STORE_PORT, NODE_PORTS = 7400, 7402, (7500, 7501)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
 RECOVER_WITHIN_S = 120.0
+NAMED_WITHIN_S = 60.0  # A slow machine shows only once it has been given work.
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
 KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
 CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
@@ -44,13 +46,14 @@ class Nemesis:
         self._poisoner = Caller("operator", cluster.servers, cluster.token, cluster.ca, own_record)
         self._leader = cluster.coordinators[0]
         self._damages: list[str] = []
+        self._victims: list[str] = []  # The workers that the fault under way was aimed at.
         self._full: set[Path] = set()
         keys = cluster.config.keys_dir
         tls = ssl.create_default_context(cafile=keys / "ca.crt")
         tls.load_cert_chain(keys / "store.crt", keys / "store.key")
         self._store = httpx.Client(verify=tls, timeout=1.0, trust_env=False)
 
-        worker, leader = partial(self._any, cluster.workers), lambda: self._leader
+        worker, leader = self._choose_worker, lambda: self._leader
         coordinator, others = partial(self._any, cluster.coordinators), self._others
         self._harmless: dict[str, Callable[[], Harm]] = {  # To disks, so they may strike together.
             "kill a node": lambda: self._kill(worker(), self._any(NODE_PORTS)),
@@ -93,6 +96,10 @@ class Nemesis:
             "coordinator's old disk": lambda: self._damage(coordinator(), self._roll_back),
             "coordinator's corrupt disk": lambda: self._damage(coordinator(), self._corrupt),
             "the store's worst case": lambda: self._outvote(*self._random.sample(cluster.coordinators, 3)),
+            STARVED: lambda: self._starve(worker()),
+            SLOW_DISK: lambda: self._slow_down_disk(worker()),
+            WORKERS_CUT: self._cut_workers_apart,
+            "a nearly full leader": lambda: self._nearly_fill(leader()),
             CONTROL: lambda: iter([None]),
         }
 
@@ -113,6 +120,7 @@ class Nemesis:
             lasts_s += LONG_S
         before = wait_for("a running run", lambda: self._runs("running"), RECOVER_WITHIN_S)
         self._leader = wait_for("a leader", self._find_leader, RECOVER_WITHIN_S)
+        self._victims = []
         harm = self.faults[name]()
         began = time.time()
         try:
@@ -122,7 +130,8 @@ class Nemesis:
                     for disk in self._full:
                         namespaces.fill(disk)
         finally:
-            self._cluster.record.add("fault", fault=name, began=began, damages=self._damages)
+            harmed = {"damages": self._damages, "victims": self._victims}
+            self._cluster.record.add("fault", fault=name, began=began, **harmed)
         self.wait_until_well(before)
 
     def wait_until_well(self, before: dict[str, Line]) -> None:
@@ -170,6 +179,25 @@ class Nemesis:
 
     def _any(self, choices: Sequence):
         return self._random.choice(choices)
+
+    def _choose_worker(self) -> str:
+        self._victims.append(name := self._any(self._cluster.workers))
+        return name
+
+    def _wait_until_named(self, fault: str, machine: str) -> None:
+        """And until the runs have gone on in spite of it."""
+
+        def is_named() -> bool:
+            calls = (self._operator.status(run) for run in self._runs("running", "paused") or ())
+            warnings = (text for call in calls if call["code"] == 200 for text in call["body"]["warnings"])
+            return any(text.startswith(WARNINGS[fault].format(machine)) for text in warnings)
+
+        wait_for(f"status to name {machine}, in {fault}", is_named, NAMED_WITHIN_S)
+        self._wait_for_runs(f"in spite of {fault}")
+
+    def _wait_for_runs(self, how: str) -> None:
+        before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
+        wait_for(f"the runs to go on {how}", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 
     def _others(self, machines: Sequence[str]) -> list[str]:
         return [name for name in self._cluster.hosts if name not in machines]
@@ -280,6 +308,24 @@ class Nemesis:
         yield
         self._cluster.signal(signal.SIGCONT, machine)
 
+    def _starve(self, machine: str) -> Harm:
+        """Its processes run for 2% of each half second, as under a tight quota of CPU time."""
+
+        def throttle() -> None:
+            while not is_over.wait(0.01):
+                self._cluster.signal(signal.SIGSTOP, machine)
+                time.sleep(0.49)
+                self._cluster.signal(signal.SIGCONT, machine)
+
+        is_over = threading.Event()
+        (thread := threading.Thread(target=throttle)).start()
+        try:
+            yield
+            self._wait_until_named(STARVED, machine)
+        finally:
+            is_over.set()
+            thread.join()
+
     def _drain(self, machine: str) -> Harm:
         def declare(state: str) -> None:
             wait_for("a leader", lambda: self._operator.declare(machine, state)["code"] not in UNSETTLED)
@@ -307,6 +353,15 @@ class Nemesis:
             before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
             wait_for("the runs to go on in a long cut", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 
+    def _cut_workers_apart(self) -> Harm:
+        """Each still reaches the coordinators. It is not mended until the runs have gone on in spite of it."""
+        workers = self._victims = list(self._cluster.workers)
+        tables = [table for name in workers for table in self._network.drop(set(workers) - {name}, [name])]
+        yield
+        time.sleep(self._cluster.config.grace_s)
+        self._wait_for_runs("with the workers cut off from each other")
+        self._network.mend(tables)
+
     def _one_way(self, left: Sequence[str], right: Sequence[str]) -> Harm:
         tables = self._network.drop(
             *self._random.sample([left, right], 2), only=self._any(["", CALLS, CALLS])
@@ -326,6 +381,24 @@ class Nemesis:
         namespaces.fill(disk)
         yield
         self._full.remove(disk)
+        namespaces.make_room(disk)
+
+    def _slow_down_disk(self, machine: str) -> Harm:
+        self._traps.put("slow disk", root=str(self._cluster.disk(machine)), seconds=1.0)
+        yield
+        self._wait_until_named(SLOW_DISK, machine)
+        self._traps.remove("slow disk")
+
+    def _nearly_fill(self, machine: str) -> Harm:
+        """Small writes still succeed. It lasts until another coordinator leads."""
+
+        def has_handed_over() -> bool:
+            namespaces.leave_room(disk, 2**21)
+            return self._find_leader() not in (None, machine)
+
+        namespaces.leave_room(disk := self._cluster.disk(machine), 2**21)
+        yield
+        wait_for("the nearly full leader to hand over", has_handed_over, NAMED_WITHIN_S)
         namespaces.make_room(disk)
 
     def _damage(self, machine: str, harm: Callable[[Path], None]) -> Harm:

@@ -83,6 +83,13 @@ def roll_back_in_a_long_cut(f: Forgery) -> None:
     f.lines.append({"kind": "fault", "fault": check.LONG_CUT, "began": 0, "time": f.end, "damages": []})
 
 
+def give_a_reason(f: Forgery, reason: str) -> None:
+    """While the disk of m1 is slow."""
+    fault = {"kind": "fault", "fault": check.SLOW_DISK, "victims": ["m1"], "damages": []}
+    f.lines.append(fault | {"began": f.end - 5, "time": f.end + 5})
+    f.later("status")["body"].update(state="paused", reason=reason, stale=False)
+
+
 def name_racks(f: Forgery, holders: list[str]) -> None:
     """These machines share a rack, and each other has its own."""
     others = {line["machine"] for line in f.lines if line["kind"] == "inventory"} - set(holders)
@@ -133,6 +140,12 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         lambda f: f.later("status")["body"].update(saved_gate_index=7),
     ),
     "a retirement without cause": (check.nothing_saved_is_lost, retire_without_cause),
+    "an empty reason": (
+        check.reasons_fit_the_faults,
+        lambda f: give_a_reason(f, "no node has anything to do"),
+    ),
+    "the wrong disk": (check.reasons_fit_the_faults, lambda f: give_a_reason(f, "the disk of m2 is slow")),
+    "the wrong cause": (check.reasons_fit_the_faults, lambda f: give_a_reason(f, "m1-7 was restarted")),
     "retired too soon": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
     "retired while in reach": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
     "retired though all were back": (check.nothing_saved_is_lost, retire_though_all_were_back),
@@ -215,6 +228,8 @@ def test_a_true_record_passes_and_every_lie_is_caught(tmp_path: Path) -> None:
     assert missed == []
     retire_out_of_reach(honest := Forgery(lines), 11, fault_s=20)
     assert not list(check.nothing_saved_is_lost(Trial(honest.lines)))
+    give_a_reason(honest := Forgery(lines), "a reading waits for the disk of m1")
+    assert not list(check.reasons_fit_the_faults(Trial(honest.lines)))
 
 
 def test_time_lost_takes_in_the_work_that_is_done_again() -> None:

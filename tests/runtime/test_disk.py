@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import pytest
 import xxhash
 
@@ -5,7 +7,7 @@ from bondchain.errors import Corrupt
 from bondchain.protocol.files import Want, content_of, size_of
 from bondchain.protocol.keeper import FetchError
 from bondchain.protocol.listing import Listing
-from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
 
 
 def write(disk: Disk, folder: str, data: bytes) -> str:
@@ -77,3 +79,22 @@ def test_a_file_with_an_old_name_is_read_and_copied_but_only_for_its_own_run(tmp
 def test_a_file_with_a_new_name_serves_every_run(tmp_path):
     name = write(Disk(FileSystem(tmp_path)), "r1/input", b"gates")
     assert Listing([name]).name_for(f"r2/input/{content_of(name)}") == name
+
+
+def test_only_a_lasting_spell_of_slow_syncs_makes_a_disk_slow(monkeypatch):
+    timer, now_s = SyncTimer(), 0.0
+    monkeypatch.setattr("bondchain.runtime.disk.time", SimpleNamespace(monotonic=lambda: now_s))
+
+    def sync(took_s: float, size_bytes: int = 0) -> float:
+        nonlocal now_s
+        with timer.timing(size_bytes):
+            now_s += took_s
+        return timer.slow_sync_s()
+
+    assert [sync(1.5), sync(0.0), sync(1.5), sync(4.0, size_bytes=2**28)] == [0, 0, 0, 0]
+    assert [sync(1.0), sync(1.0), sync(0.5), sync(0.0)] == [0, 1.0, 0.5, 0]
+    with timer.timing():
+        now_s += 3
+        assert timer.slow_sync_s() == 3
+    now_s += 10
+    assert timer.slow_sync_s() == 0

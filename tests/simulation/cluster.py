@@ -44,7 +44,9 @@ class Machine:
     programs: dict = field(default_factory=dict)  # How to start each of its processes.
     jobs: dict = field(default_factory=dict)  # The process of each job that waits for the disk.
     outages: int = 0
-    slowness: float = 1.0
+    slowness: float = 1.0  # Its gates take so many times the CPU time,
+    starvation: float = 1.0  # and get only one part in so many of a core.
+    free_bytes: int = 2**40
     wall_offset_s: float = 0.0
     has_refused_an_upload: bool = False
     sickness: str | None = None  # What every task does here; see harm.py.

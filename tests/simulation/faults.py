@@ -198,7 +198,7 @@ class Faults:
         return self._set(self._machine().volume, "slowness", self._world.between(10, 300), 1.0)
 
     def slow_machine(self):
-        return self._set(self._machine(), "slowness", self._world.between(2, 20), 1.0)
+        return self._set(self._machine(), "starvation", self._world.between(2, 20), 1.0)
 
     def partition(self):
         return self._partition(self._a_while())

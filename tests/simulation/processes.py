@@ -11,7 +11,7 @@ from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
 from bondchain.protocol.succession import POST_EVERY_S, Standings
-from bondchain.runtime.disk import Disk
+from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from tests.simulation.harm import DEATHS, error_of
 from tests.simulation.trace import describe
 from tests.simulation.volume import Mount
@@ -151,8 +151,8 @@ class NodeProcess(Process):
         cluster.network.listeners |= {address: self, identity.files_address: self}
         self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
         self.jobs_under_way = {}  # Each task, and from when the flight recorder has a note of it.
-        self._was_refused_memory = False
-        self._task_cpu_s, self._computing = 0.0, 0
+        self._was_refused_memory, self._disk_was_quick_s = False, self.world.now_s
+        self._task_cpu_s, self._computing, self._ticked_s = 0.0, 0, self.world.now_s
 
     def death(self, cause):
         """What the supervisor would tell the next process."""
@@ -163,10 +163,21 @@ class NodeProcess(Process):
         return self.cluster.shape.tick_s if self.core.parts else 0.45
 
     def _tick(self):
-        self._task_cpu_s += 0.01 * self._computing
+        step_s, self._ticked_s = self.world.now_s - self._ticked_s, self.world.now_s
+        self._task_cpu_s += step_s * self._computing / self.machine.starvation
         self._was_refused_memory &= self.machine.sickness == "finds no memory"
         now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self.cluster.shape.memory_bytes
-        self.feed(Tick(now_s, 0.0, self._task_cpu_s, memory_bytes, self._was_refused_memory))
+        self.feed(
+            Tick(now_s, 0.0, self._task_cpu_s, memory_bytes, self._was_refused_memory, self._slow_sync_s())
+        )
+
+    def _slow_sync_s(self):
+        """As SyncTimer would say, once a job has waited for the disk. A job takes about five syncs."""
+        is_waiting = any(owner is self for owner in self.machine.jobs.values())
+        if not is_waiting or self.machine.volume.slowness == 1:
+            self._disk_was_quick_s = self.world.now_s
+        has_lasted = self.world.now_s - self._disk_was_quick_s >= SLOW_SPELL_S
+        return has_lasted * self.cluster.shape.disk_s * self.machine.volume.slowness / 5
 
     def _observe(self, event, effects):
         self.cluster.observer.see_node_step(self, effects)
@@ -182,12 +193,12 @@ class NodeProcess(Process):
         self.jobs_under_way[effect] = self.world.now_s + effect.wait_s
         if trouble in (None, "fails", "raises"):
             typical_s = self.cluster.shape.gate_s if effect.label == "gates" else 0.002
-            took_s = typical_s * self.machine.slowness * self.world.between(0.3, 3)
+            took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
             self.after(effect.wait_s + took_s, self._finish_task, effect, took_s, trouble)
 
     def _finish_task(self, task, took_s, trouble):
         self._computing -= 1
-        self._task_cpu_s += took_s
+        self._task_cpu_s += 1e-6  # However short it was.
         result = OSError("the program is damaged") if trouble == "fails" else self._perform(task)
         harm = (
             None if trouble == "fails" else trouble or self._harm_from(task, result) or self.machine.sickness
@@ -272,7 +283,9 @@ class CoordinatorProcess(Process):
         if self.world.now_s >= self._post_s and len(self.cluster.coordinator_names) > 1:
             self._post_s = self.world.now_s + POST_EVERY_S / 2  # And the wait for the next tick.
             if self._store_answers():
-                others = self._store.exchange(self.name, self.core.succession.standing())
+                others = self._store.exchange(
+                    self.name, self.core.succession.standing(self.machine.free_bytes)
+                )
                 self.after(self._store_s(), self.feed, Standings(others))
 
     def _store_answers(self):

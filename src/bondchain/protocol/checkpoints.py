@@ -5,6 +5,7 @@ from collections.abc import Collection, Sequence
 from statistics import median
 
 from bondchain.mps.program import Program
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S, Errands, describe_copies
 from bondchain.protocol.ledger import Draft, Manifest, Mark, Plan, Run, Saved, Shard, Tuning
 from bondchain.protocol.messages import RunReport
@@ -22,6 +23,8 @@ LONGEST_INTERVAL_SHARE = 1 / 3
 COPY_PER_WRITE = 3  # A copy is given this many times what a write was seen to take, on top of the usual.
 LEAD_S = 0.3  # A mark is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
+VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
+MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
 
 
 def _worth_keeping(run: Run, manifests: tuple[Manifest, ...]) -> tuple[Manifest, ...]:
@@ -42,7 +45,8 @@ class Checkpoints:
         self._passed_s: float | None = None  # Since when every site has been past the mark.
         self._passed_computed_s: float | None = None  # The same moment, on the run's work clock.
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
-        self._has_lacked_values = False  # Retained values were missing, so the next must do without.
+        self._lacked_values_count = 0  # Checkpoints in a row for which retained values were missing.
+        self._shortfall: tuple[int, float] | None = None  # A count of sites not yet given, and since when.
         self._problem = ""  # Why the last checkpoint failed, if it did.
         self._step_count, self._last_step_s = 0, 0.0  # Shards written and copies made, for the pending one.
         self._misses = 0
@@ -81,13 +85,13 @@ class Checkpoints:
         return progress.slowest
 
     def _nearer(self, layer: int, reports: dict[str, RunReport], progress: Progress) -> int | None:
-        if self._has_lacked_values:
+        if self._lacked_values_count >= MOST_TRIES_WITH_RETAINED:
             return None
         return self._run_ahead.nearer_layer(layer, progress.layers, reports.values())
 
     def _propose(self, draft: Draft, layer: int, from_retained: bool) -> None:
         self._named_s, self._passed_s, self._passed_computed_s = self._roster.clock.now_s, None, None
-        self._step_count = 0
+        self._step_count, self._shortfall = 0, None
         draft.update(mark=draft.run.mark + 1)
         self._proposed = Mark(draft.run.mark, layer, from_retained)
         draft.replan(mark=self._proposed)
@@ -102,9 +106,13 @@ class Checkpoints:
         reports = {name: report for name, report in reports.items() if report.mark == mark.serial}
         if missing := [name for name, report in reports.items() if report.missed]:
             machines = sorted({roster.nodes[name].identity.machine for name in missing})
-            errors = [f"{m}: {roster.machines[m].disk_error}" for m in machines if roster.spared(m)]
+            disk_errors = roster.backoff.details(Why.DISK_FAILED)
+            errors = [f"{machine}: {disk_errors[machine]}" for machine in machines if machine in disk_errors]
             self._misses = min(self._misses + 1, 20)
             return self._drop(draft, "; ".join(errors))
+        if mark.from_retained and self._lacks_values(plan, mark, reports, progress):
+            self._lacked_values_count += 1
+            return self._drop(draft, f"some sites' values at layer {mark.layer} had not been retained")
 
         shards = [(name, shard) for name, report in reports.items() for shard in report.shards]
         made_at = {shard.file: (roster.nodes[name].identity.machine, shard.file) for name, shard in shards}
@@ -121,8 +129,9 @@ class Checkpoints:
             idle_since_s = now_s if self._passed_s is None else max(self._passed_s, self._last_step_s)
             if roster.clock.waited_s(idle_since_s) > limit_s * 2**self._timeouts:
                 self._timeouts = min(self._timeouts + 1, 8)
-                self._has_lacked_values = mark.from_retained and not whole
-                return self._drop(draft, f"its shards did not reach {roster.copy_count} machines in time")
+                self._lacked_values_count += mark.from_retained and not whole
+                goal = f"reach {roster.copy_count} machines" if whole else "all get written"
+                return self._drop(draft, f"its shards did not {goal} in time")
             return False
         if any(draft.saved.read_through < layer < mark.layer for layer in self._readings):
             return False  # A restart from here could not make that point again.
@@ -130,7 +139,7 @@ class Checkpoints:
         computed_s = self._passed_computed_s or progress.work.computed_s
         self._commit(draft, mark, [shard for _, shard in shards], copies, computed_s)
         self._writes_s.append(max(report.write_s for report in reports.values()))
-        self._problem, self._has_lacked_values = "", False
+        self._problem, self._lacked_values_count = "", 0
         self._misses = max(0, self._misses - 1)
         if self._passed_s is None or now_s - self._passed_s < roster.grace_s * 2**self._timeouts:
             self._timeouts = max(0, self._timeouts - 1)  # Half the time would have been ample.
@@ -179,6 +188,23 @@ class Checkpoints:
         if every_s is not None and every_s > run.spec.tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE:
             return f"the run asks for a checkpoint only every {every_s:g} s"
         return "no site has got beyond the last checkpoint"
+
+    def _lacks_values(
+        self, plan: Plan, mark: Mark, reports: dict[str, RunReport], progress: Progress
+    ) -> bool:
+        """Have more sites passed the layer than the checkpoint was given? Then it can never be whole.
+
+        A value may be dropped, or never retained, while the mark is on its way. No node can notice that,
+        since a site's old value may lie on any of them. Only the leader can add up.
+        """
+        roster, given_count = self._roster, sum(report.given_count for report in reports.values())
+        all_have_heard = all(name in reports and roster.responsive(name) for name in plan.members)
+        if not all_have_heard or given_count >= (progress.layers >= mark.layer).sum():
+            self._shortfall = None
+            return False
+        if self._shortfall is None or given_count >= self._shortfall[0]:
+            self._shortfall = int((progress.layers >= mark.layer).sum()), roster.clock.now_s
+        return roster.clock.waited_s(self._shortfall[1]) > VALUES_COME_WITHIN_S
 
     def _note_steps(self, written: Collection[str]) -> None:
         """A checkpoint that is getting on is never dropped, as the next would be no quicker."""

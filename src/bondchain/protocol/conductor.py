@@ -14,10 +14,10 @@ from bondchain.protocol.balancer import Balancer, Move, Worker
 from bondchain.protocol.blame import Blame, Reach, suspect_layers, why_isolated
 from bondchain.protocol.checkpoints import Checkpoints
 from bondchain.protocol.custody import Errands, name_sites
+from bondchain.protocol.eligibility import can_begin_isolated, usable_workers
 from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Member, Plan, Run, Saved, Shard, starting_shards, timeline_key
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.options import STATE_SHARE
 from bondchain.protocol.pace import Pace, Stage
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
@@ -179,7 +179,7 @@ class Conductor:
         self.errands.begin()
         self._is_last_rung = is_last_rung
         self._granted = tuple(worker.name for worker in workers)
-        workers = self._usable(draft.run, workers)
+        workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
         trouble = self._steer(draft, draft.run.plan, workers) if draft.run.plan else None
         if draft.run.phase == "active" and draft.run.plan is None:
             self._suspending = False
@@ -191,24 +191,13 @@ class Conductor:
         if draft.run.phase == "active":
             self._tell_of(draft, trouble or (no_verdict if draft.saved.is_read else None))
 
-    def _usable(self, run: Run, workers: list[Worker]) -> list[Worker]:
-        if not self._roster.isolated:
-            return workers
-        members = run.plan.members if run.plan else ()
-        return [each for each in workers if each.name in members or self._roster.may_join(run.id, each.name)]
-
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:
         if self._blame.is_backing_off:
             return Trouble(f"waiting to try again, after {why_isolated(draft.run.suspicion)}")
-        if len(workers) < len(self._granted) and not self._can_begin_on(draft.run, workers):
+        lacks_nodes = draft.run.suspicion.is_isolated and len(workers) < len(self._granted)
+        if lacks_nodes and not can_begin_isolated(draft.run, workers, self.progress.state_bytes):
             return None  # Other runs have yet to leave some of its nodes.
         return self._start(draft, workers) if workers else why_no_node_can_run(draft.run, self._roster)
-
-    def _can_begin_on(self, run: Run, workers: list[Worker]) -> bool:
-        """Is their memory enough? The rest of the nodes that it was granted can join as they become free."""
-        has_room = STATE_SHARE * sum(worker.memory_bytes for worker in workers) >= self.progress.state_bytes
-        has_threads = sum(worker.threads for worker in workers) >= run.suspicion.least_threads
-        return not run.suspicion.is_isolated or (has_room and has_threads)
 
     def _reach(self, saved: Saved) -> Reach:
         read_count = bisect_right(self._readings, saved.read_through)
@@ -236,7 +225,8 @@ class Conductor:
         trouble = self.watch.check(plan, reports, progress, excused=lacks_machine or must_save)
         if not (trouble and trouble.give_up) and not self._supply(draft, plan, reports):
             trouble = Trouble("the checkpoint that it was loading is gone", give_up=True)
-        if trouble:
+        trouble = trouble or self.watch.check_loading(plan, reports, progress, workers)
+        if trouble and (trouble.give_up or trouble.unreachable):  # Any other wait may end by steering.
             self._heed(draft, trouble)
             return trouble
 
@@ -253,7 +243,7 @@ class Conductor:
             self._checkpoints.name(draft, reports, progress, at_once=self._suspending or must_save)
         if lacks_machine or (must_save and len(roster.homes()) < roster.copy_count):
             return Trouble(why_nothing_is_saved(roster))
-        return None
+        return trouble
 
     def _note_times(self, draft: Draft, reports: dict[str, RunReport]) -> None:
         if self.progress.work.computed_s - draft.run.computed_s >= COMMIT_WORK_CLOCK_EVERY_S:

@@ -159,7 +159,7 @@ class Coordinator:
     def __init__(self, address: str, machine: str, grace_s: float, copy_count: int) -> None:
         self._address, self._machine = address, machine
         self.clock = Clock()
-        self.roster = Roster(self.clock, grace_s, copy_count)
+        self.roster = Roster(self.clock, grace_s, copy_count, machine)
         self.term: Term | None = None
         self.succession = Succession(address, machine, self.roster)
         self._effects: list[Effect] = []

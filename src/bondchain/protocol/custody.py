@@ -6,6 +6,7 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.files import Want, checkpoint_folder, folder_of, size_of
 from bondchain.protocol.keeper import PARALLEL_CHORES
 from bondchain.protocol.ledger import Draft, Ledger, Manifest, files_of
@@ -15,6 +16,11 @@ from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 SLOWEST_COPY_BYTES_PER_S = 2e6
 ANYWHERE = ""  # In place of a machine: for how long a file has been wanted at all.
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
+PROMPT_COPY_S = 1.0  # And the time for its bytes. After that, one more machine is asked for a new file.
+PASS_OVER_GRACE_PERIODS = (
+    3  # Longer than it takes to find the next machine late too, or two would take turns.
+)
+SMALL_FILE_BYTES = 2**20  # One machine can serve such a file to all the others at once.
 REPAIRS_PER_RUN = 64  # At a time. A long series has thousands of files.
 
 
@@ -27,11 +33,13 @@ class Errands:
         self.wants: dict[tuple[str, str], Want] = {}
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}
+        self._tardy: dict[str, list[str]] = {}  # By file: the machines beside which another was asked for it.
 
     def begin(self) -> None:
         wanted = self.wants.keys() | {(ANYWHERE, name) for _, name in self.wants}
         self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in wanted}
         self._backlog_s = {key: backlog_s for key, backlog_s in self._backlog_s.items() if key in wanted}
+        self._tardy = {name: machines for name, machines in self._tardy.items() if (ANYWHERE, name) in wanted}
         self.wants = {}
 
     def bring(self, name: str, machine: str, made_at: tuple[str, str] | None = None) -> bool:
@@ -43,9 +51,7 @@ class Errands:
         if made_at and roster.is_listed(made_at[0]) and made_at not in places:
             places.append(made_at)
         if places:
-            # Spread the load, and move on from a source that fails.
-            turn = crc32(machine.encode()) + int(self._age_s(machine, name))
-            source, origin = next((at for at in places if at[0] == machine), places[turn % len(places)])
+            source, origin = self._choose_source(name, machine, places)
             keeper = roster.machines[source].keeper
             assert keeper is not None
             self.wants[machine, name] = Want(
@@ -59,6 +65,8 @@ class Errands:
         holders = [machine for machine, file in roster.places(name) if file == name]
         chosen = [machine for machine in holders if _stays(roster, machine)]
         if len(chosen) >= roster.copy_count:
+            for overtaken in (machine for machine in self._tardy.pop(name, ()) if machine not in holders):
+                self._pass_over(overtaken, is_own_file=False)
             return tuple(spread_first(roster, chosen)[: roster.copy_count])
         if made_at and made_at[0] not in holders and not self.bring(name, made_at[0], made_at):
             chosen += [made_at[0]] if _stays(roster, made_at[0]) else []
@@ -78,8 +86,10 @@ class Errands:
             chosen.append(min(free, key=drawbacks))
 
         arrived = [self.bring(name, machine, made_at) for machine in chosen]
-        for machine in chosen:
-            if (machine, name) in self.wants and self._is_late(machine, name):
+        if made_at and (spares := [machine for machine in candidates if machine not in chosen]):
+            self._ask_one_more(name, made_at, chosen, sorted(spares, key=drawbacks))
+        for machine in candidates:
+            if (machine, name) in self.wants and self._is_late(machine, name, roster.grace_s):
                 self._pass_over(machine, is_own_file=self.wants[machine, name].address is None)
         return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
 
@@ -102,19 +112,48 @@ class Errands:
         secured = {name: machines for name, machines in copies.items() if machines}
         return secured if len(secured) == len(copies) else None
 
+    def _choose_source(self, name: str, machine: str, places: list[tuple[str, str]]) -> tuple[str, str]:
+        """Spread the load, and move on each second from a source that fails.
+
+        A source that cannot be reached costs a time-out. So a small file comes from the leader's machine
+        first, which is the one that every node is known to reach.
+        """
+        sources = [source for source, _ in places]
+        if machine in sources:
+            return places[sources.index(machine)]
+        own = self._roster.own_machine
+        starts_here = size_of(name) <= SMALL_FILE_BYTES and own in sources and not self._roster.is_slow(own)
+        first = sources.index(own) if starts_here else crc32(machine.encode())
+        return places[(first + int(self._age_s(machine, name))) % len(places)]
+
+    def _ask_one_more(
+        self, name: str, made_at: tuple[str, str], chosen: list[str], spares: list[str]
+    ) -> None:
+        """Somebody waits for a new file. If its copy is not prompt, a spare machine races the chosen one.
+
+        The leader's machine is the first choice, as it is known to reach the machine that made the file.
+        """
+        roster, own = self._roster, self._roster.own_machine
+        fetching = (machine for machine in chosen if machine != made_at[0] and (machine, name) in self.wants)
+        if tardy := [machine for machine in fetching if self._is_late(machine, name, PROMPT_COPY_S)]:
+            self._tardy[name] = tardy
+            has_time = own in spares and not roster.is_passed_over(own) and own not in roster.declared
+            has_time = has_time and roster.machines[own].backlog_s < roster.grace_s
+            self.bring(name, own if has_time else spares[0], made_at)
+
     def _pass_over(self, machine: str, is_own_file: bool) -> None:
         """Send copies elsewhere for a while. Its work moves only if it cannot save what it wrote itself."""
-        known, until_s = self._roster.machines[machine], self._roster.clock.now_s + self._roster.grace_s
-        known.late_until_s = until_s
+        backoff, grace_s = self._roster.backoff, self._roster.grace_s
+        backoff.add(machine, Why.LATE, PASS_OVER_GRACE_PERIODS * grace_s)
         if is_own_file:
-            known.spared_until_s = max(known.spared_until_s, until_s)
+            backoff.add(machine, Why.CANNOT_SAVE, grace_s)
 
-    def _is_late(self, machine: str, name: str) -> bool:
+    def _is_late(self, machine: str, name: str, allowed_s: float) -> bool:
         """A machine is given time for the copy, and for all those that may have been ahead of it."""
         roster, key = self._roster, (machine, name)
         self._backlog_s[key] = max(self._backlog_s.get(key, 0.0), roster.machines[machine].backlog_s)
-        usual_s = max(_late_s(roster, name), roster.grace_s + self._backlog_s[key])
-        return self._age_s(machine, name) > usual_s + self.disk_slack_s
+        copying_s = max(size_of(name) / SLOWEST_COPY_BYTES_PER_S, self._backlog_s[key])
+        return self._age_s(machine, name) > allowed_s + copying_s + self.disk_slack_s
 
     def _age_s(self, machine: str, name: str) -> float:
         now_s = self._roster.clock.now_s

@@ -1,14 +1,16 @@
 """What a coordinator knows about nodes and machines, from their reports. None of it is in the store."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 
+from bondchain.protocol.backoff import Backoff, Why
 from bondchain.protocol.balancer import Worker
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import Want, run_of
 from bondchain.protocol.ledger import MachineState
 from bondchain.protocol.listing import Listing
 from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, Stamp
+from bondchain.protocol.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
 DISK_TROUBLE_S = 30.0  # How long a machine is spared after its disk has failed.
@@ -22,7 +24,7 @@ class KnownNode:
     runs: dict[str, RunReport]
     answered_s: float  # When it last showed that it hears us, as well as we hear it.
     earlier_lives: frozenset[int] = frozenset()
-    shunned_until_s: float = 0.0
+    core_share: float | None = None  # The last that it has reported, however long ago.
 
     @property
     def identity(self) -> Identity:
@@ -52,10 +54,6 @@ class Machine:
     unswept_runs: dict[str, None] = field(default_factory=dict)  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = field(default_factory=dict)  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
-    late_until_s: float = 0.0
-    disk_failed_until_s: float = 0.0  # By its own word. A machine is also spared for merely being late.
-    spared_until_s: float = 0.0
-    disk_error: str = ""
     guest: bool = False
     rack: str = ""
 
@@ -65,6 +63,7 @@ class Roster:
     clock: Clock
     grace_s: float
     copy_count: int  # 2, unless the cluster is a single machine.
+    own_machine: str = ""  # This coordinator's.
     term: int = 0  # 0 on a follower.
     led_since_s: float = 0.0
     has_rivals: bool = False  # There are other coordinators, which could lead.
@@ -78,6 +77,9 @@ class Roster:
     runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the patrol takes them.
     _arithmetics: tuple[float, set[str]] = field(default_factory=lambda: (-1.0, set()))
     _serial: int = 0
+
+    def __post_init__(self) -> None:
+        self.backoff = Backoff(self.clock)
 
     def next_stamp(self) -> Stamp:
         """Serials never start again: a leader that lost touch with the store may get the same term back."""
@@ -120,8 +122,8 @@ class Roster:
         if not self.term or (report.echo[0] == self.term and report.echo > node.report.echo):
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
-            machine.spared_until_s, machine.disk_error = now_s + DISK_TROUBLE_S, report.disk_error
-            machine.disk_failed_until_s = now_s + DISK_TROUBLE_S
+            self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
+        self._note_slowness(node, report)
         node.report, node.runs, machine.data_dir = report, runs, identity.data_dir
         machine.guest = identity.guest
         if identity.rack or identity.threads:  # A coordinator's keeper does not know of `node --rack`.
@@ -168,12 +170,8 @@ class Roster:
     def responsive(self, name: str) -> bool:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
 
-    def shun(self, names: Iterable[str], for_s: float) -> None:
-        for name in self.nodes.keys() & set(names):
-            self.nodes[name].shunned_until_s = self.clock.now_s + for_s
-
-    def workers(self) -> list[Worker]:
-        """The nodes that may be given work. Suspect ones are left out, unless they are all there is."""
+    def workers(self, or_slow: bool = False) -> list[Worker]:
+        """The nodes that may get work. Suspect and slow ones are left out, unless there are no others."""
         able = [
             node
             for name, node in self.nodes.items()
@@ -185,10 +183,11 @@ class Roster:
         trusted = [
             node
             for node in able
-            if node.shunned_until_s <= self.clock.now_s
+            if not self.backoff.holds(node.identity.name, Why.STALLED)
             and not (node.report.is_crowded or self.spared(node.identity.machine))
         ]
-        in_line = sorted(trusted or able, key=lambda node: _place_in_line(node.identity))
+        quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
+        in_line = sorted(quick or trusted or able, key=lambda node: _place_in_line(node.identity))
         return [node.as_worker() for node in in_line]
 
     def may_join(self, run: str, node: str) -> bool:
@@ -204,7 +203,11 @@ class Roster:
         return self._arithmetics[1]
 
     def spared(self, machine: str) -> bool:
-        return self.machines[machine].spared_until_s > self.clock.now_s
+        """Is its disk in such trouble that it gets neither work nor copies?"""
+        return self.backoff.holds(machine, Why.DISK_FAILED, Why.CANNOT_SAVE)
+
+    def is_slow(self, machine: str) -> bool:
+        return self.backoff.holds(machine, Why.STARVED, Why.SLOW_DISK)
 
     def is_listed(self, machine: str) -> bool:
         """Are the machine's files known right now?"""
@@ -212,7 +215,7 @@ class Roster:
 
     def is_passed_over(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
-        return self.spared(machine) or self.machines[machine].late_until_s > self.clock.now_s
+        return self.spared(machine) or self.is_slow(machine) or self.backoff.holds(machine, Why.LATE)
 
     def is_guest(self, machine: str) -> bool:
         return machine in self.machines and self.machines[machine].guest
@@ -223,7 +226,7 @@ class Roster:
 
     def has_working_disk(self, machine: str) -> bool:
         """One that is late with its copies may only be busy, so that is not held against it here."""
-        return self.is_listed(machine) and self.machines[machine].disk_failed_until_s <= self.clock.now_s
+        return self.is_listed(machine) and not self.backoff.holds(machine, Why.DISK_FAILED)
 
     def listed_machines(self) -> list[str]:
         return sorted(filter(self.is_listed, self.machines))
@@ -273,6 +276,19 @@ class Roster:
     def unlisted_s(self, machine: str) -> float:
         known = self.machines.get(machine)
         return self.clock.waited_s(known.listed_s if known else self.led_since_s)
+
+    def _note_slowness(self, node: KnownNode, report: Report) -> None:
+        machine = report.identity.machine
+
+        def others() -> Iterator[KnownNode]:
+            return (each for each in self.nodes.values() if each.identity.machine != machine)
+
+        if (share := report.core_share) is not None:
+            node.core_share = share
+            if is_starved(share, (each.core_share for each in others() if each.core_share is not None)):
+                self.backoff.add(machine, Why.STARVED, AVOID_SLOW_S, f"its gates get {share:.0%} of a core")
+        if is_slow_disk(report.slow_sync_s, (each.report.slow_sync_s for each in others())):
+            self.backoff.add(machine, Why.SLOW_DISK, AVOID_SLOW_S, f"a sync takes {report.slow_sync_s:.1f} s")
 
     def _take_inventory(self, machine: Machine, inventory: Inventory) -> None:
         if inventory.serial <= machine.inventory_serial:

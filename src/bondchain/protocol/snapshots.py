@@ -26,10 +26,14 @@ class Snapshot:
         self.shards: list[Shard] = []
         self.missed = False  # The checkpoint cannot be completed.
         self.write_s = 0.0
-        self.used = False
+        self.given_count = 0
         self._gathered: list[Site] = []
         self._gathered_bytes = 0
         self._first_s = 0.0
+
+    @property
+    def used(self) -> bool:
+        return self.given_count > 0
 
     @property
     def is_gathering(self) -> bool:
@@ -43,7 +47,7 @@ class Snapshot:
             return
         if not self._gathered:
             self._first_s = self._host.clock.now_s
-        self.used = True
+        self.given_count += 1
         self._gathered.append(site)
         self._gathered_bytes += site.tensor.nbytes
         if self._gathered_bytes >= SHARD_BYTES:
@@ -97,6 +101,10 @@ class Points:
     @property
     def empty(self) -> bool:
         return not self._points
+
+    @property
+    def is_writing(self) -> bool:
+        return len(self._written) < len(self._points)
 
     def add(self, point: Point) -> None:
         self._points[point.layer] = point

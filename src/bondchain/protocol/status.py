@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.ladder import Climb, Ladder
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
 from bondchain.protocol.ledger import MachineState, Run, Saved
@@ -20,6 +21,12 @@ from bondchain.protocol.watch import Trouble, why_no_node_can_run
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
+
+_WARNINGS_OF_MACHINES = {
+    Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
+    Why.SLOW_DISK: "the disk of {machine} is slow, so new work and copies go elsewhere: {detail}",
+    Why.STARVED: "{machine} is starved of CPU time, so new work goes elsewhere: {detail}",
+}
 
 
 class Process(Struct, frozen=True):
@@ -237,12 +244,13 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 node.report.busy_s,
             )
         )
+    disk_errors = roster.backoff.details(Why.DISK_FAILED)
     return [
         MachineStatus(
             name,
             roster.declared.get(name, "serving"),
             any(node.responsive for node in own),
-            roster.machines[name].disk_error if name in roster.machines and roster.spared(name) else "",
+            disk_errors.get(name, ""),
             tuple(own),
             roster.is_guest(name),
             rack=roster.rack(name),
@@ -274,10 +282,12 @@ def _saving_warnings(run: Run, saved: Saved, roster: Roster, conductor: Conducto
 
 def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
     warnings = [
-        f"the disk of {name} is failing, so nothing is saved there: {machine.disk_error}"
-        for name, machine in roster.machines.items()
-        if machine.disk_error and roster.spared(name)
+        warning.format(machine=name, detail=detail)
+        for why, warning in _WARNINGS_OF_MACHINES.items()
+        for name, detail in roster.backoff.details(why).items()
     ]
+    if roster.backoff.holds(run.id, Why.WORKERS_CUT):
+        warnings.append("the run stays on one machine for now, since its machines could not reach each other")
     if run.suspicion.is_isolated:
         why = why_isolated(run.suspicion)
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")

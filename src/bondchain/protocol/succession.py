@@ -1,4 +1,4 @@
-"""Which coordinator should lead: one that reaches the most nodes, and whose disk works.
+"""Which coordinator should lead: one that reaches the most nodes, and whose disk works and has room.
 
 The lease proves only that a leader reaches the store. A leader that hears nothing from the nodes cannot tell
 by itself whether they are down or it is cut off, so the coordinators compare. Each counts the nodes that
@@ -9,6 +9,9 @@ lead.
 The coordinator that reaches the most is never outmatched, so somebody can always lead. And each hand-over
 goes to one that reaches more, so leadership does not go round in circles while the network stays as it is.
 When the nodes are really down, all count the same and nothing changes.
+
+Submissions pass through the leader's disk. So among those that reach equally many, one whose disk is nearly
+full is outmatched by one that has several times its room. That order too has no circles.
 """
 
 import math
@@ -17,6 +20,7 @@ from dataclasses import dataclass
 
 from msgspec import Struct
 
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Probe, Report
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
@@ -27,18 +31,19 @@ POST_EVERY_S = 0.4
 # the time that a leader misses a node that has died, the others no longer claim it.
 CLAIM_WITHIN_S = 1.5
 STALE_AFTER_S = 3.0  # A standing that has not been renewed for so long is of a coordinator that is gone.
-OUTMATCHED_FOR_S = (
-    1.5  # If the rival reaches twice as many. Otherwise half the grace period, if that is more.
-)
+OUTMATCHED_FOR_S = 1.5  # Or half the grace period, if that is more and the rival reaches only a few more.
 # One post may be old, if the store is slow or its author has died. The third was surely made after the first
 # was read.
 POSTS_TO_CONVINCE = 3
+AMPLE_ROOM_BYTES = 2**34  # The largest upload fits, with its copies.
+ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are all equally full.
 UNFIT_FOR_S = 300.0  # One whose disk made it step aside challenges nobody for so long.
 
 
 class Standing(Struct, frozen=True):
     serial: int  # Changes with every post. Clocks are never compared.
     node_count: int
+    free_bytes: int = 0
 
 
 @dataclass
@@ -54,23 +59,27 @@ class Succession:
         self._rivals: dict[str, tuple[Standing, float]] = {}  # And when each was seen to be renewed.
         self._echoes: dict[str, tuple[int, float]] = {}  # By node: the probe that it last echoed, and when.
         self._post_serial = self._probe_serial = 0
+        self._free_bytes = AMPLE_ROOM_BYTES
         self._probed_s = self._unfit_s = -math.inf
         self._disk_worked_s = self._held_own_s = 0.0
         self._better_posts: Counter[str] = Counter()  # By rival, since we last held our own.
         self.is_outmatched = False
-        self.better_rival = ""  # Who reaches more nodes than we do at this moment, and how many.
+        self.better_rival = ""  # Who would lead better than we do at this moment, and why.
 
     @property
     def is_unfit(self) -> bool:
         """The leader's disk, which submissions pass through, has long been failing, and another's works."""
         return self._clock.waited_s(self._disk_worked_s) > 2 * self._roster.grace_s
 
-    def standing(self) -> Standing:
-        """What to post now."""
-        own, now_s = self._roster.machines.get(self._machine), self._clock.now_s
-        would_serve = own and own.disk_failed_until_s <= now_s and now_s - self._unfit_s > UNFIT_FOR_S
-        self._post_serial += 1
-        return Standing(self._post_serial, self._count_nodes(CLAIM_WITHIN_S) if would_serve else 0)
+    def standing(self, free_bytes: int) -> Standing:
+        """What to post now, with so much room on this machine's disk."""
+        roster, machine = self._roster, self._machine
+        has_disk = machine in roster.machines and not roster.backoff.holds(machine, Why.DISK_FAILED)
+        would_serve = has_disk and self._clock.now_s - self._unfit_s > UNFIT_FOR_S
+        self._post_serial, self._free_bytes = self._post_serial + 1, free_bytes
+        return Standing(
+            self._post_serial, self._count_nodes(CLAIM_WITHIN_S) if would_serve else 0, free_bytes
+        )
 
     def compare(self, standings: Standings) -> None:
         self._roster.has_rivals |= bool(standings.posted)
@@ -79,7 +88,7 @@ class Succession:
                 self._rivals[name] = standing, -math.inf  # It may have been there for days.
             elif standing != self._rivals[name][0]:
                 self._rivals[name] = standing, self._clock.now_s
-                self._better_posts[name] += standing.node_count > self._count_nodes(SILENT_AFTER_S)
+                self._better_posts[name] += self._is_better(standing, self._count_nodes(SILENT_AFTER_S))
 
     def hear(self, report: Report) -> None:
         name, echo = report.identity.name, report.probes.get(self._address)
@@ -96,20 +105,30 @@ class Succession:
         self._compare_reach()
         return self._probe() if self._rivals and not roster.term else []
 
+    def _is_better(self, rival: Standing, own_count: int) -> bool:
+        is_roomier = rival.free_bytes > ROOMIER_BY * max(self._free_bytes, LEAST_ROOM_BYTES)
+        is_needed_for_room = is_roomier and self._free_bytes < AMPLE_ROOM_BYTES and rival.node_count > 0
+        return rival.node_count > own_count or (rival.node_count == own_count and is_needed_for_room)
+
     def _compare_reach(self) -> None:
-        now_s = self._clock.now_s
-        fresh = [
+        now_s, own = self._clock.now_s, self._count_nodes(SILENT_AFTER_S)
+        better = [
             (standing.node_count, name)
             for name, (standing, renewed_s) in self._rivals.items()
-            if now_s - renewed_s < STALE_AFTER_S
+            if now_s - renewed_s < STALE_AFTER_S and self._is_better(standing, own)
         ]
-        (most, name), own = max(fresh, default=(0, "")), self._count_nodes(SILENT_AFTER_S)
-        if most <= own:
+        if not better:
             self.better_rival, self.is_outmatched, self._held_own_s = "", False, now_s
             self._better_posts.clear()
             return
-        self.better_rival = f"{name} reaches {most} nodes, and this coordinator {own}"
-        patience_s = OUTMATCHED_FOR_S if most >= 2 * own else max(OUTMATCHED_FOR_S, self._roster.grace_s / 2)
+        most, name = max(better)
+        self.better_rival = (
+            f"{name} reaches {most} nodes, and this coordinator {own}"
+            if most > own
+            else f"only {self._free_bytes / 2**20:,.0f} MiB are free on {self._machine}, and {name} has more"
+        )
+        is_narrow_lead = own < most < 2 * own
+        patience_s = max(OUTMATCHED_FOR_S, self._roster.grace_s / 2 if is_narrow_lead else 0.0)
         is_convinced = max(self._better_posts.values(), default=0) >= POSTS_TO_CONVINCE
         self.is_outmatched = is_convinced and now_s - self._held_own_s > patience_s
 

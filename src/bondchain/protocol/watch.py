@@ -7,15 +7,22 @@ Patience doubles after each stall, so that a run which is merely far slower than
 from collections import Counter
 from dataclasses import dataclass, replace
 
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.blame import Loss
+from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S
+from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Plan, Run
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.retirement import Fallback
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.speeds import Worker
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
 SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
+TELL_OF_IDLENESS_S = SILENT_AFTER_S + 0.5  # By then a silent node or link has shown, if that is the cause.
+AVOID_FOR_PATIENCES = 6  # Whoever an attempt was given up for.
+COPY_PATIENCES = 4  # A finished reading is given so many more, to try one machine after another.
 
 
 @dataclass(frozen=True)
@@ -30,6 +37,9 @@ class Watch:
     def __init__(self, run: str, roster: Roster) -> None:
         self._run, self._roster = run, roster
         self._stalls = 0
+        self._was_all_cut = (
+            False  # The last attempt was given up with none of its machines left out of the cut.
+        )
         self._signs_of_life: object = None
         self._steps: dict[str, tuple[int, int]] = {}  # The last life of each member that got anything done.
         self._alive_s = 0.0
@@ -41,13 +51,13 @@ class Watch:
 
     def forgive(self) -> None:
         """A checkpoint was saved, so the run does get through."""
-        self._stalls = max(0, self._stalls - 1)
+        self._stalls, self._was_all_cut = max(0, self._stalls - 1), False
 
     def check(
         self, plan: Plan, reports: dict[str, RunReport], progress: Progress, excused: bool
     ) -> Trouble | None:
         """`excused`: the attempt is known to be waiting for something that a restart would not bring."""
-        trouble = self._check_nodes(plan, reports) or self._check_links(reports)
+        trouble = self._check_nodes(plan, reports) or self._check_links(plan, reports)
         # Members that come and go with nothing done are no sign of life: cuts move during a stall too.
         for name, report in reports.items():
             member = plan.members[name]
@@ -61,13 +71,50 @@ class Watch:
             self._signs_of_life, self._alive_s = signs, now_s
             return trouble
 
-        reason = f"{_listed(late)} cannot load the run's files" if late else "no node has anything to do"
-        load_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S
-        load_s += len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S if late else 0.0
-        idle_s = self._roster.clock.waited_s(self._alive_s) - load_s / len(plan.members)
-        if idle_s > 2 * self.patience_s:
-            return self._stall(reason, late)
-        return Trouble(reason, late) if idle_s > self.patience_s / 2 else None
+        return self._check_idleness(plan, reports, progress, late)
+
+    def _check_idleness(
+        self, plan: Plan, reports: dict[str, RunReport], progress: Progress, late: tuple[str, ...]
+    ) -> Trouble | None:
+        """No node computes. People soon hear what is awaited, however long it is then waited for."""
+        idle_s = self._roster.clock.waited_s(self._alive_s)
+        if idle_s <= TELL_OF_IDLENESS_S:
+            return None
+        moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / len(plan.members)
+        suspects = late
+        if late:
+            idle_s -= moving_s + len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S / len(plan.members)
+            if idle_s <= max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2):
+                return None
+            reason, more_s = f"{_listed(late)} cannot load the run's files", 0.0
+        elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
+            reason, more_s = f"a reading waits for the disk of {self._machines_of(suspects)}", moving_s
+        elif suspects := tuple(name for name, report in reports.items() if report.points):
+            reason = f"a reading on {self._machines_of(suspects)} waits for another machine to fetch a copy"
+            size_bytes = max(size_of(point.file) for name in suspects for point in reports[name].points)
+            more_s = COPY_PATIENCES * (self.patience_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
+        else:
+            reason, more_s = _why_all_wait(plan, reports), moving_s
+        if idle_s > 2 * self.patience_s + more_s:
+            return self._stall(reason, suspects)
+        return Trouble(reason, late)
+
+    def check_loading(
+        self, plan: Plan, reports: dict[str, RunReport], progress: Progress, workers: list[Worker]
+    ) -> Trouble | None:
+        """A small state that is still loading through a slow disk is loaded sooner elsewhere."""
+        roster = self._roster
+        if progress.state_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
+            return None
+        for name, member in plan.members.items():
+            if member.loads[1] and name in reports and not reports[name].loaded:
+                machine = roster.nodes[name].identity.machine
+                if roster.backoff.holds(machine, Why.SLOW_DISK) and all(w.name != name for w in workers):
+                    return Trouble(f"the disk of {machine} is slow", give_up=True)
+        return None
+
+    def _machines_of(self, names: tuple[str, ...]) -> str:
+        return _listed(tuple(sorted({self._roster.nodes[name].identity.machine for name in names})))
 
     def _check_nodes(self, plan: Plan, reports: dict[str, RunReport]) -> Trouble | None:
         roster = self._roster
@@ -103,7 +150,7 @@ class Watch:
             f"no answer from {_listed(silent)}", silent, give_up, Loss(silent[0]) if give_up else None
         )
 
-    def _check_links(self, reports: dict[str, RunReport]) -> Trouble | None:
+    def _check_links(self, plan: Plan, reports: dict[str, RunReport]) -> Trouble | None:
         """A cut is timed from when we first see it: with no leader, a peer may only have lacked the plan."""
         now_s = self._roster.clock.now_s
         self._cut_since_s = cut = {
@@ -120,20 +167,46 @@ class Watch:
         reason = f"{suspect} is cut off from {_listed(tuple(others))}"
         cut_s = self._roster.clock.waited_s(min(cut.values()))
         if cut_s > self._roster.grace_s + SILENT_AFTER_S * (2**self._stalls - 1):
-            self._shun_machine(suspect, others)
-            return self._stall(reason, (suspect,))
+            return replace(
+                self._stall(reason, self._whom_to_avoid(plan, suspect, others)), unreachable=(suspect,)
+            )
         return Trouble(reason, (suspect,))
 
-    def _shun_machine(self, suspect: str, others: list[str]) -> None:
-        """Networks fail between machines, so the suspect's neighbours would only be found cut off next."""
-        machines = {name: node.identity.machine for name, node in self._roster.nodes.items()}
-        if all(machines[name] != machines[suspect] for name in others):
-            self._roster.shun((n for n in machines if machines[n] == machines[suspect]), 6 * self.patience_s)
+    def _whom_to_avoid(self, plan: Plan, suspect: str, others: list[str]) -> tuple[str, ...]:
+        """After a cut. If no one machine explains it, nobody is avoided, and the run keeps to one machine.
+
+        Otherwise the run would lose an attempt for each machine, when the workers cannot reach each other.
+        """
+        roster = self._roster
+        machines = {name: node.identity.machine for name, node in roster.nodes.items()}
+        if any(machines[name] == machines[suspect] for name in others):
+            return (suspect,)
+        links = [{machines[name] for name in link} for link in self._cut_since_s]
+        is_all_cut = set().union(*links) >= {machines[name] for name in plan.layout.by_node}
+        has_no_culprit = self._was_all_cut or not set.intersection(*links)
+        self._was_all_cut = is_all_cut
+        if is_all_cut and has_no_culprit:
+            roster.backoff.add(self._run, Why.WORKERS_CUT, AVOID_FOR_PATIENCES * self.patience_s)
+            return ()
+        # Networks fail between machines, so the suspect's neighbours would only be found cut off next.
+        return tuple(name for name in machines if machines[name] == machines[suspect])
 
     def _stall(self, reason: str, suspects: tuple[str, ...]) -> Trouble:
-        self._roster.shun(suspects, 6 * self.patience_s)
+        for name in suspects:
+            self._roster.backoff.add(name, Why.STALLED, AVOID_FOR_PATIENCES * self.patience_s)
         self._stalls = min(self._stalls + 1, 8)
         return Trouble(reason, suspects, give_up=True)
+
+
+def _why_all_wait(plan: Plan, reports: dict[str, RunReport]) -> str:
+    for name, report in reports.items():
+        for peer, (sent_count, _) in report.traffic.items():
+            _, received_count = (
+                reports[peer].traffic.get(name, (0, 0)) if peer in reports else (0, sent_count)
+            )
+            if received_count < sent_count:
+                return f"what {name} has sent to {peer} has not arrived"
+    return "the run waits for a checkpoint to be saved" if plan.mark else "no node has anything to do"
 
 
 def why_no_node_can_run(run: Run, roster: Roster) -> Trouble | None:

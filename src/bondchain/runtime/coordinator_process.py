@@ -72,7 +72,8 @@ class CoordinatorProcess:
 
             self.member = etcd_member.EtcdMember(config, name)
         self.disk_root = config.machine(settings.machine).data_dir
-        self.disk = Disk(FileSystem(self.disk_root), partial(fetch_file, trust))
+        self._file_system = FileSystem(self.disk_root)
+        self.disk = Disk(self._file_system, partial(fetch_file, trust))
         self.event_counts: Counter[str] = Counter()
         self._core = Coordinator(self._listener.address, settings.machine, config.grace_s, config.copy_count)
         self.roster = self._core.roster  # To be read inside `view` or `leading`.
@@ -94,6 +95,10 @@ class CoordinatorProcess:
         """A leader that was paused or cut off doubts itself before another can have taken over."""
         is_fresh = time.monotonic() - self._renewed_s < self.config.lease_s
         return is_fresh and self._core.term is not None and not self._core.is_behind
+
+    @property
+    def better_rival(self) -> str:
+        return self._core.succession.better_rival
 
     def term(self) -> Term:
         """Raises NotLeader unless it is the latest. Without the lock, look up single values of its ledger."""
@@ -219,8 +224,11 @@ class CoordinatorProcess:
 
     def _compare_standings(self) -> None:
         while True:
+            free_bytes = 0
+            with suppress(OSError):
+                free_bytes = self._file_system.free_bytes()
             with self._lock:
-                own = msgspec.msgpack.encode(self._core.succession.standing())
+                own = msgspec.msgpack.encode(self._core.succession.standing(free_bytes))
             with suppress(StoreError):
                 notes = self.store.exchange(self.settings.name, own)
                 posted = {name: msgspec.msgpack.decode(note, type=Standing) for name, note in notes.items()}

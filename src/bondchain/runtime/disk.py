@@ -7,8 +7,10 @@ import os
 import re
 import secrets
 import shutil
+import threading
+import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
@@ -18,12 +20,48 @@ from blake3 import blake3
 from bondchain.errors import Corrupt
 from bondchain.protocol.files import Want, content_of, folder_of, is_old_name
 from bondchain.protocol.keeper import PARTIAL, FetchError
+from bondchain.protocol.slowness import SLOW_SYNC_S
 
 NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
 SYNC_ALL_FROM_FOLDERS = 256  # A keeper that starts may find a hundred thousand, and each takes four fsyncs.
+SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
+SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 
 Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
+
+
+class SyncTimer:
+    """Notices a *slow spell*: a time in which every sync was slow. Any thread may use it."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._under_way: dict[object, tuple[float, float]] = {}  # When each began, and its weight.
+        self._spell: tuple[float, float, float] | None = None  # Its start and end, and the last sync's time.
+
+    @contextmanager
+    def timing(self, size_bytes: int = 0) -> Iterator[None]:
+        began_s, weight = time.monotonic(), 1 + size_bytes / SYNC_BYTES
+        with self._lock:
+            self._under_way[key := object()] = began_s, weight
+        try:
+            yield
+        finally:
+            with self._lock:
+                del self._under_way[key]
+                now_s = time.monotonic()
+                took_s, since_s = (now_s - began_s) / weight, self._spell[0] if self._spell else began_s
+                self._spell = (since_s, now_s, took_s) if took_s >= SLOW_SYNC_S else None
+
+    def slow_sync_s(self) -> float:
+        """How long a sync takes, if a slow spell has lasted and is recent, or one sync is that long. Or 0."""
+        with self._lock:
+            now_s = time.monotonic()
+            waits_s = [(now_s - began_s) / weight for began_s, weight in self._under_way.values()]
+            since_s, until_s, took_s = self._spell or (now_s, now_s, 0.0)
+        if (longest_s := max(waits_s, default=0.0)) >= SLOW_SPELL_S:
+            return longest_s
+        return took_s if until_s - since_s >= SLOW_SPELL_S > now_s - until_s else 0.0
 
 
 class FileSystem:
@@ -31,6 +69,11 @@ class FileSystem:
 
     def __init__(self, root: Path) -> None:
         self.root = root
+        self.syncs = SyncTimer()
+
+    def free_bytes(self) -> int:
+        existing = next(path for path in (self.root, *self.root.parents) if path.exists())
+        return shutil.disk_usage(existing).free
 
     def open(self, name: str) -> IO[bytes]:
         return (self.root / name).open("rb")
@@ -41,7 +84,8 @@ class FileSystem:
 
     def sync(self, file: IO[bytes]) -> None:
         file.flush()
-        os.fsync(file.fileno())
+        with self.syncs.timing(os.fstat(file.fileno()).st_size):
+            os.fsync(file.fileno())
 
     def sync_folder(self, folder: str) -> None:
         """Make the folder's entries durable, and the way to it."""
@@ -49,7 +93,8 @@ class FileSystem:
         for each in [path, *path.parents][: folder.count("/") + 3]:
             handle = os.open(each, os.O_RDONLY)
             try:
-                os.fsync(handle)
+                with self.syncs.timing():
+                    os.fsync(handle)
             finally:
                 os.close(handle)
 

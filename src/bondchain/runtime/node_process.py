@@ -78,6 +78,7 @@ class NodeProcess:
             guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
         )
+        self._syncs = system.syncs
         self._budget, self._measured_s = Budget(memory_bytes), 0.0
         self._recorder = Recorder(inheritance(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
@@ -129,7 +130,7 @@ class NodeProcess:
         return part is not None and part.joined == message.sender_joined
 
     def _tick(self, now_s: float) -> Tick:
-        tick = Tick(now_s, task_cpu_s=self._task_cpu_s())
+        tick = Tick(now_s, task_cpu_s=self._task_cpu_s(), slow_sync_s=self._syncs.slow_sync_s())
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
             tick.memory_bytes, tick.is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()

@@ -106,6 +106,8 @@ class Intake:
                 )
             return run_id
         except OSError as error:
+            if reason := self._process.better_rival:
+                raise NotLeader(f"this coordinator is handing over: {reason}") from None
             raise DiskTrouble(
                 f"{self._process.settings.machine} cannot write the submission to its disk: "
                 f"{error.strerror or error}. Nothing was queued; tell the operator, and try again"

@@ -6,8 +6,9 @@ Tests steer it with files in the folder $FAULT_TRAPS:
                  found in "<process> <details>". The file <point>.sprung then tells who acted, and where.
     hold         {"layer": n}: the leader lets no gate at or above this layer run.
     shuffle      {}: the leader draws a random layout five times a second.
+    slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
 
-If $FAULT_TRAPS_ONLY is set, only the function of that name is put in.
+If $FAULT_TRAPS_ONLY is set, only the function of that name is put in, and the slow disk.
 
 A function that is renamed makes its import fail, so no trap is lost in silence.
 """
@@ -164,6 +165,14 @@ def fsync(original, handle):
     original(handle)
 
 
+def slow_fsync(original, handle):
+    if (slow := setting("slow disk")) and Path(f"/proc/self/fd/{handle}").readlink().is_relative_to(
+        slow["root"]
+    ):
+        time.sleep(slow["seconds"])
+    original(handle)
+
+
 @wrap("bondchain.runtime.etcd_store", "EtcdStore.commit")
 @wrap("bondchain.runtime.sqlite_store", "SqliteStore.commit")
 def commit(original, store, term, changes):
@@ -217,6 +226,7 @@ def shuffle(propose, balancer, now_s, chain, workers, current):
     return Move(Layout(tuple(map(Range, owners, cuts, cuts[1:])), swings), "drawn at random")
 
 
+os.fsync = bind(slow_fsync, os.fsync)
 if not ONLY:
     os.fsync = bind(fsync, os.fsync)
 sys.meta_path.insert(0, Finder)

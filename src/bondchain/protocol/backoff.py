@@ -1,0 +1,40 @@
+"""What the leader avoids for a while: who, why, and until when. It is forgotten when a coordinator restarts.
+
+Nothing here is a verdict. Whoever is avoided is still used if there is no other, and is tried again later.
+"""
+
+from enum import Enum, auto
+
+from bondchain.protocol.effects import Clock
+
+
+class Why(Enum):
+    STALLED = auto()  # A node that an attempt was given up for. It gets no work.
+    DISK_FAILED = auto()  # A machine that has reported an error. It gets no work and no copies.
+    CANNOT_SAVE = auto()  # A machine that is late with a file of its own. Likewise.
+    LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
+    STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
+    SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
+    WORKERS_CUT = auto()  # A run whose machines could not reach each other. It stays on one machine.
+
+
+class Backoff:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        self._entries: dict[Why, dict[str, tuple[float, str]]] = {why: {} for why in Why}
+
+    def add(self, who: str, why: Why, for_s: float, detail: str = "") -> None:
+        """`detail` is for people."""
+        now_s = self._clock.now_s
+        entries = {name: entry for name, entry in self._entries[why].items() if entry[0] > now_s}
+        self._entries[why] = entries | {who: (now_s + for_s, detail)}
+
+    def holds(self, who: str, *whys: Why) -> bool:
+        """Is it avoided just now, for any of these reasons?"""
+        return any(
+            who in self._entries[why] and self._entries[why][who][0] > self._clock.now_s for why in whys
+        )
+
+    def details(self, why: Why) -> dict[str, str]:
+        """Of all that are avoided for this reason just now."""
+        return {who: entry[1] for who, entry in sorted(self._entries[why].items()) if self.holds(who, why)}

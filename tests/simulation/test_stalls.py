@@ -1,0 +1,139 @@
+"""Stalls end, and status gives their true reason."""
+
+import pytest
+
+from bondchain.mps.request import Request
+from bondchain.protocol.commands import Retune
+from bondchain.protocol.ledger import Tuning
+from tests.simulation.people import Researcher, insist
+from tests.simulation.processes import NodeProcess
+from tests.simulation.scripted import scene
+from tests.simulation.workloads import Workload, brickwork
+
+GRACE_S = 10.0
+
+
+def cut_the_workers_apart(cluster):
+    """Each still reaches the coordinator's machine, which does not compute."""
+    workers = set(cluster.machines) - {"m0"}
+    for name in workers:
+        cluster.network.cut({name}, workers - {name})
+    cluster.until(lambda: cluster.leader() and len(cluster.leader().core.roster.homes()) > len(workers))
+    cluster.processes["n0"].core.leave()
+    cluster.world.run_for(1)
+
+
+def seconds_for_small_runs(cluster, owners, depth):
+    """One for each owner, all at once. A single gate wide, each stays on one node."""
+    workload, began_s = Workload(2, brickwork(2, depth), Request()), cluster.world.now_s
+    crowd = [Researcher(cluster, workload, owner) for owner in owners]
+    for each in crowd:
+        cluster.world.spawn(each.story())
+    cluster.until(lambda: all(each.is_content for each in crowd))
+    return cluster.world.now_s - began_s
+
+
+def test_a_finished_reading_is_copied_to_a_machine_that_can_reach_it():
+    with scene(machine_count=10, grace_s=GRACE_S) as cluster:
+        cut_the_workers_apart(cluster)
+        assert max(seconds_for_small_runs(cluster, ["bo"], depth=6) for _ in range(8)) < 5
+        assert not cluster.world.tally["history: restart"]
+
+
+@pytest.mark.parametrize("machine_count", [4, 10])
+def test_a_run_whose_machines_cannot_reach_each_other_goes_on_with_one(machine_count):
+    with scene(moves_per_s=0.001, machine_count=machine_count, grace_s=GRACE_S) as cluster:
+        cut_the_workers_apart(cluster)
+        cluster.submit(qubit_count=20, depth=20)
+        cluster.until(lambda: cluster.run and "is cut off from" in cluster.status().reason)
+        cluster.until(lambda: cluster.run.phase == "done", within_s=45)
+        assert cluster.run.restart_count <= 2
+
+
+def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere():
+    with scene(machine_count=4) as cluster:
+        cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
+        cluster.world.run_for(0.5)
+        del cluster.network.listeners[cluster.processes[name].core.identity.files_address]
+        cluster.until(lambda: cluster.status().state == "paused")
+        machine = cluster.machine_of[name].name
+        assert cluster.status().reason == f"a reading on {machine} waits for another machine to fetch a copy"
+        cluster.until(lambda: cluster.run.phase == "done", within_s=30)
+        assert cluster.run.restart_count == 1
+
+
+def test_a_reading_that_waits_for_a_disk_says_so():
+    with scene(grace_s=GRACE_S) as cluster:
+        cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
+        cluster.world.run_for(0.5)
+        cluster.machine_of[name].volume.lasting = "hung"
+        cluster.until(lambda: cluster.status().state == "paused")
+        assert cluster.status().reason == f"a reading waits for the disk of {cluster.machine_of[name].name}"
+
+
+def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become():
+    with scene(moves_per_s=0.001, grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=1000)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        cluster.leader().core.term.conductors["r1"].watch._stalls = 3
+        receiver = cluster.processes[cluster.run.plan.layout.ranges[0].node]
+        for node in cluster.living(NodeProcess):  # As with large sites, whose silence is long excused.
+            for link in node.core.parts["r1"]._links.values() if node.core.parts else ():
+                link.unanswered_s = lambda _: 0.0
+        del cluster.network.listeners[receiver.core.identity.files_address]
+        cluster.until(lambda: cluster.status().state == "paused", within_s=GRACE_S)
+        assert f"has sent to {receiver.name} has not arrived" in cluster.status().reason
+
+
+def test_a_checkpoint_whose_retained_values_are_gone_is_given_up_at_once():
+    """No gate joins sites 0-3 to the rest, and they fall far behind. Values go just as the mark comes."""
+    places = [(layer, bond) for layer, bond in brickwork(12, 400) if bond != 3]
+    with scene(gate_s=0.002, grace_s=GRACE_S) as cluster:
+        cluster.submit_workload(Workload(12, places, Request(), max_bond=1024), Tuning(balance=False))
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        cluster.machines["m0"].slowness = 2500
+        mark = cluster.until(lambda: (mark := cluster.run.plan.mark) and mark.from_retained and mark)
+        retained = cluster.processes["n2"].core.parts["r1"].segment.retained
+        assert retained.take(mark.layer)
+        cluster.until(lambda: cluster.run.plan.mark != mark, within_s=4)
+        conductor = cluster.leader().core.term.conductors["r1"]
+        assert "had not been retained" in conductor.why_unsaved(cluster.run, cluster.saved)
+        assert cluster.until(lambda: cluster.run.plan.mark).from_retained
+        cluster.until(lambda: cluster.saved.manifests, within_s=200)
+
+
+@pytest.mark.parametrize("ailment", ["starved of CPU time", "is slow"])
+@pytest.mark.parametrize("victim", ["m1", "m3"])
+def test_a_slow_machine_is_named_and_gets_no_more_small_runs(ailment, victim):
+    with scene(machine_count=4, grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=1000)  # It is only there to be asked for its status.
+        cluster.world.run_for(5)
+        cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+        cluster.until(lambda: not cluster.run.plan)
+        owners = [f"user{k}" for k in range(8)]  # Enough to fill every node.
+        seconds_for_small_runs(cluster, owners, depth=200)
+        if ailment == "is slow":
+            cluster.machines[victim].volume.slowness = 1000
+        else:
+            cluster.machines[victim].starvation = 30
+        assert seconds_for_small_runs(cluster, owners, depth=24) < GRACE_S
+        [warning] = cluster.status().warnings
+        assert victim in warning and ailment in warning
+        assert max(seconds_for_small_runs(cluster, owners, depth=24) for _ in range(3)) < 3
+
+
+def test_a_leader_whose_disk_is_nearly_full_lets_one_with_room_lead():
+    with scene(coordinator_count=3, grace_s=GRACE_S) as cluster:
+        cluster.submit(depth=3000)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        term, heir = cluster.store.term, max(set(cluster.coordinator_names) - {cluster.leader().name})
+        [other] = set(cluster.coordinator_names) - {cluster.leader().name, heir}
+        for name in other, cluster.leader().name:
+            cluster.machine_of[name].free_bytes = 2**20
+            cluster.world.run_for(6)
+        assert (cluster.leader().name, cluster.store.term) == (heir, term + 1)
+        cluster.machine_of[heir].free_bytes = 2**20
+        cluster.world.run_for(30)  # Now nobody would do better.
+        assert (cluster.leader().name, cluster.store.term, cluster.run.attempt) == (heir, term + 1, 1)
