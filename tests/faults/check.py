@@ -27,7 +27,7 @@ BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to
 LONG_CUT = "long cut between the leader and the nodes"  # A kind of fault that leaves the nodes alone.
 STARVED, SLOW_DISK, WORKERS_CUT = "a starved machine", "a slow disk", "workers cut off from each other"
 WARNINGS = {STARVED: "{} is starved of CPU time", SLOW_DISK: "the disk of {} is slow"}  # Of the victim.
-# Words of the reasons that blame somebody, and the faults aimed at a worker that each of them may follow from.
+# Words of the reasons that blame somebody, and the faults aimed at a worker that each may follow from.
 SILENCING = {"kill a node", "kill a machine", "pause a node", "pause a machine", "reboot a machine", STARVED}
 SILENCING |= {"cut off a machine", "one-way cut at a machine", "empty disk", "old disk", "corrupt disk"}
 CRASHING = {"kill a node", "kill a machine", "reboot a machine", "empty disk", "old disk", "corrupt disk"}
@@ -380,7 +380,7 @@ def reasons_fit_the_faults(trial: Trial) -> Iterator[str]:
                     words in reason and not (kind in kinds and names_victim)
                     for words, kinds in BLAMES.items()
                 ):
-                    yield f"{run}: paused for {reason!r}, but the fault was {kind} at {', '.join(sorted(victims))}"
+                    yield f"{run}: paused for {reason!r}, but the fault was {kind} at {sorted(victims)}"
 
 
 def a_hand_over_costs_no_rollback(trial: Trial) -> Iterator[str]:

@@ -354,7 +354,7 @@ class Nemesis:
             wait_for("the runs to go on in a long cut", partial(self._all_go_on, before), RECOVER_WITHIN_S)
 
     def _cut_workers_apart(self) -> Harm:
-        """Each still reaches the coordinators. It is not mended until the runs have gone on in spite of it."""
+        """Each still reaches the coordinators. It lasts until the runs have gone on in spite of it."""
         workers = self._victims = list(self._cluster.workers)
         tables = [table for name in workers for table in self._network.drop(set(workers) - {name}, [name])]
         yield

@@ -88,3 +88,14 @@ def test_many_caps_may_not_have_a_long_series_each():
     ladder.check_size(Request(every_layers=2), header)
     with pytest.raises(BadInput, match="fewer caps"):
         ladder.check_size(Request(every_layers=1), header)
+
+
+@pytest.mark.parametrize("ladder", [Ladder(tuple(range(1, 65))), Ladder((2**31 - 1,), tolerance=1e-300)])
+@pytest.mark.parametrize(
+    "asked", [Request(shots=2**20), Request(correlations=("ZZ",))], ids=["shots", "table"]
+)
+def test_the_limits_on_a_result_hold_for_all_rungs_together(ladder, asked):
+    header = circuit(64 if asked.shots else 1500, 1, 1.0).header
+    Ladder((16, 32, 64)).check_size(asked, header)
+    with pytest.raises(BadInput, match="too large together"):
+        ladder.check_size(asked, header)

@@ -22,13 +22,14 @@ from bondchain.mps.error_bars import FAR_ENOUGH, Exposure, ladder_with_error_bar
 from bondchain.mps.gate import Truncation
 from bondchain.mps.point import Point
 from bondchain.mps.program import Header
-from bondchain.mps.request import MAX_POINTS, Request, check_truncation, series_layers
+from bondchain.mps.request import MAX_POINTS, Request, check_truncation, series_layers, share_of_size_limit
 from bondchain.mps.result import Bar, Result, Rung, assemble
 
 MOST_CAPS = 64
 MOST_POINTS = (
     4 * MAX_POINTS
 )  # Of all the given caps together. A cluster lists them in one record of its store.
+MOST_RESULTS = 3  # All rungs together may be so many times as large as the largest single result.
 FIRST_CAP = 16  # A gate at a smaller one is hardly quicker.
 CAP_MULTIPLE = 8  # The kernel's tiles are filled best by such bonds.
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
@@ -75,7 +76,25 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
                 "leave out one of the two.",
             )
 
+    def most_rungs(self, qubit_count: int) -> int:
+        """With a tolerance: if every step were the shortest, up to a cap that the bonds cannot exceed."""
+        if self.tolerance is None:
+            return len(self.caps)
+        count, cap = 1, self.first_cap
+        while cap < min(self.max_bond, 2 ** min(qubit_count // 2, 31)):
+            count, cap = count + 1, min(_rounded(cap / FAR_ENOUGH), 2 * cap)
+        return count
+
     def check_size(self, request: Request, header: Header) -> None:
+        """The leader holds the results of all rungs at once, so the limits are on their sum."""
+        rung_count = self.most_rungs(header.qubit_count)
+        share = share_of_size_limit(replace(request, probes=True), header)
+        if rung_count * share > MOST_RESULTS:
+            raise BadInput(
+                f"the ladder may have {rung_count} caps, and their results would be too large together.",
+                f"give at most {int(MOST_RESULTS / share)} caps yourself, or ask for fewer shots, smaller "
+                "correlation tables or fewer points in time.",
+            )
         if len(self.caps) * len(series_layers(request, header)) > MOST_POINTS:
             raise BadInput(
                 f"the series of all the ladder's caps would have more than {MOST_POINTS:,} points.",

@@ -51,6 +51,10 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     def wants_series(self) -> bool:
         return self.every_layers is not None or self.at_barriers
 
+    @property
+    def text_length(self) -> int:
+        return sum(len(text) + 1 for text in self.observables + self.correlations + self.amplitudes)
+
     def seeded(self, identity: str) -> "Request":
         """Give a request that wants samples, but names no seed, one that follows from the run's identity.
 
@@ -82,24 +86,14 @@ class Quantities(Struct, frozen=True):
 
 def parse_request(request: Request, header: Header) -> Quantities:
     qubit_count = header.qubit_count
-    length = sum(len(text) + 1 for text in request.observables + request.correlations + request.amplitudes)
-    if length > MAX_TEXT:
+    if request.text_length > MAX_TEXT:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
-    _check_shots(request, max(qubit_count, len(header.wiring.measured_qubits)))
+    _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
     for bits in request.amplitudes + (request.start_bits,) * bool(request.start_bits):
         check_bits(bits, qubit_count)
 
-    number_count = (len(request.observables) or qubit_count) + 2 * qubit_count + 4 * len(request.amplitudes)
-    number_count += length // 8 + 128 * len(request.spectra)  # Each point has the keys; spectra are a guess.
-    number_count += 4 * qubit_count * request.probes  # They are packed, and take the room of so many.
-    point_count = len({*series_layers(request, header), header.depth})
-    tables = {}
-    for text in request.correlations:
-        _check_size(number_count, point_count)
-        tables[text] = parse_table(text, qubit_count)
-        number_count += len(tables[text].qubits) ** 2
-    _check_size(number_count, point_count)
+    tables, _ = _parse_tables(request, header)
     return Quantities(
         parse_observables(request.observables, qubit_count),
         tables,
@@ -110,6 +104,33 @@ def parse_request(request: Request, header: Header) -> Quantities:
         request.seed or 0,
         request.probes,
     )
+
+
+def share_of_size_limit(request: Request, header: Header) -> float:
+    """How large one result would be, where 1 is the largest that may be asked for."""
+    _, number_count = _parse_tables(request, header)
+    sampled_bits = request.shots * _bits_per_shot(header)
+    return max(number_count / MAX_NUMBERS, request.shots / MAX_SHOTS, sampled_bits / MAX_SAMPLED_BITS)
+
+
+def _bits_per_shot(header: Header) -> int:
+    return max(header.qubit_count, len(header.wiring.measured_qubits))
+
+
+def _parse_tables(request: Request, header: Header) -> tuple[dict[str, Table], int]:
+    """And count the numbers in the whole result. Parsing stops as soon as they are too many."""
+    qubit_count, length = header.qubit_count, request.text_length
+    number_count = (len(request.observables) or qubit_count) + 2 * qubit_count + 4 * len(request.amplitudes)
+    number_count += length // 8 + 128 * len(request.spectra)  # Each point has the keys; spectra are a guess.
+    number_count += 4 * qubit_count * request.probes  # They are packed, and take the room of so many.
+    point_count = len({*series_layers(request, header), header.depth})
+    tables = {}
+    for text in request.correlations:
+        _check_size(number_count, point_count)
+        tables[text] = parse_table(text, qubit_count)
+        number_count += len(tables[text].qubits) ** 2
+    _check_size(number_count, point_count)
+    return tables, number_count * point_count
 
 
 def series_layers(request: Request, header: Header) -> set[int]:
