@@ -135,7 +135,8 @@ bench-whole: dev
 bench-nodes: dev
 	$(BENCH) benchmarks/many_nodes.py
 bench-queue: dev etcd
-	$(BENCH) benchmarks/busy_queue.py
+	$(BENCH) -m benchmarks.busy_queue
+	$(BENCH) -m benchmarks.busy_queue --steady
 bench-recovery: dev etcd
 	$(BENCH) -m benchmarks.recovery
 bench-leader: dev etcd

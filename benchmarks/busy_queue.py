@@ -1,11 +1,16 @@
 #!/usr/bin/env python3
 """A busy hour in a few minutes: 40 researchers and 500 runs of heavy-tailed size, beside one large run.
 
-    busy_queue.py [--nodes 28] [--runs 500] [--seconds 90] [--load 0.9] [--seed N] [--no-faults]
+    python -m benchmarks.busy_queue [--nodes 28] [--runs 500] [--seconds 90] [--load 0.9] [--no-faults]
+    python -m benchmarks.busy_queue --steady [--seconds 90] [--no-faults | --only KIND ...]
 
 The cluster is real: three coordinators with etcd, and four machines of nodes, all on loopback. A few
 researchers submit most of the work, arrivals peak half way, and there a node and the leader are killed.
 Each run has its own circuit, and its digest is compared with the one-node reference's. Leave four cores free.
+
+With --steady, ten machines in network namespaces are always busy with large runs, and a small run arrives
+every 1.5 s. After a calm time, the campaign's single faults strike, one of each kind. It needs what
+`make faults` needs.
 """
 
 import argparse
@@ -32,8 +37,8 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 import psutil
-import workloads
 
+from benchmarks import workloads
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
 from bondchain.client import Client
@@ -45,12 +50,24 @@ from bondchain.mps.request import Request
 from bondchain.runtime import keys
 from bondchain.runtime.config import Config, Coordinator, Defaults
 from bondchain.service.submission import Submission
+from tests.faults import check, namespaces, record
+from tests.faults import cluster as separate
+from tests.faults.nemesis import Nemesis
+from tests.faults.scene import Traps
 
 RESEARCHERS, MACHINES = 40, 4
 GATE_S = {16: 0.025e-3, 32: 0.14e-3, 64: 0.6e-3, 128: 3.3e-3}  # Roughly. They only size the circuits.
 SMALL_S = 2.0  # Of work, on one core.
 LARGE_SHARE = 0.1  # Of the cluster's time. Its reference has to run on one core.
 FAULT_LASTS_S = 10.0  # Then the killed coordinator is started again.
+
+STEADY_MACHINES = ("c0", "c1", "c2", *(f"m{k}" for k in range(10)))
+GRACE_S, SMALL_EVERY_S = 10.0, 1.5
+LARGE, SMALL = (64, 1000, 128), (32, 220, 32)  # Qubits, layers and cap: about 60 s and 0.3 s on one core.
+SINGLE_FAULTS = [
+    *("kill a node", "kill a machine", "pause a machine", "cut off a machine", "cut one link", "full disk"),
+    *("kill the leader", "a nearly full leader", check.STARVED, check.SLOW_DISK, check.WORKERS_CUT),
+]
 
 Sample = tuple[float, dict[str, float]]  # When, and how long each node had spent inside gates.
 
@@ -146,8 +163,8 @@ def running(folder: Path, node_count: int) -> Iterator[Cluster]:
         for each in cluster.config.coordinators:
             cluster.start(each.name, "coordinator", "--name", each.name)
         for k in range(MACHINES):
-            count = len(range(k, node_count, MACHINES))
-            cluster.start(f"m{k}", "node", "--machine", f"m{k}", "--host", cluster.host, "--nodes", count)
+            own = len(range(k, node_count, MACHINES))
+            cluster.start(f"m{k}", "node", "--machine", f"m{k}", "--host", cluster.host, "--nodes", own)
         while sum(node.threads for each in cluster.operator.machines() for node in each.nodes) < node_count:
             time.sleep(0.1)
         yield cluster
@@ -271,6 +288,105 @@ def figures(
     }
 
 
+class SteadyLoad:
+    """Three researchers who always have a large run, and others who send small ones. Times are dates."""
+
+    def __init__(self, cluster: separate.Cluster, large: Path, small: list[Path]) -> None:
+        operator = Client.as_operator(cluster.config, 120)
+        self._large, self._small, self.stop = large, small, threading.Event()
+        self._clients = [
+            Client(cluster.servers, operator.create_token(f"u{k}"), 120, ca=cluster.ca) for k in range(8)
+        ]
+        self.digests: set[tuple[Path, str]] = set()
+        self.answers: list[tuple[float, float]] = []  # When each small run was sent, and how long it took.
+        self.losses: list[
+            tuple[float, float]
+        ] = []  # When a large run stood still, and for how long too long.
+
+    def keep_large_runs_coming(self, owner: int) -> None:
+        """A standstill lasts until the run is past its best so far. Doing unsaved work again is excused."""
+        client = self._clients[owner]
+        while not self.stop.is_set():
+            run = self._submit(client, self._large, LARGE[2])
+            best, best_at, unsaved_s = 0, time.time(), 0.0
+            while (status := client.status(run)).state != "done":
+                assert status.state != "failed", status.reason
+                if self.stop.wait(0.25):
+                    self.losses.append((best_at, time.time() - best_at - unsaved_s))
+                    client.cancel(run)
+                    return
+                if status.gates_done > best:
+                    self.losses.append((best_at, time.time() - best_at - unsaved_s))
+                    best, best_at, unsaved_s = status.gates_done, time.time(), status.unsaved_s
+            self.losses.append((best_at, time.time() - best_at - unsaved_s))
+            self.digests.add((self._large, client.wait(run).state_digest))
+
+    def keep_small_runs_coming(self, pool: ThreadPoolExecutor) -> None:
+        def see_through(client: Client, circuit: Path) -> None:
+            sent = time.time()
+            self.digests.add((circuit, client.wait(self._submit(client, circuit, SMALL[2])).state_digest))
+            self.answers.append((sent, time.time() - sent))
+
+        tasks = []
+        while not self.stop.wait(SMALL_EVERY_S):
+            client, circuit = self._clients[3 + len(tasks) % 5], self._small[len(tasks) % len(self._small)]
+            tasks.append(pool.submit(see_through, client, circuit))
+        for task in tasks:
+            task.result()
+
+    def _submit(self, client: Client, circuit: Path, bond: int) -> str:
+        return client.submit(circuit, Submission(os.urandom(8).hex(), circuit.name, Truncation(bond)))
+
+    def describe(self, since: float, until: float) -> str:
+        took_s = [each for sent, each in self.answers if since <= sent < until] or [math.nan]
+        lost_s = max((each for began, each in self.losses if since <= began < until), default=math.nan)
+        figures = [*np.percentile(took_s, [50, 99, 100]), lost_s]
+        return f"{len(took_s)} | " + " | ".join(f"{figure:.1f} s" for figure in figures)
+
+
+def steady(args: argparse.Namespace, folder: Path, references: ProcessPoolExecutor) -> None:
+    def launcher(machine: str) -> list[str]:
+        """Real machines would not share cores, so the nodes give way to the coordinators."""
+        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=none"]
+        return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else [])]
+
+    large = workloads.write(folder / "large.qasm", "lab", *LARGE[:2], args.seed)
+    small = [workloads.write(folder / f"{k}.qasm", "lab", *SMALL[:2], args.seed + k) for k in range(7)]
+    right = {path: references.submit(reference_digest, path, SMALL[2]) for path in small}
+    right[large] = references.submit(reference_digest, large, LARGE[2])
+    network, traps = namespaces.Network(STEADY_MACHINES), Traps(folder / "traps")
+    cluster = separate.Cluster(folder, network.hosts, GRACE_S, launcher=launcher)
+    for machine in STEADY_MACHINES:
+        namespaces.make_disk(cluster.disk(machine))
+    cluster.start(*STEADY_MACHINES)
+    nemesis, kinds = Nemesis(cluster, network, traps, args.seed), args.only or SINGLE_FAULTS
+    nemesis.wait_until_well({})
+    load = SteadyLoad(cluster, large, small)
+    with ThreadPoolExecutor(200) as pool:
+        tasks = [pool.submit(load.keep_large_runs_coming, owner) for owner in range(3)]
+        tasks.append(pool.submit(load.keep_small_runs_coming, pool))
+        try:
+            time.sleep(args.seconds)
+            calm_until = time.time()
+            nemesis.campaign(len(kinds) * args.faults, kinds)
+        finally:
+            load.stop.set()
+        for task in tasks:
+            task.result()
+    cluster.kill(*STEADY_MACHINES)
+
+    faults = [line for line in record.read(folder / "record") if line["kind"] == "fault"]
+    ends = [*(fault["began"] for fault in faults[1:]), math.inf]
+    print(f"seed {args.seed}\n| | Small runs | Median | 99th percentile | Worst | Large runs' worst loss |")
+    print(f"| Calm | {load.describe(0, calm_until - 1)} |")
+    for fault, end in zip(faults, ends, strict=False):
+        name = f"{fault['fault']}, {fault['time'] - fault['began']:.0f} s"
+        print(f"| {name} | {load.describe(fault['began'] - 1, end - 1)} |")
+    print(f"| All faults | {load.describe(calm_until - 1, math.inf)} |", flush=True)
+    assert all(digest == right[path].result() for path, digest in load.digests), "a run has a wrong answer"
+    print("all answers equal the reference's")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--nodes", type=int, default=max(MACHINES, psutil.cpu_count() - 4))
@@ -280,12 +396,21 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     parser.add_argument("--faults", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--dir", type=Path, help="keep the circuits and logs in this new folder")
+    parser.add_argument("--steady", action="store_true")
+    parser.add_argument("--only", action="append", choices=SINGLE_FAULTS, metavar="KIND", help="of fault")
+    parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
+    if args.steady and not args.inside:
+        command = [sys.executable, "-m", "benchmarks.busy_queue", "--inside", *sys.argv[1:]]
+        sys.exit(subprocess.run([*namespaces.PRIVATE, *command], check=False).returncode)
     with (
-        tempfile.TemporaryDirectory() as scratch,
-        ProcessPoolExecutor(args.nodes, multiprocessing.get_context("spawn")) as pool,
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch,
+        ProcessPoolExecutor(1 if args.steady else args.nodes, multiprocessing.get_context("spawn")) as pool,
     ):
         (folder := (args.dir or Path(scratch) / "queue").absolute()).mkdir()
+        if args.steady:
+            steady(args, folder, pool)
+            return
         jobs = make_trace(args, folder)
         large = pool.submit(
             reference_digest, jobs[0].circuit, jobs[0].bond

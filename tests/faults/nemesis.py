@@ -45,6 +45,7 @@ class Nemesis:
         own_record = Record(cluster.folder / "harmful", "driver")  # The checker allows no run to fail.
         self._poisoner = Caller("operator", cluster.servers, cluster.token, cluster.ca, own_record)
         self._leader = cluster.coordinators[0]
+        self._node_ports = NODE_PORTS[: cluster.config.machine(cluster.workers[0]).nodes]
         self._damages: list[str] = []
         self._victims: list[str] = []  # The workers that the fault under way was aimed at.
         self._full: set[Path] = set()
@@ -56,14 +57,14 @@ class Nemesis:
         worker, leader = self._choose_worker, lambda: self._leader
         coordinator, others = partial(self._any, cluster.coordinators), self._others
         self._harmless: dict[str, Callable[[], Harm]] = {  # To disks, so they may strike together.
-            "kill a node": lambda: self._kill(worker(), self._any(NODE_PORTS)),
+            "kill a node": lambda: self._kill(worker(), self._any(self._node_ports)),
             "kill a machine": lambda: self._switch_off(worker()),
             "kill the leader": lambda: self._kill(leader(), COORDINATOR_PORT),
             "kill the leader's machine": lambda: self._switch_off(leader()),
             "kill a store member": lambda: self._kill(coordinator(), STORE_PORT),
             "kill two coordinators": lambda: self._switch_off(*self._random.sample(cluster.coordinators, 2)),
             "kill everything": lambda: self._switch_off(*cluster.hosts),
-            "pause a node": lambda: self._pause(worker(), self._any(NODE_PORTS)),
+            "pause a node": lambda: self._pause(worker(), self._any(self._node_ports)),
             "pause a machine": lambda: self._freeze(worker()),
             "pause the leader": lambda: self._pause(leader(), COORDINATOR_PORT),
             "pause the leader's machine": lambda: self._freeze(leader()),
@@ -80,7 +81,7 @@ class Nemesis:
         self.faults = self._harmless | {
             "several at once": self._several,
             "lose a rack": self._lose_rack,
-            "a node short of memory": lambda: self._squeeze(worker(), self._any(NODE_PORTS)),
+            "a node short of memory": lambda: self._squeeze(worker(), self._any(self._node_ports)),
             "a task raises": self._raise_in_a_task,
             "a run that kills its nodes": lambda: self._poison(self._any(["kill", "crash"])),
             LONG_CUT: self._long_cut,
@@ -142,7 +143,7 @@ class Nemesis:
             nodes = (
                 [node for machine in call["body"] for node in machine["nodes"]] if call["code"] == 200 else []
             )
-            expected = len(self._cluster.coordinators) + len(NODE_PORTS) * len(self._cluster.workers)
+            expected = len(self._cluster.coordinators) + len(self._node_ports) * len(self._cluster.workers)
             return sum(node["responsive"] for node in nodes) == expected
 
         wait_for("every machine to answer", all_answer, RECOVER_WITHIN_S)
