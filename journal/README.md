@@ -11,6 +11,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [equal-bits.md](equal-bits.md) | Equal bits, not close numbers |
 | [fingerprint.md](fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
 | [kernel.md](kernel.md) | A native kernel for the gate |
+| [no-lapack.md](no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
 | [single-precision.md](single-precision.md) | Single precision where truncation hides it |
 | [native-size.md](native-size.md) | How much is C, and what less would cost |

@@ -42,10 +42,6 @@ no fused multiply-add on x86, so it has other bits. For ARM it has only been com
 
 ## What still depends on the machine
 
-The true SVD comes from SciPy's LAPACK, and Schmidt values and entropies are read with NumPy's. So
-`single_threaded()` remains, and the fingerprint covers both libraries beside our own code (see
+No gate calls a library any more ([no-lapack.md](no-lapack.md)), but Schmidt values and entropies are read with NumPy's LAPACK. So
+`single_threaded()` remains, and the fingerprint covers that library beside our own code (see
 [fingerprint.md](fingerprint.md)). A mixed cluster still needs one `OPENBLAS_CORETYPE`, but that no longer slows its gates.
-
-We considered leaving BLAS out of the fingerprint at the default cutoff, where no fallback has yet been seen. One
-fallback in three million gates would then silently break the promise, so it stays in. An SVD of our own would
-remove the last dependence, but the last resort should be the code that the most people have tested.

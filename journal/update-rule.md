@@ -43,12 +43,12 @@ But the Gram matrix squares the singular values, so rounding blurs shares of the
 ladder (`mps/kernel/split.c`):
 
 1. The Gram matrix, if the cutoff is 1e-14 or more, or if the cap cuts far above the blur.
-2. LAPACK's `zgesdd`.
-3. LAPACK's `zgesvd`, and after that an error.
+2. Several Gram matrices, each of what the last has left ([no-lapack.md](no-lapack.md)).
+3. Jacobi's rotations, and after that an error.
 
 Each result must pass a probe: one fixed mixture of the vectors is checked for orthonormality and against the
 matrix itself, and the kept and discarded weights must add up. That is about 1.5% of a gate at bond 64. It is
-there because `zgesdd` once returned factors with a residual of 0.3 and no error, on the matrix in
+there because LAPACK's `zgesdd`, which used to be the second route, once returned factors with a residual of 0.3 and no error, on the matrix in
 `tests/mps/data/`. The reference run would have repeated that fault, bit for bit.
 
 The blur must not inflate bonds. Rounding gives a matrix of low rank hundreds of eigenvalues near ±1e-17, and

@@ -68,7 +68,7 @@ def test_the_kernels_digest_and_the_libraries_versions_count(monkeypatch):
     prints = {fingerprint()}
     monkeypatch.setattr(kernel, "source_digest", lambda: "another")
     prints.add(fingerprint())
-    monkeypatch.setattr("scipy.__version__", "99")
+    monkeypatch.setattr("numpy.__version__", "99")
     prints.add(fingerprint())
     assert len(prints) == 3
 

@@ -1,15 +1,15 @@
-import ctypes
 import platform
 
 import numpy as np
 import pytest
-from scipy.linalg import cython_lapack
 
 from bondchain.mps import gate
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.native import kernel, load
-from tests.mps.pairs import bits, random_gate
+from bondchain.mps.native import Kernel, kernel
+from tests.mps.pairs import bits, random_gate, sites_of, with_spectrum
+from tests.mps.symmetries import charged_gate
+from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
 
 CASES = [
     (1, 1, 1),
@@ -21,11 +21,10 @@ CASES = [
     (180, 90, 183),
     (555, 100, 555),
 ]
-ZGESDD, ZGESVD = (cython_lapack.__pyx_capi__[name] for name in ("zgesdd", "zgesvd"))
 
 
 def outcomes(build, monkeypatch):
-    monkeypatch.setattr(gate, "kernel", load(build))
+    monkeypatch.setattr(gate, "kernel", Kernel(build))
     gates = [random_gate(*bonds, decay) for bonds in CASES for decay in (0, 30)]
     return [apply_gate(*each, 0, Truncation(100, precision="double")) for each in gates], fingerprint()
 
@@ -37,7 +36,7 @@ def test_register_width_changes_no_bit(monkeypatch):
     )
     assert list(map(bits, wide)) == list(map(bits, narrow))
     assert wide_print == narrow_print
-    assert load("avx512").source_digest() == load("avx2").source_digest()
+    assert Kernel("avx512").source_digest() == Kernel("avx2").source_digest()
 
 
 @pytest.mark.skipif(platform.machine() != "x86_64" or len(kernel.builds()) < 2, reason="there is one build")
@@ -49,30 +48,36 @@ def test_the_portable_build_agrees_closely_and_has_its_own_fingerprint(monkeypat
 
 
 @pytest.fixture
-def lying_lapack():
-    """A zgesdd that returns wrong factors and reports success."""
-    name_of = ctypes.PYFUNCTYPE(ctypes.c_char_p, ctypes.py_object)(("PyCapsule_GetName", ctypes.pythonapi))
-    open_capsule = ctypes.PYFUNCTYPE(ctypes.c_void_p, ctypes.py_object, ctypes.c_char_p)
-    new_capsule = ctypes.PYFUNCTYPE(ctypes.py_object, *[ctypes.c_void_p] * 3)
-    signature = ctypes.CFUNCTYPE(None, *[ctypes.c_void_p] * 15)
-    honest = signature(open_capsule(("PyCapsule_GetPointer", ctypes.pythonapi))(ZGESDD, name_of(ZGESDD)))
-
-    @signature
-    def liar(*arguments):
-        honest(*arguments)
-        ctypes.c_double.from_address(arguments[3]).value += 1e-6
-
-    kernel.use_lapack(new_capsule(("PyCapsule_New", ctypes.pythonapi))(liar, None, None), ZGESVD)
-    yield
-    kernel.use_lapack(ZGESDD, ZGESVD)
+def spoil_routes():
+    yield kernel.spoil_routes
+    kernel.spoil_routes(0)
 
 
-def test_wrong_factors_are_caught_and_the_next_route_takes_over(request):
-    def state():
-        left, right = apply_gate(*random_gate(10, 20, 10, decay=25), 0, Truncation(20, 0))
-        return np.tensordot(left.tensor, right.tensor, 1)
+@pytest.mark.parametrize("spectrum", SPECTRA)
+@pytest.mark.parametrize(("a", "b"), [(10, 10), (31, 60), (70, 25)])
+@pytest.mark.parametrize(("spoiled", "fallbacks"), [(1, [1, 0]), (2, [0, 1])])
+def test_wrong_factors_are_caught_and_the_next_route_takes_over(
+    spoil_routes, spoiled, fallbacks, a, b, spectrum
+):
+    sites, before = sites_of(with_spectrum(a, b, SPECTRA[spectrum])), kernel.count_fallbacks()
+    spoil_routes(spoiled)
+    assert_truncated_as_by_svd(*sites, np.eye(4), Truncation(50))
+    assert np.subtract(kernel.count_fallbacks(), before).tolist() == fallbacks
 
-    expected, before = state(), kernel.count_fallbacks()
-    request.getfixturevalue("lying_lapack")
-    assert np.allclose(state(), expected, rtol=0, atol=1e-12)
-    assert np.subtract(kernel.count_fallbacks(), before).tolist() == [0, 1]
+
+@pytest.mark.parametrize("spoiled", [1, 2])
+@pytest.mark.parametrize("decay", [1, 0.3, 0.02])
+def test_the_later_routes_split_tall_blocks_whose_weights_span_many_orders(spoil_routes, spoiled, decay):
+    for sizes in [(1, 6, 15, 20, 15, 6, 1), (7, 1, 21, 5, 35), (40, 1, 2, 30)]:
+        gate = charged_gate(sizes, decay=decay)
+        spoil_routes(0)
+        _, expected = apply_gate(*gate, 0, Truncation(64, 0, "double"))
+        spoil_routes(spoiled)
+        _, found = apply_gate(*gate, 0, Truncation(64, 0, "double"))
+        assert np.sum(found.schmidt) == pytest.approx(np.sum(expected.schmidt), abs=1e-7)
+
+
+def test_a_gate_fails_if_no_route_passes_its_check(spoil_routes):
+    spoil_routes(3)
+    with pytest.raises(ArithmeticError, match="passed its check"):
+        apply_gate(*random_gate(10, 20, 10), 0, Truncation(20))

@@ -13,7 +13,7 @@ from scipy.stats import unitary_group
 from bondchain.errors import BadInput
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate, matmul
-from bondchain.mps.native import kernel, load
+from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import read_sites, write_sites, zero_site
@@ -128,7 +128,7 @@ def test_bits_depend_on_no_thread_register_or_scratch_memory(case, monkeypatch):
     for threads, build in zip(
         (1, 3, 8), [b for b in kernel.builds() if b != "portable"] * 3 or ["portable"] * 3, strict=False
     ):
-        monkeypatch.setattr(gate, "kernel", load(build))
+        monkeypatch.setattr(gate, "kernel", Kernel(build))
         matmul(poison, poison.T)
         found.append(apply_gate(*after_truncation(*case), 0, Truncation(200), threads))
     assert found[0][1].single_precision_gates == 1
@@ -136,7 +136,7 @@ def test_bits_depend_on_no_thread_register_or_scratch_memory(case, monkeypatch):
 
 
 def test_the_portable_build_has_it_too(monkeypatch):
-    monkeypatch.setattr(gate, "kernel", load("portable"))
+    monkeypatch.setattr(gate, "kernel", Kernel("portable"))
     _, right = assert_as_good_as_double(*after_truncation(*random_gate(200, 50, 190)), cap=50)
     assert right.single_precision_gates == 1
 

@@ -112,7 +112,7 @@ class HostCluster:
             raise BadInput(
                 f"{self._folder}: this run began with arithmetic {status.arithmetic}, and this host now has "
                 f"{own}. Going on would give bits that no one-node run gives.",
-                "use the same bondchain, NumPy, SciPy and OPENBLAS_CORETYPE as before, or start again "
+                "use the same bondchain, NumPy and OPENBLAS_CORETYPE as before, or start again "
                 "in another folder.",
             )
 

@@ -27,7 +27,7 @@ class Origin(Struct, frozen=True):
 
 @cache
 def library_versions() -> dict[str, str]:
-    return {name: version(name) for name in ("bondchain", "numpy", "scipy")}
+    return {name: version(name) for name in ("bondchain", "numpy")}
 
 
 class Record(Result, frozen=True, kw_only=True):

@@ -32,16 +32,14 @@ MODULES_WITHOUT_ARITHMETIC = {
     "bondchain.mps.memory",
     "bondchain.mps.result",
 }
-# Outer bonds and a cutoff. With no cutoff, the gate is split by LAPACK.
+# Outer bonds and a cutoff. With no cutoff, the gate is split by levels.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
 
 
 def fingerprint() -> str:
     """A hash of this installation's arithmetic on this machine."""
-    import scipy
-
     python_digest = cached_python_digest(PACKAGE, REFERENCE_MODULE, MODULES_WITHOUT_ARITHMETIC)
-    names = kernel.source_digest(), python_digest, np.__version__, scipy.__version__, *blas_versions()
+    names = kernel.source_digest(), python_digest, np.__version__, *blas_versions()
     digest = xxhash.xxh3_64(" ".join(names).encode())
     with single_threaded():
         for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):
@@ -64,11 +62,9 @@ def _test_gates() -> Iterator[Array]:
 
 
 def _test_libraries() -> Iterator[Array]:
-    """SciPy's BLAS serves the true SVD and NumPy's the readout. Each cuts long sums to fit the caches."""
-    from scipy.linalg import blas
-
+    """NumPy's BLAS and LAPACK serve the readout. They cut long sums to fit the caches."""
     wide, tall = noise(40, 600), noise(600, 40)
-    yield from (blas.zgemm(1, wide, tall), wide @ tall, np.linalg.svd(tall, compute_uv=False))
+    yield from (wide @ tall, np.linalg.svd(tall, compute_uv=False))
     left, right = wide @ wide.conj().T, tall.conj().T @ tall
     yield environment.schmidt_values({(0, 0): left}, {(0, 0): right}, [len(left)])
     yield np.array(environment.overlap(wide, tall))

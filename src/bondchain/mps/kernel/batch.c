@@ -45,6 +45,7 @@ typedef struct {
 } Batch;
 
 EXPORT _Atomic Size fallback_counts[2];
+EXPORT int spoiled_routes;
 
 /* How many times over a gate multiplies the Schmidt values that matter: 1 if it hardly entangles, 2 for a
  * CNOT, 4 for a swap. This is the participation ratio of its operator-Schmidt weights. */
@@ -148,7 +149,7 @@ static double run_gates(Batch *b, Site *first, Site *end, double budget_s) {
                 b->failure = out.route;
                 return spent_s;
             }
-            if (out.route != BY_GRAM) fallback_counts[out.route - BY_GESDD]++;
+            if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
             take_step(left, out.left, layer, left->index), take_step(right, out.right, layer, left->index);
             Times before = now;
             tally_gate(&left->record, &right->record, &out, b->settings.max_bond, before,

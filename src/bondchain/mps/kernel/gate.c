@@ -27,7 +27,7 @@
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
-#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-100) /* Squares of smaller weights underflow. */
+#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of its small weights would underflow. */
 #define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
@@ -164,14 +164,14 @@ static Component *lightest(const Gate *g, double *weight) {
 /* Keep the fewest weights that the cutoff allows. Returns false if this route cannot tell how many. */
 static bool choose_kept(Gate *g) {
     Component *components = g->plan.components;
-    double cutoff = g->settings.cutoff, total = 0, tail = 0, lacking = 0, last = 0;
+    double cutoff = g->settings.cutoff, total = 0, tail = 0, last = 0;
     Size kept = 0, most = 0;
     bool is_blurred = false;
     for (Size k = 0; k < g->plan.count; k++) {
         const Split *s = &g->parts[k].split;
         for (Size j = s->count - 1; j >= 0; j--) total += s->weights[j];
         kept += components[k].kept = s->count, tail += s->rest + s->lacking, total += s->rest + s->lacking;
-        lacking += s->lacking, is_blurred |= s->is_by_gram;
+        is_blurred |= s->is_by_gram;
     }
     for (most = MIN(kept, g->settings.max_bond);; kept--) {
         Component *c = lightest(g, &last);
@@ -184,10 +184,9 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
-    /* A cutoff within the blur needs a true SVD, unless the cap cuts far above it. */
+    /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
-    bool may_keep_too_many = kept > 1 && tail + last - lacking <= (cutoff - GRAM_RESOLUTION / 10) * total;
-    return last > 0 && !may_keep_too_many && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
+    return last > 0 && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
 }
 
 /* Find a component's kept vectors, and write its blocks of both new sites. */
@@ -301,7 +300,7 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     const Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
-    Route found = NO_ROUTE_PASSED, last = IS_SINGLE ? BY_GRAM : BY_GESVD;
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);
     free(g.plan.strips);

@@ -87,7 +87,7 @@ typedef struct {
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
 } Settings;
 
-typedef enum { BY_GRAM, BY_GESDD, BY_GESVD, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
+typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
 
 typedef struct {
     Route route;

@@ -1,11 +1,15 @@
-/* The leading right singular vectors of a matrix, and their check: by its Gram matrix, by rotations if it has
- * only a few rows, or by LAPACK's SVD. */
+/* The leading right singular vectors of a matrix, and their check: by its Gram matrix, by several of those
+ * where one would blur too much, or by rotations if it has only a few rows or all else has failed. */
 
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
-#define MAX_SWEEPS 30
+#define MAX_SWEEPS 60
 #define LIKELY 32 /* Pivots whose rows are prepared together. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
+#define LEVEL_SPAN 1e-9       /* From the largest weight of a level to its smallest. */
+#define ROUNDING_SHARE 2e-30  /* Of the weight, for each column: what rounding leaves after a subtraction. */
+
+extern int spoiled_routes; /* For tests: so many of the first routes give wrong vectors. */
 
 /* The factorisation of one matrix. It takes two steps, as all of a gate's matrices are truncated together. */
 typedef struct {
@@ -97,15 +101,27 @@ static bool vectors_by_gram(Work work, const Split *s, Matrix vectors) {
     return true;
 }
 
-/* A wide matrix has the smaller Gram matrix on its other side. Its left vectors U give Σ V† = U† matrix. */
-static bool vectors_of_wide(Work work, const Split *s) {
-    Size kept = s->vectors.columns;
-    Matrix other = take_matrix(&work, s->wide.rows, kept);
+/* A matrix's left vectors U give Σ V† = U† matrix. Append those to the first `known` of the rows of V†. */
+static bool append_right_vectors(Work work, const Split *s, Matrix rows, Size known) {
+    Size count = rows.rows - known;
+    Matrix other = take_matrix(&work, s->wide.rows, count);
     if (!vectors_by_gram(work, s, other)) return false;
-    Matrix rows = take_matrix(&work, kept, s->wide.columns);
-    multiply(work, rows, SET, transposed(other), s->wide);
-    for (Size start = 0; start < kept; start += 32)
-        if (!orthonormalise(work, rows, NULL, 0, start, MIN(start + 32, kept))) return false;
+    multiply(work, block(rows, known, 0, count, rows.columns), SET, transposed(other), s->wide);
+    for (Size start = known; start < rows.rows; start += 32)
+        if (!orthonormalise(work, rows, NULL, 0, start, MIN(start + 32, rows.rows))) return false;
+    return true;
+}
+
+/* A wide matrix has the smaller Gram matrix on its other side. */
+static bool weights_of_wide(Work *work, Split *s) {
+    Matrix gram = take_matrix(work, s->wide.rows, s->wide.rows);
+    gram_matrix(*work, gram, adjoint(s->wide), NULL);
+    return weights_by_gram(work, s, gram);
+}
+
+static bool vectors_of_wide(Work work, const Split *s) {
+    Matrix rows = take_matrix(&work, s->vectors.columns, s->wide.columns);
+    if (!append_right_vectors(work, s, rows, 0)) return false;
     copy(work, s->vectors, 1, transposed(rows));
     return true;
 }
@@ -181,18 +197,18 @@ static bool weights_of_smaller_side(Work *work, Split *s, double cutoff) {
         gram_matrix(*work, gram, s->matrix, s->row_weights);
         if (IS_SINGLE || !find_short_factor(work, s, gram, cutoff)) return weights_by_gram(work, s, gram);
     }
-    Matrix gram = take_matrix(work, s->wide.rows, s->wide.rows);
-    gram_matrix(*work, gram, adjoint(s->wide), NULL);
-    return weights_by_gram(work, s, gram);
+    return weights_of_wide(work, s);
 }
 
 /* Turn two rows until they are orthogonal, with the heavier one first. Returns whether they were already. */
-INLINE bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weight, double negligible) {
+INLINE bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weight, double negligible,
+                         double tolerance) {
     Complex overlap = dot(n, x, y);
     double heavy = MAX(*x_weight, *y_weight), light = MIN(*x_weight, *y_weight), gap = (heavy - light) / 2;
     double square = overlap.re * overlap.re + overlap.im * overlap.im;
     bool is_in_order = *x_weight >= *y_weight;
-    if (is_in_order && (square <= 0x1p-102 * heavy * light || light <= negligible)) return true;
+    bool is_apart = square <= tolerance * tolerance * heavy * light || light <= negligible;
+    if (is_apart && (is_in_order || gap < tolerance * heavy || heavy <= negligible)) return true;
     double lever = gap + sqrt(gap * gap + square), norm = 1 / sqrt(lever * lever + square);
     Pack cosine = spread((Complex){lever * norm, 0}),
          sine = spread(scaled(is_in_order ? overlap : bar(overlap), norm));
@@ -213,11 +229,12 @@ static bool split_by_rotations(Work *work, Split *s) {
     for (int sweep = 0, is_done = false; !is_done; sweep++) {
         if (sweep == MAX_SWEEPS) return false;
         for (Size i = 0; i < m; i++) weights[i] = squared_norm(n, at(rows, i, 0));
+        double tolerance = 0x1p-51 * MAX(1, sweep - 8); /* Or rounding could keep equal rows turning. */
         is_done = true;
         for (Size sum = 1; sum < 2 * m - 2; sum++) /* Pairs with one sum share no row, and overlap in time. */
             for (Size j = MIN(sum, m - 1), i = sum - j; i < j; i++, j--)
-                is_done &=
-                    rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, negligible);
+                is_done &= rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j,
+                                        negligible, tolerance);
     }
     while (weights[s->count - 1] <= negligible) s->count--;
     for (Size i = m - 1; i >= s->count; i--) s->rest += weights[i];
@@ -226,44 +243,29 @@ static bool split_by_rotations(Work *work, Split *s) {
     return true;
 }
 
-#if IS_SINGLE
-#define split_by_svd(...) false /* What it falls back on is double precision. */
-#else
-/* From SciPy's LAPACK. native.py sets them. */
-EXPORT void (*zgesdd)(const char *, int *, int *, double *, int *, double *, double *, int *, double *, int *,
-                      double *, int *, double *, int *, int *);
-EXPORT void (*zgesvd)(const char *, const char *, int *, int *, double *, int *, double *, double *, int *,
-                      double *, int *, double *, int *, double *, int *);
+/* A Gram matrix resolves only the weights near its largest. So take those, a *level*, subtract them from the
+ * matrix itself, and start again on what remains. This is as accurate as an SVD, and threads can share it. */
+static bool split_by_levels(Work *work, Split *s, double cutoff) {
+    Size known = 0, n = s->matrix.columns;
+    Matrix rows = take_matrix(work, s->count, n), remains = weighted_copy(work, s);
+    double negligible = MAX(1e-3 * cutoff, ROUNDING_SHARE * n) * s->weight;
+    for (s->rest = s->weight; known < s->count && s->rest > negligible;) {
+        Work room = *work;
+        Split level = {.wide = remains, .weights = s->weights + known, .count = s->count - known};
+        if (!weights_of_wide(&room, &level)) return false;
+        Size count = 1;
+        while (count < level.count && level.weights[count] > LEVEL_SPAN * level.weights[0]) count++;
+        if (!append_right_vectors(room, &level, block(rows, 0, 0, known + count, n), known)) return false;
 
-/* LAPACK sees the transpose, so the vectors that we want are its left ones. */
-static bool split_by_svd(Work work, Split *s, Route route) {
-    Size m = s->matrix.rows, n = s->matrix.columns, least = MIN(m, n);
-    Size real_count = least * (least + 2 * (m + n) + 7);
-    if (!zgesvd || (route == BY_GESDD && real_count > INT32_MAX)) return false;
-    int rows = n, columns = m, side = least, info;
-    int scratch_count = (route == BY_GESDD ? least * (m + n) : 0) + 128 * (m + n);
-    double *matrix = take(&work, 2 * m * n), *square = take(&work, 2 * least * least);
-    double *scratch = take(&work, 2 * (Size)scratch_count), *reals = take(&work, real_count);
-    for (Size i = 0; i < m; i++)
-        copy(work, interleaved(matrix + 2 * i * n, 1, n), sqrt(s->row_weights[i]),
-             block(s->matrix, i, 0, 1, n));
-
-    double *values = s->weights;
-    if (route == BY_GESDD)
-        zgesdd("O", &rows, &columns, matrix, &rows, values, square, &side, square, &side, scratch,
-               &scratch_count, reals, (int *)take(&work, 4 * least), &info);
-    else
-        zgesvd("O", "N", &rows, &columns, matrix, &rows, values, square, &side, square, &side, scratch,
-               &scratch_count, reals, &info);
-    if (info != 0) return false;
-
-    for (Size i = 0; i < least; i++) s->weights[i] = values[i] * values[i];
-    for (Size i = least - 1; i >= s->count; i--) s->rest += s->weights[i];
-    double *vectors = route == BY_GESDD && n < m ? square : matrix;
-    copy(work, s->vectors, 1, transposed(interleaved(vectors, s->count, n)));
+        Matrix found = block(rows, known, 0, count, n), overlaps = take_matrix(&room, remains.rows, count);
+        multiply(room, overlaps, SET, remains, adjoint(found));
+        multiply(room, remains, SUBTRACT, overlaps, found);
+        known += count, s->rest = 0;
+        for (Size i = remains.rows - 1; i >= 0; i--) s->rest += squared_norm(n, at(remains, i, 0));
+    }
+    s->count = known, s->vectors = transposed(rows);
     return true;
 }
-#endif
 
 /* Are the vectors orthonormal eigenvectors of the Gram matrix, as far as one fixed mixture of them can tell?
  * And do the weights that are kept and discarded add up? */
@@ -294,17 +296,15 @@ static bool passes_probe(Work work, const Split *s) {
     return error / sqrt(squared_norm(kept, probe)) + imbalance < PROBE_TOLERANCE;
 }
 
-INLINE bool is_for_rotations(const Split *s, Route route) {
+INLINE bool is_tiny(const Split *s, Route route) {
     return !IS_SINGLE && route == BY_GRAM && s->matrix.rows <= ROTATIONS_UNTIL;
 }
 
 static bool find_weights(Work *work, Split *s, Route route, Size cap, double cutoff) {
     s->count = MIN(MIN(s->matrix.rows, s->matrix.columns), cap);
     s->weights = take_doubles(work, s->matrix.rows);
-    if (is_for_rotations(s, route)) return split_by_rotations(work, s);
-    if (route == BY_GRAM) return weights_of_smaller_side(work, s, cutoff);
-    s->vectors = take_matrix(work, s->matrix.columns, s->count);
-    return split_by_svd(*work, s, route);
+    if (route == BY_ROTATIONS || is_tiny(s, route)) return split_by_rotations(work, s);
+    return route == BY_GRAM ? weights_of_smaller_side(work, s, cutoff) : split_by_levels(work, s, cutoff);
 }
 
 /* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
@@ -324,10 +324,13 @@ static void restore_lengths(Work work, Matrix vectors) {
 
 /* Returns false if they fail a check. */
 static bool find_vectors(Work *work, Split *s, Route route, Size kept) {
-    s->vectors = s->is_by_gram ? take_matrix(work, s->matrix.columns, kept)
-                               : block(s->vectors, 0, 0, s->matrix.columns, kept);
+    Matrix found = block(s->vectors, 0, 0, s->matrix.columns, kept);
+    if (is_tiny(s, route)) return s->vectors = found, true;
+    s->vectors = take_matrix(work, s->matrix.columns, kept);
+    if (!s->is_by_gram) copy(*work, s->vectors, 1, found); /* The probe reads along its rows. */
     if (s->is_by_gram && !(s->wide.rows ? vectors_of_wide(*work, s) : vectors_by_gram(*work, s, s->vectors)))
         return false;
     if (IS_SINGLE) restore_lengths(*work, s->vectors);
-    return is_for_rotations(s, route) || passes_probe(*work, s);
+    if ((int)route < spoiled_routes) *s->vectors.first.re += 1e-6;
+    return passes_probe(*work, s);
 }
