@@ -21,11 +21,16 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.calibration import scoring
+from benchmarks.calibration import families, hard_families, scoring
 from benchmarks.calibration.collect import collect, load
-from benchmarks.calibration.families import SETS, Family
+from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
 from benchmarks.calibration.plot import plot
+
+SETS = {
+    "tuning": families.TUNING | families.FIRST_TEST | hard_families.TUNING,
+    "held-out": hard_families.HELD_OUT | families.HELD_OUT,
+}
 
 
 def collect_one(job: tuple[str, Family, int, Path]) -> None:
@@ -75,10 +80,10 @@ def main() -> None:
     parser.add_argument("--plot", type=Path)
     options = parser.parse_args()
     options.folder.mkdir(parents=True, exist_ok=True)
-    families = {name: SETS[options.set][name] for name in options.only or SETS[options.set]}
+    chosen = {name: SETS[options.set][name] for name in options.only or SETS[options.set]}
     paths = {
         name: [options.folder / f"{name}-{seed}.msgpack" for seed in range(family.seeds)]
-        for name, family in families.items()
+        for name, family in chosen.items()
     }
     with ProcessPoolExecutor(options.jobs) as pool:
 
@@ -87,7 +92,7 @@ def main() -> None:
             return {name: list(results) for name, results in begun.items()}
 
         if options.command == "collect":
-            jobs = [(name, families[name], *each) for name in paths for each in enumerate(paths[name])]
+            jobs = [(name, chosen[name], *each) for name in paths for each in enumerate(paths[name])]
             list(pool.map(collect_one, [job for job in jobs if not job[-1].exists()]))
         elif options.command == "score":
             score(by_family, options)

@@ -371,4 +371,3 @@ HELD_OUT = {
     },
     "random_parity_cutoff": Family(random_parity, 20, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
 }
-SETS = {"tuning": TUNING | FIRST_TEST, "held-out": HELD_OUT}

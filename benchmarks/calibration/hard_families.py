@@ -128,6 +128,33 @@ def first_kicks(n: int, rng: Random) -> Steps:
     return trotter([], 10, bricks(n), turn(ZZ=rng.uniform(0.8, 1.4)), kicks)
 
 
+def dying_branch(n: int, rng: Random) -> Steps:
+    """The entangled branch has so little weight that every bond soon discards it."""
+    start = cat(n, [], range(0, n, 2), share=rng.uniform(0.02, 0.15))
+    return trotter(start, 24, bricks(n), hop(rng.uniform(0.3, 0.6)))
+
+
+def half_filled_junction(n: int, rng: Random) -> Steps:
+    step = chain(n, hop(0.2), {n // 2: hop(rng.uniform(0.05, 0.15))})
+    return evolve(filled(range(0, n // 2, 6)), 200, lambda: step)
+
+
+def finest_impurity(n: int, rng: Random) -> Steps:
+    step = [*chain(n, hop(0.025)), ((n // 2,), turn(Z=rng.uniform(0.02, 0.06)))]
+    return evolve(filled(range(n // 2)), 1200, lambda: step)
+
+
+def kitaev_junction(n: int, rng: Random) -> Steps:
+    step = chain(n, turn(XX=0.25, YY=0.2), {n // 2: hop(rng.uniform(0.08, 0.15))})
+    return evolve(filled(range(n // 2 + 1)), 96, lambda: step + on_each(range(n), turn(Z=0.6)))
+
+
+def deep_weak_matchgates(n: int, rng: Random) -> Steps:
+    """Thousands of cuts that are unrelated to each other."""
+    gates = [turn(**{term: rng.normal(0, 0.035) for term in MATCHGATE_TERMS}) for _ in range(1000)]
+    return random_bricks(n, [], 2000, lambda: gates[rng.integers(len(gates))])
+
+
 # Held out.
 
 
@@ -228,6 +255,11 @@ TUNING = {
     "first_haar_layers": Family(first_haar_layers, 16, "vector", doubling(4, 128), seeds=4),
     "first_strong_hops": Family(first_strong_hops, 40, "fermions", doubling(4, 256), seeds=4),
     "first_kicks": Family(first_kicks, 16, "vector", doubling(4, 128), seeds=4, points=10),
+    "dying_branch": Family(dying_branch, 200, "fermions", doubling(8, 128)),
+    "half_filled_junction": Family(half_filled_junction, 100, "fermions", doubling(8, 128), seeds=2),
+    "finest_impurity": Family(finest_impurity, 70, "fermions", doubling(8, 64), seeds=2),
+    "kitaev_junction": Family(kitaev_junction, 70, "fermions", doubling(8, 128), seeds=2),
+    "deep_weak_matchgates": Family(deep_weak_matchgates, 40, "fermions", doubling(8, 64), seeds=2),
 }
 HELD_OUT = {
     "quantum_dot": Family(quantum_dot, 220, "fermions", doubling(8, 256), seeds=2),
