@@ -56,14 +56,15 @@ def score(by_family: Callable[..., dict[str, list]], options: argparse.Namespace
         figures[name]["gates"] = sum(parts, Counter())
         if SETS[options.set][name].oracle == "published":
             figures[name]["each_cap"] = scoring.each_bar(load(options.folder / f"{name}-0.msgpack"))
+    figures["all"]["by_decade"] = scoring.by_decade(cases["all"])
     options.out.write_text(json.dumps(figures, indent=1) + "\n")
-    print("| Family | Values | Given a bar | Covered | Median bar / error | Covered by the last step |")
+    print("| Family | Values | Given a bar | Covered | Median bar / error | Gross misses |")
     print("|---" * 6 + "|")
-    for name, own in figures.items():
+    for name, own in (figures | figures["all"]["by_decade"]).items():
         cells = [name.replace("_", " "), f"{own['cases']:,}", f"{own['bars'] / max(1, own['cases']):.0%}"]
         if own["bars"]:
             cells += [f"{own['coverage']:.1%}", f"{own['median_width']:.1f}"]
-            cells += [f"{own['coverage_of_last_step']:.0%}"]
+            cells += [f"{own['gross_misses']:,}"]
         print("|", " | ".join(cells), "|")
     if options.plot:
         plot({name: own for name, own in cases.items() if name != "all"}, options.plot)

@@ -12,6 +12,7 @@ from bondchain.mps.error_bars import Comparison, Evidence, with_error_bars
 from bondchain.mps.result import Result
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
+GROSS_ERROR, GROSS_BARS = 0.03, 3  # No value is to be off by both.
 KINDS = ["local", "string", "table", "sum"]
 TOLERANCES = [1e-1, 3e-2, 1e-2, 3e-3, 1e-3, 3e-4, 1e-4, 1e-5]
 
@@ -25,6 +26,7 @@ class Cases(Evidence):
     kind: np.ndarray
     cap: np.ndarray
     smaller_cap: np.ndarray
+    truncation_error: np.ndarray  # Of the whole chain.
 
     @classmethod
     def join(cls, parts: list[Self]) -> Self:
@@ -80,7 +82,8 @@ def cases_of(ladder: Ladder, most_ratio: float | None = None) -> Cases:
             evidence = (
                 np.concatenate([getattr(part, each.name) for part in seen]) for each in fields(Evidence)
             )
-            cases = Cases(*evidence, errors, bars[at], kinds, *caps)
+            truncation_error = np.full(len(kinds), larger.series.truncation_error[at])
+            cases = Cases(*evidence, errors, bars[at], kinds, *caps, truncation_error)
             parts.append(cases.where(counts & (errors > NEGLIGIBLE)))
     return Cases.join(parts)
 
@@ -95,14 +98,20 @@ def summary(cases: Cases) -> dict[str, Any]:
         "coverage": _rounded(np.mean(given.error <= given.bar)),
         "median_width": _rounded(np.median(given.bar / given.error)),
         "worst_miss": _rounded(np.max(given.error / given.bar)),
+        "gross_misses": int(np.sum(given.error > np.maximum(GROSS_BARS * given.bar, GROSS_ERROR))),
         "coverage_of_last_step": _rounded(np.mean(given.error <= given.step)),
     }
 
 
 def breakdown(cases: Cases) -> dict[str, Any]:
     by_kind = {kind: summary(cases.where(cases.kind == kind)) for kind in KINDS}
-    by_cap = {str(cap): summary(cases.where(cases.cap == cap)) for cap in np.unique(cases.cap)}
-    return summary(cases) | {"by_kind": by_kind, "by_cap": by_cap}
+    return summary(cases) | {"by_kind": by_kind}
+
+
+def by_decade(cases: Cases) -> dict[str, Any]:
+    """Of the truncation error. Each key is the decade's lower end."""
+    decades = np.floor(np.log10(np.maximum(cases.truncation_error, 1e-30)))
+    return {f"1e{decade:.0f}": summary(cases.where(decades == decade)) for decade in np.unique(decades)}
 
 
 def gate_counts(ladder: Ladder) -> Counter[str]:

@@ -3,7 +3,8 @@
 The idea. The *step* of an observable, from the smaller cap to the larger, is nearly the smaller cap's whole
 error. The larger cap's error is a fraction of that, which follows from how much less weight it discarded
 nearby. One step can be small by accident, so the steps of all two-qubit Paulis around it (probes.py) back it
-up. Two errors that the runs share are added, and where too much was discarded no bar is given at all.
+up. But no step shows an error that both caps share. So each way in which they can share one has a term that
+needs no step, and where too much was discarded no bar is given at all.
 
 A bar is an estimate and not a bound. Its constants were fitted to circuits with exact answers, and then
 scored on others (docs/accuracy.md). Whoever changes one must do that again, with benchmarks/calibration.
@@ -18,19 +19,18 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.losses import Carried, Losses, Nearby, losses_over_time, spread
 from bondchain.mps.probes import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.mps.request import PauliSum, Quantities, Request, parse_observables, parse_table
 from bondchain.mps.result import Bar, Result
 from bondchain.mps.site import Array
-from bondchain.mps.travel import spread
 
-WEIGHT_REACH = 8.0  # A bond's discarded weight counts e times less for an observable so many bonds away.
-LOST_WEIGHT = 0.45  # Cutting one Bell pair discards 0.5, and can turn a 1 into a 0 at both caps alike.
+LOST_WEIGHT = 0.3  # Cutting one Bell pair discards 0.5, and can turn a 1 into a 0 at both caps alike.
 LOST_SHARE = 0.1  # Of a sum's coefficients. If more are on terms near such a loss, the sum gets no bar.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 MOST_FRACTION = 0.9  # Of the smaller cap's error that the larger is taken to have. It keeps bars finite.
-COMMON_LOCALITY = 0.4  # That of two or three qubits.
 REPEATED_CUTS_EXPONENT = 0.2  # It would be 0 if all cuts were unrelated, and 0.5 if their amplitudes added.
+VANISHING = 0.007  # A Pauli string that is far smaller at both caps is probably held at 0 by a symmetry.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 FAR_ENOUGH = 0.75  # A cap that is closer to the larger one than this share of it says little about its error.
 
@@ -39,17 +39,19 @@ AnyResult = TypeVar("AnyResult", bound=Result)
 
 @dataclass(frozen=True)
 class Constants:
-    """From `benchmarks.calibration fit`, rounded. The last two were fitted apart from the rest."""
+    """From `benchmarks.calibration fit`, rounded. The last four were fitted apart from the rest."""
 
-    step: float = 1.3
-    probe: float = 0.68
-    probe_limit: float = 11.0
-    exponent: float = 0.3
-    local_exponent: float = 0.71
-    many_cuts: float = 16.0
-    edge: float = 1.5
-    reweighting: float = 4.0
-    shared_amplitude: float = 0.05
+    step: float = 0.66
+    probe: float = 0.45
+    probe_limit: float = 28.0
+    local_exponent: float = 0.27
+    saturation: float = 2.3
+    saturated_from: float = 0.0042
+    fading: float = 2.7
+    missed: float = 0.003
+    missed_exponent: float = 0.7
+    blocked: float = 0.6
+    edge: float = 1.6
     cutoff: float = 0.1
     cutoff_exponent: float = 0.43
 
@@ -63,41 +65,56 @@ class Evidence:
     size: Array  # The value's distance from 0, at whichever cap it is larger.
     locality: Array  # 1 over the number of qubits that it spans.
     weight: Array  # What the larger cap discarded nearby,
-    smaller_weight: Array  # and what the smaller did.
-    cutoff_weight: Array  # How much of the larger cap's may be due to the cutoff.
+    ratio: Array  # as a share of what the smaller did.
+    carried_amplitude: Array  # This and the next include losses that have travelled here: see losses.py.
+    carried_ratio: Array
+    cutoff_weight: Array  # How much of `weight` may be due to the cutoff.
     cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
     least_weight: Array  # The smallest weight that the cap has kept on a bond nearby.
     reweighting: Array  # See probes.py.
     scale: Array  # The sum of its coefficients' sizes: 1 for a Pauli string.
-    lost: Array  # The part of that sum which is on terms near more than LOST_WEIGHT.
+    lost: Array  # The part of that sum which is on terms that more than LOST_WEIGHT has reached.
 
 
 def widths(seen: Evidence, constants: Constants) -> Array:
-    """The rule. Its parts add in squares."""
+    """The rule: what the step shows and what it cannot show, added in squares."""
+    parts = [_steps_to_come(seen, constants), *_errors_without_a_step(seen, constants)]
+    return np.asarray(np.linalg.norm(parts, axis=0) + seen.lost + ROUNDING * seen.scale)
+
+
+def _steps_to_come(seen: Evidence, constants: Constants) -> Array:
     # A value that is close to 0 at both caps is held there by a symmetry, or by a light cone.
     probe = np.minimum(seen.probe, constants.probe_limit * seen.size)
     step = np.hypot(constants.step * seen.step, constants.probe * probe)
-    ratio = (seen.weight + ROUNDING**2) / (seen.smaller_weight + ROUNDING**2)
-    # Truncation spoils long strings first: their error goes as the discarded amplitude, or more slowly still.
-    # One qubit feels it only later, and nearly as the weight, which is the amplitude squared. But where
-    # the weight went in many small cuts, as in fine Trotter steps, short and long strings behave alike.
-    alike = seen.cut_count / (seen.cut_count + constants.many_cuts)
-    locality = (1 - alike) * seen.locality + alike * COMMON_LOCALITY
-    exponent = constants.exponent + constants.local_exponent * locality
-    fraction = np.minimum(ratio**exponent, MOST_FRACTION)
+    # Truncation spoils long strings first: their error goes as the root of the discarded weight.
+    # One qubit feels it only later, and more nearly as the weight itself.
+    fraction = np.minimum(seen.ratio ** (0.5 + constants.local_exponent * seen.locality), MOST_FRACTION)
     # If each further step is that fraction of the last, what is left is a geometric series.
-    steps_to_come = step * fraction / (1 - fraction)
+    rest = step * fraction / (1 - fraction)
+    # Values are bounded, so steps level off once errors are large, and then understate what is left.
+    is_large = rest / (rest + constants.saturated_from * seen.scale + ROUNDING**2)  # From 0 to 1.
+    return np.asarray(rest * (1 + constants.saturation * is_large))
 
-    # What was discarded interferes with the weakest states that were kept. It matters at the first cuts.
-    edge = constants.edge * np.sqrt(seen.weight * seen.least_weight) * seen.scale
-    reweighted = seen.reweighting * (constants.reweighting * seen.size + seen.scale / 2)
-    # If the larger cap discards nearly as much as the smaller, both may be wrong in the same way.
-    shared = seen.weight * (1 + constants.shared_amplitude * seen.cut_count) * np.minimum(ratio, 1) ** 2
-    # No cap changes what the cutoff takes, so the step cannot show it. One qubit feels half as much.
-    cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent * seen.scale
+
+def _errors_without_a_step(seen: Evidence, constants: Constants) -> list[Array]:
+    # Both caps lose a share of the value itself.
+    fading = constants.fading * seen.weight * seen.size
+    # Both may have missed a small correlation altogether, and the longer the string, the more likely.
+    missed = constants.missed * seen.weight ** (0.25 + constants.missed_exponent * seen.locality)
+    # A full bond blocks whatever would cross it. The sign of that is a larger cap that discards nearly as
+    # much as the smaller. The same part is then cut off again and again, so amplitudes add, and not weights.
+    blocked = constants.blocked * seen.carried_amplitude**1.5 * seen.carried_ratio**2
+    # Weight that has moved without being discarded nearby has gone from one branch of the state to another.
+    # A Pauli string differs by at most 2 between them.
+    branches = 2 * np.maximum(seen.reweighting - seen.weight, 0)
+    # What was discarded interferes with the weakest states that were kept. At the first cuts, those can be
+    # far heavier than it, and this error is then far larger than the discarded weight.
+    edge = constants.edge * np.sqrt(seen.weight * seen.least_weight)
+    edge *= np.minimum(seen.scale, seen.size / VANISHING)
+    # No cap changes what the cutoff takes. One qubit feels half as much of it.
+    cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent
     cutoff *= np.maximum(seen.cut_count, 1) ** REPEATED_CUTS_EXPONENT / (1 + seen.locality)
-    parts = np.array([steps_to_come, edge, reweighted, shared * seen.scale, cutoff])
-    return np.asarray(np.linalg.norm(parts, axis=0) + seen.lost + ROUNDING * seen.scale)
+    return [fading, edge, *(seen.scale * each for each in (missed, blocked, branches, cutoff))]
 
 
 def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
@@ -152,13 +169,13 @@ class _Reading:
     """One point in time of one run."""
 
     probes: Probes
-    losses: "_Losses"
+    losses: Losses
     values: Array
     tables: dict[str, list[list[float]]]
 
 
 def _readings(result: Result) -> list[_Reading]:
-    history = zip(result.probes, _losses(result.probes), strict=True)
+    history = zip(result.probes, losses_over_time(result.probes), strict=True)
     probes = {each.gate_index: (each, losses) for each, losses in history if each.has_values}
     if series := result.series:
         values = np.array(list(series.observables.values())).T
@@ -221,7 +238,7 @@ class Comparison:
         Between two points with values, the discarded weight alone may show that a bar is out of reach.
         """
         layers = np.full(len(self._names), self._result.probes[-1].layer)
-        for probes, losses in zip(self._result.probes, _losses(self._result.probes), strict=True):
+        for probes, losses in zip(self._result.probes, losses_over_time(self._result.probes), strict=True):
             is_lost = (self._sums.lost(losses.weight) > LOST_SHARE * self._sums.scale) | probes.wiped_out
             layers[is_lost] = np.minimum(layers[is_lost], probes.layer)
         withheld = {}
@@ -242,7 +259,7 @@ class Exposure:
 
     def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
         """The most near any value, times its coefficients; and whether some value can no longer get a bar."""
-        nearby = _Nearby(np.array(discarded_weights, float))
+        nearby = Nearby(np.array(discarded_weights, float))
         weight = max(float(terms.weight(nearby).max()) for terms in self._terms)
         return weight, any((terms.lost(nearby) > LOST_SHARE * terms.scale).any() for terms in self._terms)
 
@@ -259,65 +276,21 @@ def _listed(bars: Array) -> list[Bar]:
     return [None if math.isnan(bar) else bar for bar in bars.tolist()]
 
 
-class _Nearby:
-    """Sums a number over the bonds near a string: those inside it in full, and others less if far away."""
-
-    def __init__(self, by_bond: Array, carried: Array | None = None) -> None:
-        self._carried = np.zeros(len(by_bond) + 1) if carried is None else carried
-        qubits = np.arange(len(by_bond) + 1)
-        reach = min(len(by_bond), int(24 * WEIGHT_REACH))  # Further bonds count for less than 1e-10.
-        kernel = np.exp(-np.arange(reach + 1) / WEIGHT_REACH)
-        self._to_the_left = np.convolve(np.append(0.0, by_bond), kernel)[qubits]  # Each is by qubit.
-        self._to_the_right = np.convolve(np.append(by_bond, 0.0)[::-1], kernel)[qubits][::-1]
-        self._running = np.append(0.0, np.cumsum(by_bond))
-
-    def of(self, first: Array, last: Array) -> Array:
-        inside = self._running[last] - self._running[first]
-        nearby = self._to_the_left[first] + inside + self._to_the_right[last]
-        return np.asarray(np.maximum(nearby, np.maximum(self._carried[first], self._carried[last])))
-
-
-@dataclass(frozen=True)
-class _Losses:
-    """What one cap has discarded by one point in time, as far as it can have reached each string."""
-
-    weight: _Nearby
-    squared_amplitude: _Nearby
-
-
-def _losses(history: Sequence[Probes]) -> Iterator[_Losses]:
-    weights = _carried(history, (unpack(each.discarded_weights) for each in history))
-    squares = _carried(history, (unpack(each.discarded_amplitudes) ** 2 for each in history))
-    return map(_Losses, weights, squares)
-
-
-def _carried(history: Sequence[Probes], totals: Iterable[Array]) -> Iterator[_Nearby]:
-    """A loss travels with the circuit. So between two points, each qubit takes over the largest loss that
-    lies within the distance travelled. That includes the new losses, which may have come early."""
-    carried, before, travelled = np.zeros(1), np.zeros(1), 0
-    for probes, total in zip(history, totals, strict=True):
-        qubits = np.arange(len(total) + 1)
-        new = _Nearby(np.maximum(total - before, 0)).of(qubits, qubits)
-        carried = spread(carried + new, probes.travelled - travelled)
-        before, travelled = total, probes.travelled
-        yield _Nearby(total, carried)
-
-
 class _Chain:
     """What two caps show along the chain at one point in time, whatever the observables."""
 
     def __init__(self, smaller: _Reading, larger: _Reading, bonds: Sequence[int], cutoff: float) -> None:
-        self.weight, self.smaller_weight = larger.losses.weight, smaller.losses.weight
-        self.squared_amplitude = larger.losses.squared_amplitude
+        self.losses, self.smaller_losses = larger.losses, smaller.losses
         self.most_by_cutoff = larger.probes.layer * cutoff  # If it took all that it may, once in every layer.
 
-        weights = unpack(larger.probes.discarded_weights)
-        probed = np.zeros((2, len(weights) + 1, len(PAIR_LETTERS) + 1))  # By the pair's left qubit.
+        least_weights = np.append(unpack(larger.probes.least_weights), 0)
+        probed = np.zeros(
+            (2, len(larger.losses.weight.by_qubit), len(PAIR_LETTERS) + 1)
+        )  # By the pair's left qubit.
         for side, reading in enumerate((smaller, larger)):
             probed[side, bonds] = unpack(reading.probes.probed).reshape(len(bonds), len(PAIR_LETTERS) + 1)
         self.pair_steps = (probed[1] - probed[0])[:, :-1]
         self.reweightings = spread(probed[1, :, -1], PROBE_REACH)
-        least_weights = np.append(unpack(larger.probes.least_weights), 0)
         self.least_weights = spread(least_weights, 2 * PROBE_REACH)
         self.qubit_steps = self._largest_mean_step(self.pair_steps)
 
@@ -364,27 +337,36 @@ class _Terms:
 
     def evidence(self, chain: _Chain, smaller: Array, larger: Array) -> Evidence:
         first, last, step = self._first, self._last, np.abs(larger - smaller)
-        weight = self._mean(chain.weight.of(first, last))
-        squared_amplitude = self._mean(chain.squared_amplitude.of(first, last))
+        losses, smaller_losses = chain.losses, chain.smaller_losses
+
+        def mean(loss: Nearby | Carried) -> Array:
+            return self._mean(loss.of(first, last))
+
+        def ratio(loss: Nearby | Carried, smaller_loss: Nearby | Carried) -> Array:
+            return np.asarray((mean(loss) + ROUNDING**2) / (mean(smaller_loss) + ROUNDING**2)).clip(max=1)
+
+        weight = mean(losses.weight.nearby)
         return Evidence(
             step=step,
             probe=self._probe(chain),
             size=np.abs(larger - self._constants) + step,
             locality=self._mean(1 / (last - first + 1)),
             weight=weight,
-            smaller_weight=self._mean(chain.smaller_weight.of(first, last)),
+            ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
+            carried_amplitude=self._mean(losses.amplitude(first, last)),
+            carried_ratio=ratio(losses.weight, smaller_losses.weight),
             cutoff_weight=np.minimum(weight, chain.most_by_cutoff),
-            cut_count=squared_amplitude / (weight + ROUNDING**2),  # n cuts of ε give n²ε over nε.
+            cut_count=mean(losses.squared_amplitude) / (weight + ROUNDING**2),  # n cuts of ε: n²ε over nε.
             least_weight=self._at_ends(chain.least_weights),
             reweighting=self._at_ends(chain.reweightings),
             scale=self.scale,
-            lost=self.lost(chain.weight),
+            lost=self.lost(losses.weight),
         )
 
-    def weight(self, nearby: _Nearby) -> Array:
+    def weight(self, nearby: Nearby) -> Array:
         return self._total(np.abs(self._coefficients) * nearby.of(self._first, self._last))
 
-    def lost(self, weight: _Nearby) -> Array:
+    def lost(self, weight: Nearby | Carried) -> Array:
         return self._total(np.abs(self._coefficients) * (weight.of(self._first, self._last) > LOST_WEIGHT))
 
     def _probe(self, chain: _Chain) -> Array:

@@ -52,13 +52,3 @@ def travelled(speeds: Sequence[float], depth: int, layer: int) -> int:
     bands = layer * len(speeds) / depth
     shares = (min(1.0, max(0.0, bands - band)) for band in range(len(speeds)))
     return math.ceil(math.fsum(map(math.prod, zip(speeds, shares, strict=True))) * depth / len(speeds))
-
-
-def spread(by_qubit: Array, distance: int) -> Array:
-    """For each qubit, the largest entry within this distance of it."""
-    widest, reached = by_qubit, 0
-    while (shift := min(reached + 1, min(distance, len(by_qubit) - 1) - reached)) > 0:
-        padded = np.pad(widest, shift)
-        widest = np.maximum(widest, np.maximum(padded[: -2 * shift], padded[2 * shift :]))
-        reached += shift
-    return widest
