@@ -27,9 +27,10 @@ from threadpoolctl import threadpool_limits
 
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
+from bondchain.mps.board import read
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Reader, Request, read
+from bondchain.mps.readout import Reader, Request
 from bondchain.mps.reference import run_reference
 
 REPEATS = 3

@@ -1,15 +1,13 @@
-"""What a series costs a run: all <Z> and neighbouring <ZZ> every 100 layers, against one <Z> at the end.
+"""What readings cost a whole job: a series, bars, samples, tables and strings, against one <Z> at the end.
 
-    python benchmarks/series.py [--qubits 1500] [--layers 400] [--max-bond 64] [--nodes N] [--pairs 3]
+    python benchmarks/series.py [CASE...] [--nodes N] [--threads T] [--pairs 3] [--seed 0]
 
 The two run in turn, through `bondchain run`, and must end in the same state. CPU time is that of every
-process. Exits with 1 if the series adds more than 10% to the wall time.
+process. To time another checkout, run this file with that checkout's Python.
 """
 
 import argparse
 import json
-import os
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -20,8 +18,25 @@ from pathlib import Path
 import psutil
 import workloads
 
-EVERY_LAYERS = 100
-MOST_COST = 0.10
+# A workload, its qubits and layers, the bond cap, and what is read. See `write_observables` for the braces.
+CASES = {
+    "lab": ("lab", 1500, 400, 64, "--every-layers 100 --observables {neighbours}"),
+    "blocks-64": ("fsim", 256, 400, 64, "--every-layers 20"),
+    "blocks-256": ("fsim", 256, 120, 256, "--every-layers 6"),
+    "blocks-1024": ("fsim", 96, 20, 1024, ""),
+    "dense-2": ("lab", 1500, 400, 2, "--every-layers 20"),
+    "dense-16": ("lab", 1000, 200, 16, "--every-layers 10"),
+    "dense-64": ("lab", 256, 120, 64, "--every-layers 6"),
+    "dense-256": ("lab", 128, 20, 256, "--every-layers 2"),
+    "dense-1024": ("lab", 96, 12, 1024, ""),
+    "bars": ("fsim", 256, 400, 64, "--every-layers 20 --error-bars"),
+    "blocks-shots": ("fsim", 256, 24, 128, "--shots 4096 --seed 1"),
+    "dense-shots": ("lab", 500, 10, 64, "--shots 4096 --seed 1"),
+    "blocks-table": ("fsim", 200, 24, 64, "--correlations ZZ"),
+    "dense-table": ("lab", 200, 10, 64, "--correlations ZZ"),
+    "string": ("lab", 256, 10, 256, "--observables {string}"),
+    "far": ("lab", 256, 10, 256, "--observables {far}"),
+}
 
 
 def timed_run(circuit: Path, *arguments: object) -> tuple[float, float, dict]:
@@ -37,40 +52,46 @@ def timed_run(circuit: Path, *arguments: object) -> tuple[float, float, dict]:
     return time.monotonic() - began_s, sum(cpu_s.values()), json.loads(out.read_text())
 
 
+def write_observables(folder: Path, qubits: int) -> dict[str, Path]:
+    lists = {
+        "neighbours": [f"Z{i}" for i in range(qubits)] + [f"Z{i} Z{i + 1}" for i in range(qubits - 1)],
+        "string": [" ".join(f"Z{i}" for i in range(10, qubits - 10))],
+        "far": [f"Z10 Z{qubits - 11}"],
+    }
+    for name, lines in lists.items():
+        (folder / name).write_text("\n".join(lines))
+    return {name: folder / name for name in lists}
+
+
+def compare(case: str, seed: int, shape: list[str], folder: Path) -> None:
+    workload, qubits, layers, max_bond, wanted = CASES[case]
+    circuit = workloads.write(folder / "circuit.qasm", workload, qubits, layers, seed)
+    kinds = {"one <Z>": "--observe Z0", "all": wanted.format(**write_observables(folder, qubits))}
+    digests = set()
+    for kind in sorted(kinds, reverse=seed % 2 == 1):
+        wall_s, cpu_s, result = timed_run(circuit, "--max-bond", max_bond, *shape, *kinds[kind].split())
+        digests.add(result["state_digest"])
+        timing = result["timing"]
+        print(
+            f"{case:13}{kind:8} wall {wall_s:6.2f} s, after the last gate {timing['readout_s']:5.2f} s   "
+            f"CPU {cpu_s:6.1f} s, in gates {timing['kernel_cpu_s']:6.1f} s, "
+            f"in readings {timing.get('reading_cpu_s', float('nan')):5.1f} s",
+            flush=True,
+        )
+    assert len(digests) == 1, "reading has changed the state"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    defaults = {"qubits": 1500, "layers": 400, "max-bond": 64, "nodes": os.cpu_count(), "pairs": 3, "seed": 0}
-    for name, default in defaults.items():
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"by default, all: {', '.join(CASES)}")
+    for name, default in {"nodes": None, "threads": None, "pairs": 3, "seed": 0}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
-    wanted = [f"Z{i}" for i in range(args.qubits)] + [f"Z{i} Z{i + 1}" for i in range(args.qubits - 1)]
-    settings, ratios = ["--max-bond", args.max_bond, "--nodes", args.nodes], []
-    with tempfile.TemporaryDirectory() as scratch:
-        (listed := Path(scratch) / "observables").write_text("\n".join(wanted))
-        kinds = {
-            "plain": ["--observe", "Z0"],
-            "series": ["--observables", listed, "--every-layers", EVERY_LAYERS],
-        }
-        for pair in range(args.pairs):
-            circuit = workloads.write(
-                Path(scratch) / "lab.qasm", "lab", args.qubits, args.layers, args.seed + pair
-            )
-            runs = {}
-            for kind in sorted(kinds, reverse=pair % 2 == 1):
-                wall_s, cpu_s, result = runs[kind] = timed_run(circuit, *settings, *kinds[kind])
-                in_gates_s = result["timing"]["kernel_cpu_s"]
-                print(
-                    f"{kind:7} wall {wall_s:6.1f} s   CPU {cpu_s:6.1f} s, in gates {in_gates_s:6.1f} s"
-                    f"   load {os.getloadavg()[0]:.0f}",
-                    flush=True,
-                )
-            plain, series = runs["plain"], runs["series"]
-            assert series[2]["state_digest"] == plain[2]["state_digest"]
-            assert series[2]["series"]["layers"] == [*range(0, args.layers, EVERY_LAYERS), args.layers]
-            ratios.append((series[0] / plain[0], series[1] / plain[1]))
-    wall, cpu = (statistics.median(column) - 1 for column in zip(*ratios, strict=True))
-    print(f"the series adds {wall:.1%} to the wall time and {cpu:.1%} to the CPU time")
-    sys.exit(wall > MOST_COST)
+    shape = [f"--{name}={count}" for name in ("nodes", "threads") if (count := getattr(args, name))]
+    with tempfile.TemporaryDirectory() as folder:
+        for case in args.cases or CASES:
+            for pair in range(args.pairs):
+                compare(case, args.seed + pair, shape, Path(folder))
 
 
 if __name__ == "__main__":

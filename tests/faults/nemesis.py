@@ -87,6 +87,7 @@ class Nemesis:
             LONG_CUT: self._long_cut,
             "failover with thousands of kept files": self._fail_over_with_kept_files,
             "drain a machine": lambda: self._drain(worker()),
+            "drain a machine during a reading": self._drain_a_reader,
             "reboot a machine": lambda: self._reboot(worker()),
             "full disk": lambda: self._fill(worker()),
             "empty disk": lambda: self._damage(worker(), self._empty),
@@ -334,6 +335,12 @@ class Nemesis:
         declare("draining")
         yield
         declare("serving")
+
+    def _drain_a_reader(self) -> Harm:
+        """A trap draws out one step of a reading, so that its machine's sites must move meanwhile."""
+        self._traps.arm("readout", ["work", 2])
+        node = self._traps.wait("readout")["where"]
+        return self._drain(node.partition("-")[0])
 
     # The network.
 

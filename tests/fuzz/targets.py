@@ -16,14 +16,15 @@ from qiskit.quantum_info import Operator
 
 from bondchain.circuit.from_qiskit import load_qasm
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation, advance, apply_gate, matmul
+from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.program import Program
 from bondchain.mps.reference import run_reference
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, texts
 from tests.mps.oracles import dense, program_of
-from tests.mps.pairs import bits, noise, sites_of, with_spectrum
+from tests.mps.pairs import bits, sites_of, with_spectrum
 from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork
+from tests.mps.test_environment import assert_contractions_agree
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
 from tests.mps.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.test_update import assert_follows_the_rule
@@ -133,18 +134,11 @@ def batches(seed: int) -> str:
 
 
 def products(seed: int) -> str:
-    """Matrices of any shape, stride and precision, against NumPy."""
+    """A reading's contractions, with any sectors, blocks and precision, against NumPy."""
     rng = Random(seed)
-
-    def matrix(rows: int, columns: int) -> np.ndarray:
-        down, across = rng.choice([1, 1, 2, -1]), rng.choice([1, 1, 3, -1])
-        whole = noise(np.random.default_rng(seed), abs(down) * rows, abs(across) * columns)
-        return whole.astype(rng.choice([np.complex64, complex]), rng.choice("CF"))[::down, ::across]
-
-    rows, depth, columns = (rng.randint(0, rng.choice([9, 60, 300])) for _ in range(3))
-    a, b = matrix(rows, depth), matrix(depth, columns)
-    tolerance = 1e-3 if a.dtype == b.dtype == np.complex64 else 1e-11
-    assert np.allclose(matmul(a, b, rng.choice([1, 3])), a.astype(complex) @ b, rtol=0, atol=tolerance)
+    most_sectors, largest = rng.choice([(1, 300), (4, 60), (30, 3), (8, 9)])
+    bonds = [tuple(rng.randint(1, largest) for _ in range(rng.randint(1, most_sectors))) for _ in range(2)]
+    assert_contractions_agree(*bonds, seed, is_single=rng.random() < 0.5, threads=rng.choice([1, 3]))
     return COMPARED
 
 

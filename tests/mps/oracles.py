@@ -3,6 +3,7 @@
 import io
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.stats import unitary_group
 
 from bondchain.mps.program import Program, write_program
@@ -55,3 +56,7 @@ def random_strings(qubit_count, count, rng, longest=None):
         return " ".join(f"{rng.choice(list('XYZ'))}{qubit}" for qubit in qubits)
 
     return tuple(one() for _ in range(count))
+
+
+def untimed(point):
+    return replace(point, reading_cpu_s=0.0)

@@ -6,8 +6,9 @@ from operator import attrgetter
 import numpy as np
 from scipy.stats import unitary_group
 
+from bondchain.mps.environment import Contractions, is_single
 from bondchain.mps.site import SCALARS, TIMINGS, Site
-from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.tensor import BlockTensor, Pattern
 
 
 def noise(rng, *shape):
@@ -78,3 +79,16 @@ def branching_state(angle):
     vector[[0b000001, 0b000110, 0b011000, 0b101100]] = np.sqrt([0.2, 0.2, 0.3, 0.3])
     turn = np.array([[np.cos(angle), -np.sin(angle)], [np.sin(angle), np.cos(angle)]])
     return canonical_sites(reduce(np.kron, [turn] * 6) @ vector)
+
+
+def matmul(a, b, threads=1):
+    """The kernel's product of two matrices, as a reading makes it: in single precision if both are."""
+    tensors = []
+    for matrix in a, b:
+        rows, columns = matrix.shape
+        data = np.ravel(matrix if matrix.dtype == np.complex64 else matrix.astype(complex))
+        tensors.append(BlockTensor.from_table(Pattern((rows,), (columns,), ((0, 0, 0),)).table(), data))
+    work = Contractions()
+    work.is_single = all(map(is_single, tensors))
+    product = work.left_half(*tensors)
+    return work.run(threads).tensor(product).data.reshape(len(a), -1)

@@ -26,15 +26,16 @@ AVX512_FEATURES = [name for name in __cpu_dispatch__ if re.search("512|V4", name
 READ_EVERYTHING = """
 import numpy as np
 
+from bondchain.mps.board import read
 from bondchain.mps.fingerprint import fingerprint, noise
-from bondchain.mps.readout import Reader, Request, read
-from tests.mps.oracles import program_of
+from bondchain.mps.readout import Reader, Request
+from tests.mps.oracles import program_of, untimed
 from tests.mps.pairs import dense_site
 
 bonds, strings = [1, *[12] * 39, 1], tuple(f"{number**4:040b}" for number in range(500))
 sites = [dense_site(i, noise(bonds[i], 2, bonds[i + 1], seed=i), np.ones(bonds[i])) for i in range(40)]
 request = Request(correlations=("XY",), entropies=True, spectra=(9,), amplitudes=strings, shots=9, seed=1)
-print(fingerprint(), read(Reader(program_of(40, []), request), 0, sites))
+print(fingerprint(), untimed(read(Reader(program_of(40, []), request), 0, sites)))
 """
 
 

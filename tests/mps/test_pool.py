@@ -10,13 +10,13 @@ from functools import cache
 import numpy as np
 import pytest
 
-from bondchain.mps.gate import Truncation, advance, apply_gate, matmul
+from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.native import kernel
 from bondchain.mps.program import Program
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import zero_site
-from tests.mps.pairs import bits, noise, random_gate
+from tests.mps.pairs import bits, matmul, noise, random_gate
 from tests.mps.symmetries import charged_gate
 from tests.simulation.workloads import Workload
 

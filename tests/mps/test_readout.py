@@ -1,8 +1,11 @@
 """The readout against a dense copy of the same truncated state, and driven the way a cluster drives it."""
 
 import random
+import re
 import tracemalloc
-from collections import defaultdict
+from collections import Counter
+from itertools import pairwise
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -12,14 +15,17 @@ from scipy.stats import chisquare
 
 from bondchain.errors import BadInput
 from bondchain.mps import readout
+from bondchain.mps.board import Board, read
+from bondchain.mps.environment import Contractions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import string_strands
-from bondchain.mps.readout import Piece, Point, Reader, Request, read
+from bondchain.mps.probes import PAIR_LETTERS, unpack
+from bondchain.mps.readout import Piece, Point, Reader, Request
 from bondchain.mps.reference import run_reference
 from bondchain.mps.site import zero_site
-from bondchain.mps.steps import Kind
+from bondchain.mps.steps import Cargo
 from bondchain.mps.tensor import BlockTensor
-from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values
+from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values, untimed
 from tests.mps.pairs import dense_site
 
 QUBITS = 11
@@ -60,6 +66,19 @@ def test_all_strings_on_each_pair_of_neighbours(truncated):
     strings = tuple(f"{p}{bond} {q}{bond + 1}" for bond in range(QUBITS - 1) for p in "XYZ" for q in "XYZ")
     expected = {string: mean(state, string) for string in strings}
     assert reading(observables=strings).observables == pytest.approx(expected, abs=1e-12)
+
+
+def test_probes_hold_each_pairs_strings_and_how_far_its_bond_is_reweighted():
+    program, sites = evolved(QUBITS, 14, 5)
+    probed = unpack(read(Reader(program, Request(probes=True)), 14, sites).probed).reshape(QUBITS - 1, 16)
+    state, left_part = dense(sites), np.ones((1, 1))
+    for bond, row in enumerate(probed):
+        strings = [re.sub(r"I\d+", "", f"{first}{bond} {second}{bond + 1}") for first, second in PAIR_LETTERS]
+        np.testing.assert_allclose(row[:15], [mean(state, string) for string in strings], atol=1e-6)
+        left_part = np.tensordot(left_part, sites[bond].tensor.dense(), 1).reshape(2 ** (bond + 1), -1)
+        right_part = np.linalg.lstsq(left_part, state.reshape(len(left_part), -1))[0]
+        weights = np.diag(left_part.conj().T @ left_part @ right_part @ right_part.conj().T).real
+        assert row[15] == pytest.approx(abs(weights - sites[bond + 1].schmidt ** 2).sum() / 2, abs=1e-6)
 
 
 def test_weighted_sums(truncated):
@@ -181,22 +200,43 @@ def sent(piece, rng):
     return msgspec.msgpack.decode(encoded, type=Piece, dec_hook=lambda _, at: moved(arrays[at], rng))
 
 
-def read_in_any_order(reader, layer, sites, seed, watch=lambda pieces: None):
-    rng, waiting = random.Random(seed), defaultdict(list)
-    arriving = [piece for site in sites for piece in reader.begin(layer, site)]
+def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
+    """On three boards, whose cuts keep moving, while pieces and steps overtake one another."""
+    rng, site_count = random.Random(seed), len(sites)
+
+    def draw_ranges():
+        return [
+            range(*ends) for ends in pairwise([0, *sorted(rng.choices(range(site_count), k=2)), site_count])
+        ]
+
+    ranges, under_way, progress = draw_ranges(), [], Counter()
+    boards = [Board(reader, owned) for owned in ranges]
+    on_links = [piece for site in sites for piece in reader.begin(layer, site)]
     while True:
-        piece = arriving.pop(rng.randrange(len(arriving)))
-        key = piece.layer, piece.site, piece.step
-        assert piece.layer == layer and 0 <= piece.site < len(sites)
-        waiting[key].append(sent(piece, rng))
-        if len(waiting[key]) == reader.input_count(*key):
-            watch(waiting[key])
-            assert reader.cost_s(waiting[key]) > 0
-            made = reader.run(waiting.pop(key), threads=rng.choice([1, 3]))
-            if isinstance(made, Point):
-                assert not waiting and not arriving
-                return made
-            arriving += made
+        chance, board = rng.random(), rng.choice(boards)
+        if chance < 0.01:
+            ranges = rng.sample(draw_ranges(), 3)
+            for each, owned in zip(boards, ranges, strict=True):
+                each.adopt(owned)
+        elif chance < 0.6 and on_links:
+            piece = sent(on_links.pop(rng.randrange(len(on_links))), rng)
+            boards[[piece.site in owned for owned in ranges].index(True)].add([piece])
+        elif chance < 0.8 and board.ready_count:
+            under_way.append((board, board.take(one_site_only=rng.random() < 0.2)))
+            watch(under_way[-1][1])
+        elif under_way:
+            board, step = under_way.pop(rng.randrange(len(under_way)))
+            board.finish(step, done := reader.run(step, threads=rng.choice([1, 3])))
+            reading = reader.readings[step.piece.purpose]
+            progress[reading] += reading.progress(step, done.outcome)
+            assert reading.cost_s(step) > 0
+            if done.point:
+                assert all(each.is_empty for each in boards) and not on_links and not under_way
+                assert list(progress.values()) == pytest.approx([1] * len(progress))
+                return untimed(done.point)
+        for each in boards:
+            on_links, each.leaving = on_links + each.leaving, []
+        assert on_links or under_way or any(each.ready_count for each in boards), "the reading is stuck"
 
 
 def everything(qubit_count):
@@ -214,7 +254,7 @@ def everything(qubit_count):
 def test_bits_depend_on_neither_order_nor_memory_layout(qubit_count, max_bond):
     program, sites = evolved(qubit_count, 9, max_bond)
     reader = Reader(program, everything(qubit_count))
-    expected = msgspec.msgpack.encode(read(reader, 9, sites))
+    expected = msgspec.msgpack.encode(untimed(read(reader, 9, sites)))
     for seed in range(3):
         assert msgspec.msgpack.encode(read_in_any_order(reader, 9, sites, seed)) == expected
 
@@ -236,34 +276,49 @@ def test_the_fidelity_decides_what_is_read(log_fidelity, layer, kind):
 def test_long_lanes_take_turns_when_memory_is_short(monkeypatch):
     program, sites = evolved(100, 3, 4)
     reader = Reader(program, Request(("Z0",), correlations=("XY",), shots=600))
-    expected, under_way, most = read(reader, 3, sites), set(), 0
+    expected, under_way, ending, most = untimed(read(reader, 3, sites)), set(), set(), 0
 
-    def watch(pieces):
+    def watch(step):
         nonlocal most
-        index, step = pieces[0].site, pieces[0].step
-        if (
-            step.kind == Kind.LANE and index < 60
-        ):  # Lanes that begin here are long, and all end at the last site.
-            under_way.add(step)
-        elif index == 99:
-            under_way.discard(step)
-        most = max(most, len(under_way))
+        if isinstance(cargo := step.piece.payload, Cargo):
+            if step.piece.site < 60:  # Lanes that begin here are long, and all end at the last site.
+                under_way.add(cargo.lane)
+            if step.sites[-1].site.index == 99:
+                ending.add(cargo.lane)
+        most = max(most, len(under_way - ending))
 
     monkeypatch.setattr(readout, "LONG_LANES_BYTES", 2 * 16 * 4 * 128)
     assert read_in_any_order(reader, 3, sites, 0, watch) == expected
     assert most == 2
 
 
+def memory_taken(reader, step):
+    """Python does not trace the tensors that the kernel makes, so those of its largest call are added."""
+    made_bytes, run = [0], Contractions.run
+
+    def counted(*arguments):
+        results = run(*arguments)
+        made_bytes.append(sum(made[2].nbytes for made in results.made if made))
+        return results
+
+    with patch.object(Contractions, "run", counted):
+        tracemalloc.start()
+        reader.run(step)
+        traced_bytes = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+    return traced_bytes + max(made_bytes)
+
+
 def test_every_step_declares_the_memory_that_it_takes():
     program, sites = evolved(16, 12, 128)
-    reader, largest = Reader(program, everything(16)), [0, 0]
+    reader, largest = Reader(program, replace(everything(16), probes=True)), [0, 0]
 
-    def watch(pieces):
-        tracemalloc.start()
-        reader.run(pieces)
-        taken, declared = tracemalloc.get_traced_memory()[1], reader.workspace_bytes(pieces)
-        tracemalloc.stop()
-        assert taken <= declared + 2**18, pieces[0].step  # Python's own objects are not declared.
+    def watch(step):
+        taken, declared = (
+            memory_taken(reader, step),
+            reader.readings[step.piece.purpose].workspace_bytes(step),
+        )
+        assert taken <= declared + 2**18, step.piece  # Python's own objects are not declared.
         largest[:] = map(max, largest, (taken, declared))
 
     read_in_any_order(reader, 12, sites, 0, watch)

@@ -25,7 +25,16 @@ def test_the_json_has_the_promised_names_and_reads_back():
         "single_precision_gates": 0,
     }
     timing = plain["timing"]
-    assert timing.keys() == {"wall_s", "compile_s", "readout_s", "gates_s", "kernel_cpu_s", "critical_path_s"}
+    assert timing.keys() == {
+        "wall_s",
+        "compile_s",
+        "readout_s",
+        "gates_s",
+        "kernel_cpu_s",
+        "critical_path_s",
+        "reading_cpu_s",
+    }
+    assert 0 < timing["reading_cpu_s"] <= timing["readout_s"]
     assert 0 < timing["critical_path_s"] < timing["kernel_cpu_s"]
 
 

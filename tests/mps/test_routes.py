@@ -18,11 +18,11 @@ import pytest
 import xxhash
 from msgspec.structs import replace
 
-from bondchain.mps import gate
+from bondchain.mps import environment, gate
 from bondchain.mps.fingerprint import noise
-from bondchain.mps.gate import Truncation, apply_gate, matmul
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
-from tests.mps.pairs import dense_site
+from tests.mps.pairs import dense_site, matmul
 from tests.mps.symmetries import charged_gate
 
 PINS = Path(__file__).parent / "data/route_digests.json"
@@ -88,6 +88,7 @@ def digest_of(route):
 @pytest.mark.parametrize("route", ROUTES)
 def test_a_route_gives_its_pinned_bits(route, build, monkeypatch):
     monkeypatch.setattr(gate, "kernel", Kernel(build))
+    monkeypatch.setattr(environment, "kernel", gate.kernel)
     digest = digest_of(route)
     assert digest == json.loads(PINS.read_text()).get(route), (
         "if that is meant: python -m tests.mps.test_routes"

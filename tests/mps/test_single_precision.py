@@ -12,7 +12,7 @@ from scipy.stats import unitary_group
 
 from bondchain.errors import BadInput
 from bondchain.mps import gate
-from bondchain.mps.gate import Truncation, apply_gate, matmul
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
@@ -20,7 +20,7 @@ from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.state import load_state, save_state
 from bondchain.mps.update import SINGLE_BLUR, may_suit_single, stands_in_single, update
 from tests.mps.oracles import PAULIS, brickwork, dense, program_of
-from tests.mps.pairs import bits, noise, random_gate, sites_of, with_spectrum
+from tests.mps.pairs import bits, matmul, noise, random_gate, sites_of, with_spectrum
 from tests.mps.symmetries import charged_gate, start_bits, symmetric_brickwork
 from tests.mps.test_gate import SPECTRA
 

@@ -1,7 +1,6 @@
 """Stretches that are read at once, against the exact sweep; and blocks, against the same state made dense."""
 
 import math
-import tracemalloc
 from collections import Counter
 from functools import cache
 
@@ -12,14 +11,16 @@ from msgspec.structs import replace
 from scipy.linalg import expm
 
 from bondchain.mps import environment, readout, sweep
+from bondchain.mps.board import read
+from bondchain.mps.frames import USERS_AXIS, frame_matrices
 from bondchain.mps.gate import Truncation
-from bondchain.mps.readout import Reader, Request, read
+from bondchain.mps.readout import Reader, Request
 from bondchain.mps.reference import run_reference
-from bondchain.mps.steps import Kind, Purpose, Wave
+from bondchain.mps.steps import Purpose, Wave
 from bondchain.mps.tensor import BlockTensor
-from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings
+from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, symmetric_brickwork
-from tests.mps.test_readout import everything, read_in_any_order
+from tests.mps.test_readout import everything, memory_taken, read_in_any_order
 
 QUBITS = 150
 X, Y, Z = PAULIS.values()
@@ -60,14 +61,18 @@ def reading(program, sites, **wanted):
     """The point, and how often each site was crossed by each sweep on average."""
     reader, counts = Reader(program, Request(**wanted)), Counter()
 
-    def watch(pieces):
-        waves = [piece.payload for piece in pieces if isinstance(piece.payload, Wave)]
-        is_crossing = pieces[0].step.kind in (Kind.LEFT, Kind.RIGHT) and waves[0].environment is not None
-        counts.update(crossings=is_crossing, progress=reader.progress(pieces))
+    def watch(step):
+        wave = step.piece.payload
+        if isinstance(wave, Wave) and (wave.environment or not wave.is_settled):
+            is_for_seam = reader.readings[Purpose.FINAL]._sweeps[wave.side].is_for_seam(wave, step.sites[0])
+            counts.update(crossings=0 if is_for_seam else len(step.sites))
 
     point = read_in_any_order(reader, program.depth, sites, 0, watch)
-    assert counts["progress"] == pytest.approx(1)
     return point, counts["crossings"] / 2 / len(sites)
+
+
+def without_sectors(sites):
+    return [replace(site, tensor=BlockTensor.from_dense(site.tensor.dense())) for site in sites]
 
 
 def largest_difference(point, other):
@@ -120,6 +125,7 @@ def test_connected_correlations_have_no_floor_at_long_range(precision):
 def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
     """Each stretch of this cat state looks canonical, but one site far away favours a branch."""
     program, sites = state("cat")
+    sites = without_sectors(sites)
     tilted = BlockTensor.from_dense(sites[3].tensor.dense() * np.array([[2], [1]]))
     point, passes = reading(program, [*sites[:3], replace(sites[3], tensor=tilted), *sites[4:]])
     np.testing.assert_allclose(list(point.observables.values()), 0.6, atol=1e-12)
@@ -128,7 +134,7 @@ def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
 
 def test_a_state_that_has_vanished_far_away_is_seen_to_have():
     program, sites = state("cat")
-    ruined = list(sites)
+    ruined = without_sectors(sites)
     for index, kept in ((3, [[1], [0]]), (5, [[0], [1]])):
         ruined[index] = replace(
             sites[index], tensor=BlockTensor.from_dense(sites[index].tensor.dense() * kept)
@@ -153,7 +159,7 @@ def test_bits_depend_on_neither_order_nor_memory_layout(monkeypatch, least_bond)
     program = program_of(100, [gate for gate in brickwork(100, 8) if 20 < gate[1] < 70 or gate[0] < 2])
     sites = run_reference(program, Truncation(8))[1]
     reader = Reader(program, everything(100))
-    expected = msgspec.msgpack.encode(read(reader, 8, sites))
+    expected = msgspec.msgpack.encode(untimed(read(reader, 8, sites)))
     for seed in range(2):
         assert msgspec.msgpack.encode(read_in_any_order(reader, 8, sites, seed)) == expected
 
@@ -165,7 +171,7 @@ def test_blocks_read_as_the_dense_state_does(monkeypatch, kind, is_broken, small
     monkeypatch.setattr(environment, "SMALLEST_SECTORS", smallest_sectors)
     gates = symmetric_brickwork(kind, 12, 12) + [(12, 4, brickwork(2, 1)[0][2])] * is_broken
     sites = evolved(kind, 12, gates, Truncation(12))
-    whole = [replace(site, tensor=BlockTensor.from_dense(site.tensor.dense())) for site in sites]
+    whole = without_sectors(sites)
     reader = Reader(program_of(12, []), replace(everything(12), amplitudes=("01" * 6, "0" * 12, "0110" * 3)))
     point, expected = read_in_any_order(reader, 0, sites, 0), read(reader, 0, whole)
     assert largest_difference(point, expected) < 1e-12 and point.samples == expected.samples
@@ -177,16 +183,13 @@ def test_blocks_read_as_the_dense_state_does(monkeypatch, kind, is_broken, small
         assert complex(amplitude) == pytest.approx(complex(expected.amplitudes[bits]), abs=1e-12)
 
 
-def test_a_site_in_blocks_is_never_expanded():
+def test_a_site_in_blocks_is_never_expanded(monkeypatch):
+    monkeypatch.setattr(readout, "WINDOW_SITES", 1)
     sites = evolved("U(1)", 20, symmetric_brickwork("U(1)", 20, 24), Truncation(256))
     reader = Reader(program_of(20, []), Request(("X8 X11", "Z9"), entropies=True, shots=8))
 
-    def watch(pieces):
-        tracemalloc.start()
-        reader.run(pieces)
-        taken = tracemalloc.get_traced_memory()[1]
-        tracemalloc.stop()
-        assert max(taken, *(piece.nbytes for piece in pieces)) < environment.dense_bytes(sites[9].tensor)
+    def watch(step):
+        assert max(memory_taken(reader, step), step.piece.nbytes) < sites[9].tensor.dense().nbytes
 
     read_in_any_order(reader, 0, sites, 0, watch)
 
@@ -194,16 +197,21 @@ def test_a_site_in_blocks_is_never_expanded():
 def test_lanes_undo_the_basis_in_which_a_site_is_stored():
     rng = np.random.default_rng(0)
     sites = evolved("U(1)", 8, symmetric_brickwork("U(1)", 8, 8), Truncation(6))
-    bases = np.linalg.qr(rng.normal(size=(8, 2, 2, 2)) @ [1, 1j]).Q
+    axes = rng.normal(size=(8, 3)) * [1, 1, 0] + [0, 0, 0.5]
+    axes /= np.linalg.norm(axes, axis=1, keepdims=True)
+    axes[5] = USERS_AXIS
+    bases = frame_matrices(axes)
     turned = [
         replace(site, tensor=BlockTensor.from_dense(basis @ site.tensor.dense()))
         for site, basis in zip(sites, bases, strict=True)
     ]
     program, pair = program_of(8, []), tuple(f"{p}3 {q}4" for p in "XYZ" for q in "XYZ")
-    reader = Reader(program, Request(random_strings(8, 30, rng) + pair, shots=50))
-    samples = read(reader, 0, turned).samples
-    program.frame = lambda site, clock: bases[site]
-    point = read(reader, 0, sites)
+    request = Request(random_strings(8, 30, rng) + pair + ("X0", "Y1", "Z2"), shots=50)
+    samples = read(Reader(program, request), 0, turned).samples
+    program.header = replace(program.header, final_axes=tuple(map(tuple, axes.tolist())))
+    program.axis = lambda site, clock: program.header.final_axes[site]
+    point = untimed(read(reader := Reader(program, request), 0, sites))
+    assert repr(read_in_any_order(reader, 0, sites, 0)) == repr(point)
     assert point.observables == pytest.approx({key: mean(dense(turned), key) for key in point.observables})
     assert point.samples == samples
 
@@ -211,13 +219,14 @@ def test_lanes_undo_the_basis_in_which_a_site_is_stored():
 def test_single_precision_sites_are_crossed_in_it_only_where_that_is_allowed(monkeypatch):
     program, sites = state("random")
     sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(np.complex64))) for s in sites]
-    rescale, precisions = environment.rescale, set()
+    run, precisions = environment.Contractions.run, set()
 
-    def watched(made):
-        precisions.update(block.dtype.name for block in made.values())
-        return rescale(made)
+    def watched(*arguments):
+        results = run(*arguments)
+        precisions.update(made[2].dtype.name for made in results.made if made)
+        return results
 
-    monkeypatch.setattr(environment, "rescale", watched)
+    monkeypatch.setattr(environment.Contractions, "run", watched)
     exact, _ = reading(program, sites, observables=LOCAL, exact_readout=True)
     reading(program, sites, entropies=True)
     reading(program, [replace(site, discarded=1e-6) for site in sites])

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 from scipy.linalg import expm
 
-from bondchain.mps.gate import Truncation, apply_gate, matmul
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import kernel
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
@@ -17,7 +17,7 @@ from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.mps.update import update
 from tests.mps.oracles import PAULIS, dense, program_of
-from tests.mps.pairs import bits, noise, random_gate
+from tests.mps.pairs import bits, matmul, noise, random_gate
 from tests.mps.symmetries import KINDS, charged_gate, evolved, start_bits, symmetric_brickwork
 
 SWAP = np.eye(4)[[0, 2, 1, 3]]

@@ -36,7 +36,7 @@ class Poison:
 
     def is_met_by(self, task, result):
         if self.clock is None:
-            return task.label == "reading" and task.spot.first_site == self.site
+            return task.label == "reading" and task.spot.first_site <= self.site <= task.spot.last_site
         return task.label == "gates" and any(s.index == self.site and s.clock >= self.clock for s in result)
 
 

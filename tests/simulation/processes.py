@@ -19,6 +19,7 @@ from tests.simulation.world import Killed
 
 FETCH_TIMEOUT_S = 5.0
 STORE_TIMEOUT_S = 3.0
+READING_S = 0.002  # What a step of a reading typically takes.
 
 
 class Process:
@@ -192,7 +193,7 @@ class NodeProcess(Process):
         self._computing += trouble != "hangs"
         self.jobs_under_way[effect] = self.world.now_s + effect.wait_s
         if trouble in (None, "fails", "raises"):
-            typical_s = self.cluster.shape.gate_s if effect.label == "gates" else 0.002
+            typical_s = self.cluster.shape.gate_s if effect.label == "gates" else READING_S
             took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
             self.after(effect.wait_s + took_s, self._finish_task, effect, took_s, trouble)
 

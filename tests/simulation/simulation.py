@@ -44,7 +44,7 @@ KNOBS = {
     "snapshots.GATHER_S": [0.1],
     "snapshots.SHARD_BYTES": [300],
 }
-
+WINDOW_SITES = (1, 64, 2, 3, 1, 5, 64, 2, 1, 4, 64)  # The most sites in a step of a reading, by the seed.
 
 SYMMETRIC_FROM = 10**6  # Seeds from here on run circuits whose sites are in blocks.
 STRETCHES_FROM = 10**8  # From here on, even short chains are read in many stretches, and by blocks:
@@ -84,7 +84,9 @@ def simulate(seed, trace=None, as_first_release=False):
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
     world.say("seed", f"{seed}: {shape} {knobs}, forced moves a second: {moves_per_s}")
 
-    with substitutes(world, knobs, moves_per_s, SHORT_STRETCHES if seed >= STRETCHES_FROM else None):
+    readout_knobs = {"readout.WINDOW_SITES": WINDOW_SITES[seed % len(WINDOW_SITES)]}
+    readout_knobs |= SHORT_STRETCHES if seed >= STRETCHES_FROM else {}
+    with substitutes(world, knobs, moves_per_s, readout_knobs):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
         faults, trouble_s = Faults(cluster), world.between(8, 30)
@@ -132,6 +134,7 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
 
     changes = {f"protocol.{name}": value for name, value in (knobs or {}).items()} | {
         "protocol.segment.advance": seeded_advance,
+        "mps.readout.kernel.cpu_s": lambda: 0.0,
         "protocol.coordinator.STAGING_LIMIT_S": 60.0,
         "protocol.keeper.HUNG_AFTER_S": 15.0,
         "protocol.keeper.SCRUB_EVERY_S": 5.0,

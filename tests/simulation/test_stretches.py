@@ -12,9 +12,9 @@ from tests.simulation.simulation import STRETCHES_FROM, simulate
 def test_faults_change_only_the_speed_of_a_reading_in_stretches(monkeypatch, first_seed):
     cross, crossings = Sweep.cross, Counter()
 
-    def counted(sweep, at, site, wave, threads):
-        crossings[at.step.number > 0, wave.is_settled, wave.environment is not None] += 1
-        return cross(sweep, at, site, wave, threads)
+    def counted(sweep, wave, sites, threads):
+        crossings[wave.number > 0, wave.is_settled, wave.environment is not None] += 1
+        return cross(sweep, wave, sites, threads)
 
     monkeypatch.setattr(Sweep, "cross", counted)
     for seed in range(first_seed, first_seed + 15):

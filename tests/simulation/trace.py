@@ -59,7 +59,7 @@ def _packet(packet):
         return f"#{packet.number} {len(parcel.sites)} old values at layer {parcel.layer} {acknowledged}"
     if sites := [f"site={each.site.index} clock={each.site.clock}" for each in travellers_in(parcel)]:
         return f"#{packet.number} {' '.join(sites)} {acknowledged}"
-    return f"#{packet.number} {parcel.piece.step!r} site={parcel.piece.site} {acknowledged}"
+    return f"#{packet.number} {type(parcel.piece.payload).__name__} site={parcel.piece.site} {acknowledged}"
 
 
 def short(name):

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.ladder import Ladder
-from bondchain.mps.point import site_digest
 from bondchain.mps.program import Program, write_program
 from bondchain.mps.reference import climb_reference, run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import Site, write_sites, zero_site
+from bondchain.mps.survey import site_digest
 from tests.mps.symmetries import KINDS, symmetric_matrix
 
 
@@ -115,7 +115,7 @@ class LadderWorkload:
 
 
 def untimed(point):
-    return replace(point, kernel_cpu_s=0.0, critical_path_s=0.0)
+    return replace(point, kernel_cpu_s=0.0, critical_path_s=0.0, reading_cpu_s=0.0)
 
 
 @cache

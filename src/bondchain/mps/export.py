@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from bondchain.mps.environment import SiteBlocks, close_left, left_half, rescale
+from bondchain.mps.environment import OUTERMOST, Contractions
 from bondchain.mps.site import Array
 from bondchain.mps.state import load_state
 
@@ -32,9 +32,11 @@ def to_tenpy(folder: Path | str) -> Any:
 
 def _normalised_tensors(folder: Path) -> list[Array]:
     """Truncation lets the norm drift. Mend it site by site, as the whole may not fit in a float."""
-    left, tensors = {(0, 0): np.ones((1, 1), complex)}, []
+    left, tensors = OUTERMOST, []
     for site in load_state(folder):
-        blocks = SiteBlocks.of(site.tensor).blocks
-        left = close_left(left_half(left, blocks, 1), blocks, 1)
-        tensors.append(site.tensor.dense() * np.sqrt(rescale(left)))
+        work = Contractions()
+        closed = work.close_left(work.left_half(left, site.tensor), site.tensor, rescale=True)
+        results = work.run()
+        left, factor = results.tensor(closed), results.numbers[closed, 0, 0].real
+        tensors.append(site.tensor.dense() * np.sqrt(factor))
     return tensors

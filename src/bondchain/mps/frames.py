@@ -55,6 +55,19 @@ def frame_matrices(axes: Array) -> Array:
     return np.asarray(parts.view(complex).reshape(-1, 2, 2))
 
 
+def frame_rotations(axes: Array) -> Array:
+    """The same rotations on the Bloch sphere. Row i is the user's I, X, Y or Z in terms of the stored."""
+    x, y, z = axes.T
+    one, zero = np.ones_like(z), np.zeros_like(z)
+    rows = [
+        [one, zero, zero, zero],
+        [zero, 1 - x * x / (1 + z), -x * y / (1 + z), x],
+        [zero, -x * y / (1 + z), 1 - y * y / (1 + z), y],
+        [zero, -x, -y, z],
+    ]
+    return np.array(rows).transpose(2, 0, 1)
+
+
 def frame_matrix(axis: Sequence[float]) -> Array | None:
     """None for the user's own basis."""
     return None if tuple(axis) == USERS_AXIS else frame_matrices(np.array([axis]))[0]

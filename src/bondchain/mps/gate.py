@@ -17,12 +17,11 @@ from bondchain.mps.program import Page, Program
 from bondchain.mps.site import TALLIES, Array, Site
 from bondchain.mps.tensor import BlockTensor
 
-__all__ = ["Truncation", "advance", "apply_gate", "matmul", "single_threaded"]
+__all__ = ["Truncation", "advance", "apply_gate", "single_threaded"]
 
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
 PRECISIONS = ("auto", "double")
 
-_SINGLE, _DOUBLE = np.dtype(np.complex64), np.dtype(np.complex128)
 _RECORD = struct.Struct(
     f"3Q{len(TALLIES)}d"
 )  # The fields of a Site after its arrays: kernel/batch.c's Record.
@@ -108,19 +107,3 @@ def _from_kernel(
     index: int, shape: tuple[int, int, int], table: bytes, data: Array, schmidt: bytes, record: bytes
 ) -> Site:
     return Site(index, BlockTensor(shape, table, data), np.frombuffer(schmidt), *_RECORD.unpack(record))
-
-
-def matmul(a: Array, b: Array, threads: int = 1) -> Array:
-    """The product of two complex matrices. Its bits depend neither on `threads` nor on their strides.
-
-    It is computed and returned in single precision if both are complex64, and else in double.
-    """
-    kind = _SINGLE if a.dtype == _SINGLE and b.dtype == _SINGLE else _DOUBLE
-    (rows, depth), (b_rows, columns) = a.shape, b.shape
-    if depth != b_rows:
-        raise ValueError(f"cannot multiply {depth} columns by {b_rows} rows")
-    product = np.zeros((rows, columns), kind)
-    if rows and depth and columns:
-        a, b = a.astype(kind, copy=not a.flags.aligned), b.astype(kind, copy=not b.flags.aligned)
-        kernel.multiply_into(product, a, b, threads)
-    return product

@@ -1,85 +1,57 @@
 """Lanes: walks to the right along the chain, each carrying a few arrays from site to site.
 
-Pauli strings, samples and amplitudes are all read this way. Lanes do not depend on one another, so they run
-side by side, and they stay off the serial path of the environments.
+Pauli strings that span more than two sites, samples and amplitudes are all read this way. Lanes do not depend
+on one another, so they run side by side, and they stay off the serial path of the environments.
 """
 
 import math
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
+from functools import lru_cache
 from itertools import accumulate, pairwise
 from typing import Protocol
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.environment import (
+    IDENTITY,
+    LEAST_WEIGHT,
+    UPPER_TRIANGLE,
+    Contractions,
     Environment,
-    Half,
-    SiteBlocks,
-    close_left,
-    close_right,
-    close_with_each_pauli,
-    combined,
-    dense_bytes,
-    inverse,
-    join,
-    left_half,
-    on_qubit,
-    pauli_traces,
+    Operand,
+    has_small_sectors,
+    is_single,
     product_cost_s,
-    reweighting,
+    weights_of,
 )
-from bondchain.mps.gate import matmul
-from bondchain.mps.probes import REWEIGHTING
+from bondchain.mps.frames import USERS_AXIS, Axis, frame_matrix, frame_rotations
 from bondchain.mps.request import PauliString, Table
-from bondchain.mps.steps import Cargo
-from bondchain.mps.tensor import Array, BlockTensor, sector_slices
+from bondchain.mps.steps import LEFT, Cargo, Resting, Step
+from bondchain.mps.survey import LETTERS, in_users_frames, one_qubit_paulis
+from bondchain.mps.tensor import Array, BlockTensor, Pattern
 
 LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 LANE_AMPLITUDES = 256
-
-PAULIS = {"X": np.array([[0, 1], [1, 0]]), "Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
-_SAME_PAULIS = {letter: {letter: 1.0} for letter in PAULIS}
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
-
-
-class Setting(Struct, frozen=True):
-    """A site between its environments."""
-
-    index: int
-    site: SiteBlocks
-    schmidt: Array  # Of its left bond.
-    left_half: Half
-    right_half: Half
-    factor: float  # By which the left environment was rescaled after crossing this site.
-    basis: Array | None  # Turns the qubit, as it is stored, into the circuit's. None if the two agree.
-
-    def stored_paulis(self) -> dict[str, dict[str, float]]:
-        """Each of the circuit's Pauli matrices as a sum of the stored qubit's. So no block need be turned."""
-        if self.basis is None:
-            return _SAME_PAULIS
-        sums = {}
-        for letter, pauli in PAULIS.items():
-            (up, raised), (_, down) = matmul(self.basis.conj().T, matmul(pauli, self.basis)).tolist()
-            terms = {"X": raised.real, "Y": -raised.imag, "Z": (up.real - down.real) / 2}
-            sums[letter] = {stored: weight for stored, weight in terms.items() if abs(weight) > ROUNDING}
-        return sums
 
 
 class Lane(Protocol):
     sites: range
 
-    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo: ...
+    def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo: ...
 
     def finish(self, cargo: Cargo) -> bytes:
         """What the lane has found, after its last site."""
 
-    def cost_s(self, index: int, tensor: BlockTensor) -> float: ...
+    def cost_s(self, tensor: BlockTensor) -> float:
+        """A model of the time that it takes over one such site."""
 
     def cargo_bytes(self, bond: int) -> int: ...
 
-    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int: ...
+    def workspace_bytes(self, step: Step) -> int: ...
 
 
 class Strand(Struct, frozen=True):
@@ -105,16 +77,14 @@ class Strand(Struct, frozen=True):
         """The greatest distance from one letter to the next in any of its strings."""
         return max((right - left for left, right in pairwise([*self.letters, self.last])), default=0)
 
-    def probes_at(self, index: int) -> str:
-        return self.probe_letters[
-            bisect_left(self.probe_sites, index) : bisect_right(self.probe_sites, index)
-        ]
+    def probes_in(self, sites: range) -> slice:
+        return slice(bisect_left(self.probe_sites, sites.start), bisect_left(self.probe_sites, sites.stop))
 
 
 def string_strands(strings: Iterable[PauliString]) -> list[tuple[Strand, list[PauliString]]]:
     """Strands for these strings, each with the strings that its probes read.
 
-    "X0 X1", "X0 Z1 X2" and "X0 Z1 Z2 Y3" share one strand, as do "Z0 Z5" and "Z0 Z9".
+    "X0 Z1 X2" and "X0 Z1 Z2 Y3" share one strand, as do "Z0 Z5" and "Z0 Z9".
     """
     groups: list[list[PauliString]] = []
     for string in sorted(strings, key=lambda string: (string[0], string[:-1], string[-1]), reverse=True):
@@ -157,158 +127,149 @@ def fill_table(table: Table, values: Sequence[Array]) -> Array:
     return filled
 
 
-class _Crossing:
-    """The strands of one lane at one site, and the products that they share.
-
-    Where several begin, or several end, the site is closed once with each Pauli matrix. So all 15 strings on
-    a pair of neighbours cost half as much again as one of them.
-    """
-
-    def __init__(self, here: Setting, strands: Sequence[Strand], threads: int) -> None:
-        self._here, self._threads, self._paulis = here, threads, here.stored_paulis()
-        index, site = here.index, here.site.blocks
-        beginning = [strand for strand in strands if strand.first == index]
-        first_probes = "".join([strand.probes_at(index) for strand in beginning])
-        self._bare_traces = self._traces(here.left_half, first_probes.replace(REWEIGHTING, ""))
-        self.norm = self._bare_traces["I"]
-        self._openings, self._endings = {}, {}
-        if len(strands) < 2:
-            return
-        if sum(index < strand.last for strand in beginning) > 1:
-            self._openings = close_with_each_pauli(close_left, here.left_half, site, threads)
-        if sum(strand.first < index == strand.last for strand in strands) > 1:
-            self._endings = close_with_each_pauli(close_right, here.right_half, site, threads)
-
-    def cross(self, strand: Strand, arrived: Environment | None) -> tuple[list[float], Environment | None]:
-        """The strand's probes here, not yet divided by the norm; and its environment, if it goes on."""
-        here, index = self._here, self._here.index
-        probes, goes_on = strand.probes_at(index), index < strand.last
-        if arrived is None:
-            half, traces = here.left_half, self._bare_traces
-        elif self._endings and not goes_on:
-            half, traces = {}, {each: join(arrived, self._endings[each]) for each in self._stored(probes)}
-        else:
-            half = left_half(arrived, here.site.blocks, self._threads)
-            traces = self._traces(half, probes) if probes else {}
-        values = [self._value(probe, traces) for probe in probes]
-        return values, self._close(half, strand.letters.get(index), arrived is None) if goes_on else None
-
-    def _value(self, probe: str, traces: dict[str, float]) -> float:
-        if probe == REWEIGHTING:
-            here = self._here
-            return self.norm * reweighting(
-                here.left_half, here.right_half, here.schmidt, here.site.left_sizes
-            )
-        value = 0.0
-        for stored, weight in self._paulis[probe].items():
-            value += weight * traces[stored]
-        return value
-
-    def _close(self, half: Half, letter: str | None, is_opening: bool) -> Environment:
-        here, terms = self._here, self._paulis[letter].items() if letter else ()
-        if is_opening and self._openings:
-            return combined(*((weight * here.factor, self._openings[stored]) for stored, weight in terms))
-        if terms:
-            half = on_qubit(np.sum([weight * PAULIS[stored] for stored, weight in terms], axis=0), half)
-        return combined((here.factor, close_left(half, here.site.blocks, self._threads)))
-
-    def _stored(self, probes: str) -> str:
-        """The stored qubit's Pauli matrices that these probes need."""
-        if self._here.basis is None:
-            return probes
-        return "".join({stored for probe in probes for stored in self._paulis[probe]})
-
-    def _traces(self, half: Half, probes: str) -> dict[str, float]:
-        return pauli_traces(half, self._here.right_half, self._stored(probes))
+@lru_cache(maxsize=1024)
+def _stored_pauli(letter: str, axis: Axis) -> bytes:
+    """The user's Pauli matrix as an operator on a qubit that is stored in this frame."""
+    terms = frame_rotations(np.array([axis]))[0, LETTERS.index(letter), 1:].tolist()
+    x, y, z = (term if abs(term) > ROUNDING else 0.0 for term in terms)
+    return weights_of([[z, complex(x, -y)], [complex(x, y), -z]])
 
 
 class PauliLane:
-    """Carries the values found so far, and one environment for each strand that is open."""
+    """Carries, for each strand, the values that it has found, and its environment while it is open."""
 
     def __init__(self, strands: Sequence[Strand]) -> None:
-        self._strands = [(strand.first, strand.last, strand) for strand in strands]
-        self._spans = [(first, last) for first, last, _ in self._strands if first < last]
+        self._strands = strands
         self.sites = range(min(s.first for s in strands), max(s.last for s in strands) + 1)
 
-    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
-        index, (found,) = here.index, cargo.arrays or (np.empty(0),)
-        present = [strand for first, last, strand in self._strands if first <= index <= last]
-        crossing, arrived = _Crossing(here, present, threads), iter(cargo.environments)
-        values, leaving = [], []
-        for strand in present:
-            probed, environment = crossing.cross(strand, None if strand.first == index else next(arrived))
-            values += probed
-            leaving += [] if environment is None else [environment]
-        if values:
-            factor = inverse(crossing.norm) or math.nan  # No state, no value: see `found_no_state`.
-            found = np.concatenate([found, np.array(values) * factor])
-        return Cargo((found,), tuple(leaving))
+    def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
+        found = list(cargo.arrays or [np.empty(0)] * len(self._strands))
+        environments = list(cargo.environments or [None] * len(self._strands))
+        start, stop = sites[0].site.index, sites[-1].site.index + 1
+        norms = self._norms(sites, threads)
+        for at, strand in enumerate(self._strands):
+            # Each strand has a call of its own, so that the halves of only one are in memory.
+            if covered := range(max(start, strand.first), min(stop, strand.last + 1)):
+                own = sites[covered.start - start : covered.stop - start]
+                values, environments[at] = _follow(strand, environments[at], own, threads)
+                probed = np.array(strand.probe_sites[strand.probes_in(covered)], int) - start
+                found[at] = np.concatenate([found[at], values / norms[probed]])
+        return replace(cargo, arrays=tuple(found), environments=tuple(environments))
+
+    def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
+        """<psi|psi> at each site that has a probe. It is NaN where the state has vanished."""
+        covered, work = range(sites[0].site.index, sites[-1].site.index + 1), Contractions()
+        probed = sorted({at for each in self._strands for at in each.probe_sites[each.probes_in(covered)]})
+        for index in probed:
+            work.join_halves(*sites[index - covered.start].halves, IDENTITY)
+        norms = np.zeros(len(sites))
+        norms[np.array(probed, int) - covered.start] = one_qubit_paulis(work.run(threads).numbers)[:, 0]
+        return np.where(norms > LEAST_WEIGHT, norms, math.nan)
 
     def finish(self, cargo: Cargo) -> bytes:
-        """The values were found site by site. Give them strand by strand."""
-        sites = np.concatenate([strand.probe_sites for _, _, strand in self._strands])
-        values = np.empty(len(sites))
-        values[np.argsort(sites, kind="stable")] = np.clip(cargo.arrays[0], -1, 1)
-        return values.tobytes()
+        return bytes(np.clip(np.concatenate(cargo.arrays), -1, 1))
 
     def values(self, found: bytes) -> list[Array]:
         """For each strand, the values of its probes."""
-        stops = accumulate(len(strand.probe_sites) for _, _, strand in self._strands)
-        return np.split(np.nan_to_num(np.frombuffer(found)), list(stops)[:-1])
+        stops = accumulate(len(strand.probe_sites) for strand in self._strands)
+        return np.split(np.frombuffer(found), list(stops)[:-1])
 
-    @staticmethod
-    def found_no_state(found: bytes) -> bool:
-        return bool(np.isnan(np.frombuffer(found)).any())
-
-    def cost_s(self, index: int, tensor: BlockTensor) -> float:
-        products = sum([(first < index <= last) + (first <= index < last) for first, last in self._spans])
-        return (products + 0.2) * product_cost_s(tensor.shape[0], tensor)
+    def cost_s(self, tensor: BlockTensor) -> float:
+        return 2 * len(self._strands) * product_cost_s(tensor.shape[0], tensor)
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond**2 * len(self._strands)
 
-    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
-        """A few halves, an environment for each strand that goes on, and those that strands share."""
-        leaving = opening = ending = 0
-        for first, last in self._spans:
-            leaving += first <= index < last
-            opening += first == index
-            ending += last == index
-        on_right = leaving + 2 * bool(leaving) + 8 * (opening > 1)
-        left_bond, _, right_bond = tensor.shape
-        return 4 * dense_bytes(tensor) + 16 * (right_bond**2 * on_right + left_bond**2 * 8 * (ending > 1))
+    def workspace_bytes(self, step: Step) -> int:
+        """One strand's half and environment at each site, the kernel's scratch, and what goes on."""
+        return 16 * (3 * step.bond_squares + 6 * step.widest_bond**2) + self.cargo_bytes(step.widest_bond)
+
+
+def _follow(
+    strand: Strand, arrived: Environment | None, sites: Sequence[Resting], threads: int
+) -> tuple[Array, Environment | None]:
+    """The strand's probes on these sites, not yet divided by the norm; and its environment, if it goes on."""
+    probes = strand.probes_in(range(sites[0].site.index, sites[-1].site.index + 1))
+    probe_sites, letters = strand.probe_sites[probes], strand.probe_letters[probes]
+    is_turned = any(resting.axis != USERS_AXIS for resting in sites)
+    wanted = UPPER_TRIANGLE if is_turned or letters.strip("Z") else IDENTITY
+    work, probed, last, joins = Contractions(), set(probe_sites), strand.last, {}
+    carried: Operand | None = arrived
+    for resting in sites:
+        index, tensor, (bare_half, right_half) = resting.site.index, resting.site.tensor, resting.halves
+        work.is_single = is_single(bare_half)
+        half = bare_half if carried is None else work.left_half(carried, tensor)
+        if index in probed:
+            joins[index] = work.join_halves(half, right_half, wanted)
+        if index < last:
+            letter = strand.letters.get(index)
+            operator = _stored_pauli(letter, resting.axis) if letter else IDENTITY
+            carried = work.close_left(half, tensor, operator, resting.crossed[LEFT].factor)
+
+    results, start = work.run(threads), sites[0].site.index
+    paulis = one_qubit_paulis(results.numbers[[joins[index] for index in probe_sites]])
+    if is_turned and letters:
+        paulis = in_users_frames(paulis, np.array([sites[index - start].axis for index in probe_sites]))
+    values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
+    return values, results.tensor(len(results.made) - 1) if sites[-1].site.index < last else None
 
 
 def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     """The positions of the strands that share each lane: a few that begin close together."""
     lanes: list[list[int]] = []
     for at in sorted(range(len(strands)), key=lambda at: strands[at].first):
-        hand, first = lanes[-1] if lanes else [], strands[at].first
-        # The three strands of a pair share their products, so a lane takes two more rather than part them.
-        room = LANE_STRANDS + 2 * (bool(hand) and strands[hand[-1]].first == first)
-        if hand and len(hand) < room and first - strands[hand[0]].first < LANE_STRANDS:
+        hand = lanes[-1] if lanes else []
+        if 0 < len(hand) < LANE_STRANDS and strands[at].first - strands[hand[0]].first < LANE_STRANDS:
             hand.append(at)
         else:
             lanes.append([at])
     return lanes
 
 
-def _through(vectors: Array, here: Setting, blocks: Half, threads: int) -> Array:
-    """Rows of vectors times a site or its right half, as [row, the circuit's qubit, bond].
+def _through(vectors: Array, tensors: Sequence[BlockTensor], axis: Axis, threads: int) -> list[Array]:
+    """Rows of vectors times a site, and perhaps its right half. Each is [row, the user's qubit, bond]."""
+    sizes = tensors[0].pattern.left_sizes
+    if has_small_sectors(sizes):
+        tensors, sizes = [BlockTensor.from_dense(tensor.dense()) for tensor in tensors], (sum(sizes),)
+    rows, places = _in_blocks(vectors, sizes)
+    work = Contractions()
+    numbers = [work.left_half(rows, tensor) for tensor in tensors]
+    results, frame = work.run(threads), frame_matrix(axis)
+    products = [results.tensor(number).dense()[places] for number in numbers]
+    return products if frame is None else [_on_qubit(frame, product) for product in products]
 
-    With a symmetry each vector lies in one sector, so a block meets only the few rows that live there.
+
+def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Array | slice]:
+    """With a symmetry each vector lies in one sector. Sorted by that, few of them meet each block of a site.
+
+    Also returns the place of each vector among the rows.
     """
-    parts = [vectors[:, part] for part in sector_slices(here.site.left_sizes)]
-    rows = [np.flatnonzero(part.any(axis=1)) if len(parts) > 1 else slice(None) for part in parts]
-    parts = [part[live] for part, live in zip(parts, rows, strict=True)]
-    columns = sector_slices(here.site.right_sizes)
-    product = np.zeros((len(vectors), 2, sum(here.site.right_sizes)), complex)
-    for (a, qubit, b), block in blocks.items():
-        product[rows[a], qubit, columns[b]] += matmul(parts[a], block, threads)
-    if here.basis is None:
-        return product
-    turned = on_qubit(here.basis, {(0, qubit, 0): product[:, qubit] for qubit in (0, 1)})
-    return np.stack([turned[0, qubit, 0] for qubit in (0, 1)], axis=1)
+    shape = len(vectors), 2, sum(sizes)
+    if len(sizes) == 1:
+        return BlockTensor(shape, _one_block_table(len(vectors), sizes), vectors.ravel()), slice(None)
+    lives_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
+    homes = lives_in.argmax(axis=1)
+    order = np.argsort(homes, kind="stable")
+    _, firsts, counts = np.unique(homes[order], return_index=True, return_counts=True)
+    has_block = np.logical_or.reduceat(lives_in[order], firsts, axis=0)
+    has_block[0, 0] |= not has_block.any()
+    places = tuple((group, 0, sector) for group, sector in np.argwhere(has_block).tolist())
+    data = vectors[order][has_block.repeat(counts, axis=0).repeat(sizes, axis=1)]
+    return BlockTensor(shape, Pattern(tuple(counts.tolist()), sizes, places).table(), data), order.argsort()
+
+
+@lru_cache(maxsize=256)
+def _one_block_table(rows: int, sizes: tuple[int, ...]) -> bytes:
+    return Pattern((rows,), sizes, ((0, 0, 0),)).table()
+
+
+def _on_qubit(operator: Array, product: Array) -> Array:
+    """Each factor is real or imaginary, as NumPy rounds a full complex product differently on some CPUs."""
+    turned = np.zeros_like(product)
+    for (qubit, stored), entry in np.ndenumerate(operator):
+        for factor in filter(None, (entry.real, entry.imag * 1j)):
+            turned[:, qubit] += product[:, stored] * factor
+    return turned
 
 
 class SampleLane:
@@ -317,17 +278,20 @@ class SampleLane:
     def __init__(self, site_count: int, shots: int, seed: int, batch: int) -> None:
         self.sites, self._shots, self._seed, self._batch = range(site_count), shots, seed, batch
 
-    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
+    def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
         drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
-        branches = _through(vectors, here, here.site.blocks, threads)
-        closed = _through(vectors, here, here.right_half, threads)
-        weights = np.maximum(np.einsum("ksb,ksb->ks", branches.view(float), closed.view(float)), 0)
-        chance = np.random.default_rng([here.index, self._batch, self._seed]).random(self._shots)
-        ones = chance * (weights[:, 0] + weights[:, 1]) < weights[:, 1]
-        taken = 2 * np.arange(self._shots) + ones
-        vectors = branches.reshape(2 * self._shots, -1).take(taken, axis=0)
-        _normalise_rows(vectors)
-        return Cargo((np.concatenate([drawn, np.packbits(ones)]), vectors))
+        all_drawn = [drawn]
+        for resting in sites:
+            tensors = resting.site.tensor, resting.halves[1]
+            branches, closed = _through(vectors, tensors, resting.axis, threads)
+            weights = np.maximum(np.einsum("ksb,ksb->ks", branches.view(float), closed.view(float)), 0)
+            chance = np.random.default_rng([resting.site.index, self._batch, self._seed]).random(self._shots)
+            ones = chance * (weights[:, 0] + weights[:, 1]) < weights[:, 1]
+            taken = 2 * np.arange(self._shots) + ones
+            vectors = branches.reshape(2 * self._shots, -1).take(taken, axis=0)
+            _normalise_rows(vectors)
+            all_drawn.append(np.packbits(ones))
+        return replace(cargo, arrays=(np.concatenate(all_drawn), vectors))
 
     def finish(self, cargo: Cargo) -> bytes:
         return cargo.arrays[0].tobytes()
@@ -337,15 +301,15 @@ class SampleLane:
         text = (np.unpackbits(packed, axis=1, count=self._shots).T + ord("0")).tobytes().decode()
         return [text[shot * qubit_count : (shot + 1) * qubit_count] for shot in range(self._shots)]
 
-    def cost_s(self, index: int, tensor: BlockTensor) -> float:
+    def cost_s(self, tensor: BlockTensor) -> float:
         return 5e-5 + 2.5 * product_cost_s(self._shots, tensor)
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond * self._shots
 
-    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
+    def workspace_bytes(self, step: Step) -> int:
         """Each shot is carried through both outcomes before one is drawn."""
-        return 10 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
+        return 10 * self.cargo_bytes(step.widest_bond) + 64 * step.widest_bond**2
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
@@ -378,14 +342,16 @@ class AmplitudeLane:
         text = "".join(bits.ljust(site_count, "0") for bits in strings)
         self._bits = np.frombuffer(text.encode(), np.uint8).reshape(-1, site_count) - ord("0")
 
-    def cross(self, here: Setting, cargo: Cargo, threads: int) -> Cargo:
+    def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
         count = len(self._strings)
         logs, vectors = cargo.arrays or (np.zeros(count), np.ones((count, 1), complex))
-        branches = _through(vectors, here, here.site.blocks, threads)
-        vectors = branches[np.arange(count), self._bits[:, here.index]]
-        lengths = _normalise_rows(vectors) * math.sqrt(here.factor)  # The factors make up 1 / <psi|psi>.
-        steps = [math.log(length) if length else -math.inf for length in lengths.tolist()]
-        return Cargo((logs + np.array(steps), vectors))
+        for resting in sites:
+            (branches,) = _through(vectors, [resting.site.tensor], resting.axis, threads)
+            vectors = branches[np.arange(count), self._bits[:, resting.site.index]]
+            # The factors make up 1 / <psi|psi>.
+            lengths = _normalise_rows(vectors) * math.sqrt(resting.crossed[LEFT].factor)
+            logs = logs + np.array([math.log(length) if length else -math.inf for length in lengths.tolist()])
+        return replace(cargo, arrays=(logs, vectors))
 
     def finish(self, cargo: Cargo) -> bytes:
         phases = [math.atan2(last.imag, last.real) for last in cargo.arrays[1][:, 0].tolist()]
@@ -400,14 +366,14 @@ class AmplitudeLane:
             for bits, log, phase in zip(self._strings, logs, phases, strict=True)
         }
 
-    def cost_s(self, index: int, tensor: BlockTensor) -> float:
+    def cost_s(self, tensor: BlockTensor) -> float:
         return 2e-5 + 1.2 * product_cost_s(len(self._strings), tensor)
 
     def cargo_bytes(self, bond: int) -> int:
         return 16 * bond * len(self._strings)
 
-    def workspace_bytes(self, index: int, tensor: BlockTensor) -> int:
-        return 8 * self.cargo_bytes(max(tensor.shape)) + dense_bytes(tensor)
+    def workspace_bytes(self, step: Step) -> int:
+        return 8 * self.cargo_bytes(step.widest_bond) + 64 * step.widest_bond**2
 
 
 def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:

@@ -1,26 +1,25 @@
-"""A point: all that was read at one layer. And the plan that says which lanes find it."""
+"""A point: all that was read at one layer. And the plan that says which steps find it."""
 
 import math
-import struct
 from collections.abc import Iterable, Sequence
-from itertools import islice
-from operator import attrgetter
+from itertools import accumulate, islice, pairwise
 
 import numpy as np
 import xxhash
-from msgspec import Struct
+from msgspec import Struct, msgpack
 
 from bondchain.errors import BadInput
 from bondchain.mps import lanes, probes
+from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log
 from bondchain.mps.lanes import Amplitude
-from bondchain.mps.program import Header
+from bondchain.mps.program import Program
 from bondchain.mps.request import Quantities
-from bondchain.mps.site import TALLIES, Array, Site, stored_arrays
+from bondchain.mps.site import Array, same_from_cap
+from bondchain.mps.steps import Findings, Topic
+from bondchain.mps.survey import SUMMARY_COLUMNS, Surveyor, is_local
 
-MAX_LANE_STEPS = 2**20  # Each has two pieces waiting for it. A full table of 1,500 qubits takes 142,000.
+MAX_LANE_STEPS = 2**20  # The sites of all lanes together. A full table of 1,500 qubits takes 142,000.
 NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
-
-_tallies_of = attrgetter(*TALLIES)
 
 
 class Correlations(Struct, frozen=True):
@@ -57,33 +56,7 @@ class Point(Struct, frozen=True):
     state_digest: str = ""
     kernel_cpu_s: float = 0.0
     critical_path_s: float = 0.0
-
-
-class Summary(Struct, frozen=True, array_like=True, gc=False):
-    """What every point needs to know of one site."""
-
-    left_bond: int
-    least_weight: float  # The square of that bond's smallest Schmidt value.
-    tallies: tuple[float, ...]  # In the order of site.TALLIES.
-
-    @classmethod
-    def of(cls, site: Site) -> "Summary":
-        return cls(len(site.schmidt), float(site.schmidt.min()) ** 2, tuple(map(float, _tallies_of(site))))
-
-
-def tally_columns(summaries: Sequence[Summary]) -> dict[str, list[float]]:
-    """Each tally along the chain, by its name."""
-    return {name: [site.tallies[at] for site in summaries] for at, name in enumerate(TALLIES)}
-
-
-def site_digest(site: Site) -> bytes:
-    """A hash of the site's arrays, its history and its truncation error, as docs/formats.md lays down."""
-    counts = site.index, site.clock, site.layer, site.history, *site.tensor.shape
-    digest = xxhash.xxh3_128(struct.pack("<7Q2d", *counts, site.discarded, site.log_fidelity))
-    for array in stored_arrays(site.tensor).values():
-        digest.update(np.ascontiguousarray(array).data)
-    digest.update(np.ascontiguousarray(site.schmidt, "<f8").data)
-    return digest.digest()
+    reading_cpu_s: float = 0.0  # Of this reading alone.
 
 
 def state_digest(site_digests: Iterable[bytes]) -> str:
@@ -98,75 +71,128 @@ def total(numbers: Iterable[float]) -> float:
     return result
 
 
-def _covered(spans: Iterable[tuple[int, int]], site_count: int) -> frozenset[int]:
-    """The sites that lie in any span, from just after its first to its last."""
+def _covered(spans: Iterable[range], site_count: int) -> frozenset[int]:
+    """The sites that lie in any of the spans."""
     is_covered = np.zeros(site_count, bool)
-    for first, last in spans:
-        is_covered[first + 1 : last + 1] = True
+    for span in spans:
+        is_covered[span.start : span.stop] = True
     return frozenset(np.flatnonzero(is_covered).tolist())
 
 
 class Plan:
-    """The lanes that read some quantities, and how their findings turn into answers."""
+    """The survey and the lanes that read some quantities, and how their findings make a point."""
 
-    def __init__(self, header: Header, quantities: Quantities) -> None:
-        self._header, self._quantities = header, quantities
-        strings = {string for terms in quantities.observables.values() for _, string in terms if string}
-        self._probes = probes.probe_strings(quantities, header.qubit_count)
-        self._strings = lanes.string_strands(strings.union(self._probes))
+    def __init__(self, program: Program, quantities: Quantities, is_final: bool) -> None:
+        self._program, self._quantities, self._is_final = program, quantities, is_final
+        header = program.header
+        self._entropy_bonds = range(header.qubit_count - 1 if quantities.entropies else 0)
+        self.cut_bonds = {*quantities.spectra, *self._entropy_bonds}  # Their Schmidt values are needed.
+        terms = [term for observable in quantities.observables.values() for term in observable]
+        strings = {string for _, string in terms if string}
+        local = set(filter(is_local, strings))
+        probed_bonds = probes.probed_bonds(quantities, header.qubit_count) if quantities.probes else []
+        self.surveyor = Surveyor(
+            local, probed_bonds, self.cut_bonds, set(quantities.spectra), bool(header.final_axes), is_final
+        )
+
+        string_strands = lanes.string_strands(strings - local)
+        self._string_strand_count = len(string_strands)
         self._tables = {key: lanes.table_strands(table) for key, table in quantities.correlations.items()}
-        strands = [strand for strand, _ in self._strings]
+        strands = [strand for strand, _ in string_strands]
         strands += [strand for rows in self._tables.values() for strand in rows]
         self._dealt = lanes.deal_strands(strands)
         self._pauli_lanes = [lanes.PauliLane([strands[at] for at in hand]) for hand in self._dealt]
         self._amplitude_lanes = lanes.amplitude_lanes(header.site_count, quantities.amplitudes)
         self._sample_lanes = lanes.sample_lanes(header.site_count, quantities.shots, quantities.seed)
-
         self.lanes: list[lanes.Lane] = [*self._pauli_lanes, *self._amplitude_lanes, *self._sample_lanes]
-        # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
-        # seam between its ends, so sweeps must not guess at the left bond of these sites.
-        spans = {(strand.first, strand.last) for strand in strands if strand.widest_gap > NEAR_SITES}
-        self.correlated_sites = _covered(spans, header.site_count)
-        self.spectrum_bonds = set(quantities.spectra)  # Those whose Schmidt values are reported,
-        self.entropy_bonds = range(header.qubit_count - 1 if quantities.entropies else 0)
-        self.cut_bonds = self.spectrum_bonds.union(self.entropy_bonds)  # and those where they are needed.
         if sum(len(lane.sites) for lane in self.lanes) > MAX_LANE_STEPS:
             raise BadInput(
                 "the request has too many Pauli strings that span many qubits.",
                 "ask for fewer or shorter ones, or save the state and read it in several runs.",
             )
+        self.read_sites = _covered((lane.sites for lane in self.lanes), header.site_count)
+        self.read_sites |= frozenset(self.surveyor.qubits)
+        # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
+        # seam between its ends, so sweeps must not guess at the left bond of these sites.
+        spans = {range(each.first + 1, each.last + 1) for each in strands if each.widest_gap > NEAR_SITES}
+        self.correlated_sites = _covered(spans, header.site_count)
 
-    def found_no_state(self, findings: Sequence[bytes]) -> bool:
-        """Did the state's norm vanish where an observable was to be divided by it?"""
-        return any(map(lanes.PauliLane.found_no_state, findings[: len(self._pauli_lanes)]))
+        # All means stand in one row: those of the survey, those of the strands, and a 1 for the identity.
+        on_strands = [string for _, group in string_strands for string in group]
+        positions = {string: at for at, string in enumerate([*on_strands, ()], self.surveyor.mean_count)}
+        positions |= {string: self.surveyor.position_of(string) for string in local}
+        self._term_positions = np.array([positions[string] for _, string in terms], int)
+        self._term_weights = np.array([weight for weight, _ in terms], float)
+        self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
 
-    def answers(
-        self, findings: Sequence[bytes]
-    ) -> tuple[dict[str, float], dict[str, Correlations], dict[str, Amplitude], list[str], bytes]:
-        """Observables, correlations, amplitudes, samples and probes, from each lane's finding."""
-        found = iter(findings)
+    def point(self, layer: int, findings: Findings) -> Point:
+        found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
+        for finding in sorted(findings.found, key=lambda finding: finding.first):
+            found[finding.topic].append(finding.data)
+        summaries = np.frombuffer(b"".join(found[Topic.SUMMARIES])).reshape(-1, len(SUMMARY_COLUMNS))
+        columns = dict(zip(SUMMARY_COLUMNS, summaries.T.tolist(), strict=True))
+        local_means, probed = self.surveyor.means(b"".join(found[Topic.QUBITS]), b"".join(found[Topic.PAIRS]))
+        by_strand, amplitudes, samples = self._lane_answers(found[Topic.LANE])
+        cuts = dict(zip(sorted(self.cut_bonds), map(msgpack.decode, found[Topic.CUT]), strict=True))
+
+        # If no gate has met the loss yet, only this reading has seen it.
+        found_no_state = any(np.isnan(means).any() for means in (local_means, *by_strand))
+        wiped_out = any(columns["wipeouts"]) or found_no_state
+        ceiling = LOG_OF_NOTHING if wiped_out else 0.0
+        pessimistic_logs = map(pessimistic_log, columns["discarded_amplitude"], columns["log_fidelity"])
+        inner_bonds, is_final = slice(1, self._program.header.qubit_count), self._is_final
+        least_weights = np.square(columns["least_schmidt"][inner_bonds] if len(probed) else [])
+        return Point(
+            layer,
+            is_final,
+            gate_index=int(self._program.layer_starts[layer]),
+            truncation_error=total(columns["discarded"]),
+            log_fidelity_estimate=min(ceiling, total(columns["log_fidelity"])),
+            log_fidelity_pessimistic=min(ceiling, total(pessimistic_logs)),
+            wiped_out=wiped_out,
+            bond_dimensions=list(map(int, columns["left_bond"][inner_bonds])),
+            discarded_weights=columns["discarded"][inner_bonds],
+            discarded_amplitudes=columns["discarded_amplitude"][inner_bonds],
+            block_gates=list(map(int, columns["block_gates"][inner_bonds])),
+            single_precision_gates=int(total(columns["single_precision_gates"])),
+            same_from_cap=same_from_cap(columns["same_from_cap"]),
+            last_block_layers=[int(layer) - 1 for layer in columns["last_block_layer"][inner_bonds]],
+            readout_mismatch=max(map(msgpack.decode, found[Topic.MISMATCH]), default=0.0),
+            observables=self._observables(local_means, by_strand[: self._string_strand_count]),
+            correlations=self._correlations(by_strand[self._string_strand_count :]),
+            entropies=[cuts[bond][0] for bond in self._entropy_bonds],
+            spectra={bond: cuts[bond][1] for bond in self._quantities.spectra},
+            amplitudes=amplitudes,
+            probed=probes.pack(probed),
+            least_weights=probes.pack(least_weights),
+            samples=samples,
+            state_digest=state_digest(found[Topic.DIGESTS]) if is_final else "",
+            kernel_cpu_s=total(columns["cpu_s"]) if is_final else 0.0,
+            critical_path_s=max(columns["path_s"]) if is_final else 0.0,
+            reading_cpu_s=findings.cpu_s,
+        )
+
+    def _lane_answers(self, findings: Sequence[bytes]) -> tuple[list[Array], dict[str, Amplitude], list[str]]:
+        """The values of each strand, the amplitudes and the samples, from each lane's finding."""
+        found, qubit_count = iter(findings), self._program.header.qubit_count
         by_strand: dict[int, Array] = {}
         for lane, hand in zip(self._pauli_lanes, self._dealt, strict=True):
             by_strand |= dict(zip(hand, lane.values(next(found)), strict=True))
-        values = (by_strand[at] for at in range(len(by_strand)))
-
-        means = {
-            string: mean
-            for _, strings in self._strings
-            for string, mean in zip(strings, next(values).tolist(), strict=True)
-        }
-        observables = {
-            key: math.fsum(weight * means[string] if string else weight for weight, string in terms)
-            for key, terms in self._quantities.observables.items()
-        }
-        correlations = {}
-        for key, table in self._quantities.correlations.items():
-            rows = list(islice(values, len(self._tables[key])))
-            correlations[key] = Correlations(table.qubits, lanes.fill_table(table, rows).tolist())
         amplitudes: dict[str, Amplitude] = {}
         for walk in self._amplitude_lanes:
             amplitudes |= walk.amplitudes(next(found))
-        qubit_count = self._header.qubit_count
         samples = [bits for batch in self._sample_lanes for bits in batch.samples(next(found), qubit_count)]
-        probed = probes.pack([means[string] for string in self._probes])
-        return observables, correlations, amplitudes, samples, probed
+        return [by_strand[at] for at in range(len(by_strand))], amplitudes, samples
+
+    def _observables(self, local_means: Array, by_strand: Sequence[Array]) -> dict[str, float]:
+        means = np.nan_to_num(np.concatenate([local_means, *by_strand, [1.0]]))
+        terms = (self._term_weights * means[self._term_positions]).tolist()
+        sums = [math.fsum(terms[start:stop]) for start, stop in pairwise(self._term_edges)]
+        return dict(zip(self._quantities.observables, sums, strict=True))
+
+    def _correlations(self, by_strand: Sequence[Array]) -> dict[str, Correlations]:
+        correlations, values = {}, iter(by_strand)
+        for key, table in self._quantities.correlations.items():
+            filled = lanes.fill_table(table, list(islice(values, len(self._tables[key]))))
+            correlations[key] = Correlations(table.qubits, np.nan_to_num(filled).tolist())
+        return correlations

@@ -15,12 +15,11 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.request import PauliString, Quantities
+from bondchain.mps.request import Quantities
 from bondchain.mps.site import Array
 
 PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.
 PAIR_LETTERS = [left + right for left in "IXYZ" for right in "IXYZ"][1:]
-REWEIGHTING = "R"  # It is read like a Pauli matrix of this name on the right qubit of the bond.
 STORED_AS = "<f4"  # A series has many of these numbers, and a bar needs only a few digits of them.
 
 
@@ -47,16 +46,7 @@ def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:
     return sorted(near.intersection(range(qubit_count - 1)))
 
 
-def probe_strings(quantities: Quantities, qubit_count: int) -> list[PauliString]:
-    """What to read, in the order of `Probes.probed`."""
-    return [
-        tuple((bond + at, letter) for at, letter in enumerate(letters) if letter != "I")
-        for bond in (probed_bonds(quantities, qubit_count) if quantities.probes else ())
-        for letters in (*PAIR_LETTERS, "I" + REWEIGHTING)
-    ]
-
-
-def pack(numbers: Sequence[float]) -> bytes:
+def pack(numbers: Sequence[float] | Array) -> bytes:
     return np.array(numbers, STORED_AS).tobytes()
 
 

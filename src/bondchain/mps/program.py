@@ -106,6 +106,7 @@ class Page(Struct, frozen=True, gc=False):
     bonds: Array  # uint32
     slots: Array  # uint32: where the step's matrix is in `matrices`. Only for steps on the right bond.
     matrices: Array  # complex128[:, 4, 4], row 2p+q and column 2s+t, the left site most significant.
+    axes: Array | None = None  # Of the site's frame, before the first step and after each. See frames.py.
 
 
 class Program:
@@ -172,13 +173,18 @@ class Program:
         at = site.clock - page.first_clock
         return _history_after(page.first_history, page.layers[:at], page.bonds[:at]) == site.history
 
+    def axis(self, site: int, clock: int) -> Axis:
+        """The axis of the frame that the site is stored in after so many steps."""
+        if not self.header.final_axes:
+            return USERS_AXIS
+        page = self.page(site, clock)
+        assert page.axes is not None
+        x, y, z = page.axes[clock - page.first_clock].tolist()
+        return x, y, z
+
     def frame(self, site: int, clock: int) -> Array | None:
         """What turns the site back to the user's basis after so many steps. None if it is there already."""
-        if not self.header.final_axes:
-            return None
-        number, at = divmod(clock, self._page_steps)
-        _, axes = self._split_off_axes(site, number, self._read_raw_page(site, number))
-        return frame_matrix(axes[at])
+        return frame_matrix(self.axis(site, clock))
 
     def stored_gates(self) -> Iterator[tuple[int, int, Array]]:
         """Every (layer, bond, matrix), in order of gate index, as they are applied: from frame to frame."""
@@ -301,7 +307,7 @@ class Program:
 
     def _decode_page(self, site: int, number: int, raw: bytes) -> Page:
         first_clock, count = int(number) * self._page_steps, self._step_count(site, number)
-        raw, _ = self._split_off_axes(site, number, raw)
+        raw, axes = self._split_off_axes(site, number, raw)
         try:
             history, checksum = struct.unpack_from("<QQ", raw)
             words = _unpack_words(raw[16:])
@@ -319,7 +325,7 @@ class Program:
         if xxhash.xxh3_64_intdigest(matrices.tobytes()) != checksum:
             raise Corrupt(f"the program's matrices for site {site} are damaged")
         layers, bonds = (moves >> 1).cumsum(dtype=np.uint32), is_right + np.uint32((site - 1) % 2**32)
-        return Page(first_clock, history, layers, bonds, slots, matrices)
+        return Page(first_clock, history, layers, bonds, slots, matrices, axes if len(axes) else None)
 
     def _gather_matrices(self, numbers: Array) -> Array:
         """The numbers are ascending. Matrices that lie close together are read at once."""

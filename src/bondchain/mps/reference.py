@@ -12,6 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
+from bondchain.mps.board import read
 from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.frames import in_users_basis
@@ -19,7 +20,7 @@ from bondchain.mps.gate import Truncation, apply_gate, single_threaded
 from bondchain.mps.ladder import Climb, Climber, Ladder, is_shared, join_rungs
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Point, Reader, read
+from bondchain.mps.readout import Point, Reader
 from bondchain.mps.request import Request, check_truncation
 from bondchain.mps.result import Result, Timing, assemble
 from bondchain.mps.site import Site, zero_site

@@ -27,6 +27,7 @@ class Timing(Struct, frozen=True):
     gates_s: float = 0.0  # First gate to last, with every pause, checkpoint and restart.
     kernel_cpu_s: float = 0.0  # CPU time inside the gates of the surviving history, summed.
     critical_path_s: float = 0.0  # The longest dependent chain of those times.
+    reading_cpu_s: float = 0.0  # CPU time inside the readings of the surviving history, summed.
 
 
 class Counts(Struct, frozen=True):
@@ -141,7 +142,7 @@ def assemble(
 ) -> Result:
     """The result as of the first final point, or else of the newest point that has observables.
 
-    Points may come in any order. The two times that the kernel measures are filled in from the final point.
+    Points may come in any order. The times that the kernel measures are filled in from them.
     """
     read: list[Point] = []
     points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
@@ -152,6 +153,7 @@ def assemble(
             break
     last = read[-1] if read else Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
     timing = timing or Timing()
+    reading_cpu_s = sum(point.reading_cpu_s for point in points if point.layer <= last.layer)
     return Result(
         observables=last.observables,
         truncation_error=last.truncation_error,
@@ -189,7 +191,12 @@ def assemble(
         arithmetic=arithmetic,
         program_digest=header.digest,
         settings=Settings(truncation.max_bond, truncation.cutoff, request, truncation.precision),
-        timing=replace(timing, kernel_cpu_s=last.kernel_cpu_s, critical_path_s=last.critical_path_s),
+        timing=replace(
+            timing,
+            kernel_cpu_s=last.kernel_cpu_s,
+            critical_path_s=last.critical_path_s,
+            reading_cpu_s=reading_cpu_s,
+        ),
         counts=replace(
             counts or Counts(),
             block_gates=sum(last.block_gates),

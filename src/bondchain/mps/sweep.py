@@ -12,7 +12,7 @@ wave goes on, and the next stretch has a second *pass*:
     settle                    . . . . . . . .      .   word that the last pass stands
 
 A stretch is *settled* once the one before it is, and their seam is within the allowance. That word runs along
-the chain from seam to seam with no arithmetic, and only then do lanes get their halves. If a state does not
+the chain from seam to seam with no arithmetic, and only then may its halves be read. If a state does not
 forget, the settled wave does the crossing itself, which is the exact sweep. So is a sweep with no allowance.
 
 Stretches follow from site numbers, and every decision from the sites' values, so bits follow from no layout.
@@ -20,20 +20,20 @@ The figures behind the constants are in journal/stretches.md.
 """
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Container, Sequence
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps import environment
-from bondchain.mps.environment import Environment
-from bondchain.mps.site import Array, Site
-from bondchain.mps.steps import Crossed, Kind, Piece, Purpose, Seam, Step, Wave
+from bondchain.mps.environment import OUTERMOST, Contractions, Environment, Operand
+from bondchain.mps.site import Site
+from bondchain.mps.steps import LEFT, Crossed, Outcome, Resting, Seam, Wave
 
 STRETCH_SITES = 16
 FEWEST_STRETCHES = 5  # On a shorter chain, the passes take as long as one exact sweep.
-MOST_WAVES = 16  # A seam sends no more before the settled one: 256 sites in which to forget.
+MOST_WAVES = 16  # A seam starts no more before the settled one: 256 sites in which to forget.
 FORGETTING = 0.8  # Passes are given up unless, after the first few, each shrinks the mismatch by this factor.
 FREE_PASSES = 3
 
@@ -60,110 +60,132 @@ class Shortcuts(Struct, frozen=True):
 
 
 class Sweep:
-    """The steps that carry one of the two environments, at any layer."""
+    """The steps that carry one of the two environments, at any layer.
+
+    A seam's steps live at the first site of the stretch that follows it.
+    """
 
     def __init__(
         self,
-        purpose: Purpose,
+        side: int,
         sites: range,
         shortcuts: Shortcuts,
+        read_sites: Container[int],
         cut_bonds: Container[int],
-        hand_over: Callable[[int, int, int, Crossed], list[Piece]],
-        finish: Callable[[int, int, Wave], list[Piece]],
     ) -> None:
-        """`sites` are in the order of crossing, from one end of the chain.
+        """`sites` are in the order of crossing, from one end of the chain."""
+        self.sites, self._side, self._shortcuts = sites, side, shortcuts
+        self._read_sites, self._cut_bonds = read_sites, cut_bonds
+        # A seam is named by the site on its right, which the sweep from the right has just left.
+        self._after_seams = {index for index in sites[1:] if (index + side) % STRETCH_SITES == 0}
 
-        `hand_over(layer, site, slot, crossed)` gets each site when it is settled, and `finish(layer, site,
-        wave)` the settled wave after the last site.
-        """
-        self.sites, self._purpose, self._shortcuts, self._cut_bonds = sites, purpose, shortcuts, cut_bonds
-        self._hand_over, self._finish = hand_over, finish
-        self._is_left = sites.step > 0
-        self._kind = Kind.LEFT if self._is_left else Kind.RIGHT
-        self._seam_kind = Kind.LEFT_SEAM if self._is_left else Kind.RIGHT_SEAM
-        # A seam is named by the site on its right, which has its Schmidt values, and its steps live there.
-        self._seams = {index for index in sites if index % STRETCH_SITES == 0 and index - 1 in sites}
+    def first_wave(self, site: Site) -> Wave | None:
+        """The wave that starts at this site without waiting for any other."""
+        if site.index in self._after_seams:
+            return Wave(self._side, None, is_settled=False) if self._guesses(site) else None
+        is_first = self.sites and site.index == self.sites[0]
+        return Wave(self._side, OUTERMOST, is_settled=True) if is_first else None
 
-    def begin(self, layer: int, site: Site, basis: Array | None) -> list[Piece]:
-        index = site.index
-        if index not in self.sites:
-            return []
-        pieces = [
-            self._to_site(layer, index, 0, Crossed(site.tensor, site.schmidt, float(site.discarded), basis))
-        ]
-        if index == self.sites[0]:
-            pieces.append(self._to_site(layer, index, 0, Wave({(0, 0): np.ones((1, 1), complex)}, True)))
-        if index in self._seams:
-            seam = Seam(site.schmidt, environment.sectors(site.tensor.pattern.left_sizes))
-            if self._shortcuts.may_guess(index, len(site.schmidt)):
-                guess = site.schmidt**2 if self._is_left else np.ones(len(site.schmidt))
-                seam, wave = self._start_pass(layer, index, seam, environment.diagonal(guess, seam.sizes))
-                pieces.append(wave)
-            pieces.append(self._to_seam(layer, index, 0, seam))
-        return pieces
+    def is_for_seam(self, wave: Wave, resting: Resting) -> bool:
+        return wave.is_at_seam and self._stops_at_seam(wave, resting.site)
 
-    def cross(self, at: Piece, site: Crossed, wave: Wave, threads: int) -> list[Piece]:
-        """The step at one site: cross it if the wave has an environment, and send the wave on."""
-        layer, index, passes = at.layer, at.site, at.step.number
-        beyond = None
-        if wave.environment is not None:
-            site, beyond = self._carry(index, site, wave.environment, threads)
-        discarded = FADING * wave.discarded + (1 - FADING) * site.discarded
-        widest_bond = max(wave.widest_bond, site.tensor.shape[2])
-        wave = Wave(beyond, wave.is_settled, wave.number, discarded, widest_bond, wave.worst_mismatch)
+    def is_next(self, wave: Wave, resting: Resting) -> bool:
+        """Waves may overtake one another on their way, but they act in order."""
+        if self.is_for_seam(wave, resting):
+            seam = resting.seams[self._side]
+            return wave.number == (seam.waves_seen if seam else 0)
+        return wave.number == resting.crossed[self._side].passes
 
-        if wave.is_settled:
-            pieces = self._hand_over(layer, index, int(not self._is_left), site)
+    def may_go_on(self, wave: Wave, resting: Resting) -> bool:
+        """Can a step that began at an earlier site take in this one too?"""
+        if resting.site.index in self._after_seams and self._stops_at_seam(wave, resting.site):
+            return False
+        return wave.number == resting.crossed[self._side].passes
+
+    def _stops_at_seam(self, wave: Wave, site: Site) -> bool:
+        """Where neither stretch guesses, the seam has nothing to decide."""
+        return wave.number > 0 or not wave.is_settled or self._guesses(site)
+
+    def _guesses(self, site: Site) -> bool:
+        return self._shortcuts.may_guess(site.index + self._side, site.tensor.shape[2 * self._side])
+
+    def _guess(self, site: Site) -> Environment:
+        pattern = site.tensor.pattern
+        if self._side == LEFT:
+            return environment.diagonal(site.schmidt**2, pattern.left_sizes)
+        return environment.diagonal(np.ones(site.tensor.shape[2]), pattern.right_sizes)
+
+    def cross(self, wave: Wave, sites: Sequence[Resting], threads: int) -> tuple[Outcome, Wave]:
+        """Take the wave over these sites. Also returns it as it is after the last."""
+        discarded, widest_bond = wave.discarded, wave.widest_bond
+        for resting in sites:
+            discarded = FADING * discarded + (1 - FADING) * float(resting.site.discarded)
+            widest_bond = max(widest_bond, resting.site.tensor.shape[2])
+        if wave.is_settled and wave.environment is None:
+            crossed, beyond = [replace(each.crossed[self._side], is_settled=True) for each in sites], None
         else:
-            pieces = [self._to_site(layer, index, passes + 1, site)]
-        if index == self.sites[-1]:
-            pieces += self._finish(layer, index, wave) if wave.is_settled else ()
-        elif (bond := index + self._is_left) not in self._seams:
-            pieces.append(self._to_site(layer, index + self.sites.step, passes, wave))
-        elif beyond is not None:  # Word that a pass stands has gone straight from seam to seam.
-            pieces.append(self._to_seam(layer, bond, wave.number, wave))
-        return pieces
+            crossed, beyond = self._carry(wave, [resting.site for resting in sites], threads)
 
-    def _carry(
-        self, index: int, site: Crossed, arrived: Environment, threads: int
-    ) -> tuple[Crossed, Environment]:
-        precision = np.dtype(complex)
-        if self._shortcuts.single_precision and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE:
-            precision = site.tensor.data.dtype
-        arrived = {key: block.astype(precision, copy=False) for key, block in arrived.items()}
-        cross = environment.cross_from_left if self._is_left else environment.cross_from_right
-        half, beyond = cross(arrived, site.tensor, threads)
-        on_right_bond = beyond if self._is_left else arrived
-        factor = environment.rescale(beyond)
-        kept = on_right_bond if index in self._cut_bonds else {}
-        return replace(site, half=half, factor=factor, on_right_bond=kept), beyond
+        last = sites[-1].site
+        following = last.index + self.sites.step
+        is_at_seam = following in self._after_seams
+        schmidt = last.schmidt if is_at_seam and self._side != LEFT else None
+        changes = {"is_at_seam": is_at_seam, "schmidt": schmidt, "widest_bond": widest_bond}
+        wave = replace(wave, environment=beyond, discarded=discarded, **changes)
+        # Word that a pass stands has gone straight from seam to seam.
+        goes_on = following in self.sites and not (is_at_seam and beyond is None)
+        return Outcome([(following, wave)] if goes_on else [], crossed=crossed), wave
 
-    def join(self, at: Piece, seam: Seam, wave: Wave) -> list[Piece]:
-        """The step at a seam, for each wave that reaches it: must the next stretch be crossed again?"""
-        layer, index = at.layer, at.site
-        if wave.environment is not None:
-            seam = self._measure(seam, wave.environment, wave)
-        if wave.is_settled:
-            return self._settle(layer, index, seam, wave)
-        pieces = []
-        if 0 < seam.waves_sent < MOST_WAVES:
-            is_forgetting = seam.mismatch <= seam.first_mismatch * FORGETTING ** (seam.passes - FREE_PASSES)
-            if seam.better is not None and is_forgetting:
-                seam, onward = self._start_pass(layer, index, seam, seam.better)
-                pieces.append(onward)
+    def _carry(self, wave: Wave, sites: Sequence[Site], threads: int) -> tuple[list[Crossed], Environment]:
+        work, arrived = Contractions(), wave.environment or self._guess(sites[0])
+        carried: Operand = arrived
+        numbers = []
+        for site in sites:
+            work.is_single, tensor = self._is_crossed_in_single(site), site.tensor
+            if self._side == LEFT:
+                half = work.left_half(carried, tensor)
+                carried = work.close_left(half, tensor, rescale=True)
             else:
-                pieces += self._to_next_seam(layer, index, Wave(None, False, seam.waves_sent))
-                seam = replace(seam, waves_sent=seam.waves_sent + 1)
-        return [*pieces, self._to_seam(layer, index, at.step.number + 1, seam)]
+                half = work.right_half(tensor, carried)
+                carried = work.close_right(half, tensor, rescale=True)
+            numbers.append((half, carried))
 
-    def _measure(self, seam: Seam, ended_with: Environment, wave: Wave) -> Seam:
+        results, crossed = work.run(threads), []
+        factors = results.numbers[:, 0, 0].real.tolist()
+        for site, (half, closed) in zip(sites, numbers, strict=True):
+            beyond = results.tensor(closed)
+            kept_half = results.tensor(half) if site.index in self._read_sites else None
+            on_right_bond = beyond if self._side == LEFT else arrived
+            kept = on_right_bond if site.index in self._cut_bonds else None
+            crossed.append(Crossed(wave.number + 1, wave.is_settled, kept_half, factors[closed], kept))
+            arrived = beyond
+        return crossed, arrived
+
+    def _is_crossed_in_single(self, site: Site) -> bool:
+        is_allowed = self._shortcuts.single_precision and environment.is_single(site.tensor)
+        return is_allowed and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE
+
+    def join(self, wave: Wave, resting: Resting) -> Outcome:
+        """The step at a seam, for each wave that reaches it: must the next stretch be crossed again?"""
+        site = resting.site
+        seam = resting.seams[self._side] or Seam(passes=int(self._guesses(site)))
+        seam = replace(seam, waves_seen=seam.waves_seen + 1)
+        if wave.environment is not None:
+            seam = self._measure(seam, site, wave.environment, wave)
+        if wave.is_settled:
+            return self._settle(site.index, seam, wave)
+        is_forgetting = seam.mismatch <= seam.first_mismatch * FORGETTING ** (seam.passes - FREE_PASSES)
+        if seam.better is None or not (is_forgetting and 0 < seam.passes < MOST_WAVES):
+            return Outcome(seam=seam)
+        again = Wave(self._side, seam.better, is_settled=False, number=seam.passes)
+        seam = replace(seam, passes=seam.passes + 1, assumed=seam.better, better=None, mismatch=0.0)
+        return Outcome([(site.index, again)], seam=seam)
+
+    def _measure(self, seam: Seam, site: Site, ended_with: Environment, wave: Wave) -> Seam:
         """A left environment carries the weights of the bond's states. A right one is given them here."""
         mismatch = math.inf
-        if seam.assumed is not None:
-            pair = [seam.assumed, ended_with]
-            if not self._is_left:
-                pair = [environment.weighted(each, seam.schmidt, seam.sizes) for each in pair]
-            mismatch = environment.distance(*pair)
+        if seam.passes:
+            mismatch = environment.distance(seam.assumed or self._guess(site), ended_with, wave.schmidt)
         return replace(
             seam,
             better=None if mismatch <= allowance(wave.discarded) else ended_with,
@@ -172,35 +194,18 @@ class Sweep:
             widest_bond=wave.widest_bond,
         )
 
-    def _start_pass(self, layer: int, index: int, seam: Seam, start: Environment) -> tuple[Seam, Piece]:
-        wave = self._to_site(layer, self._first_site(index), seam.passes, Wave(start, False, seam.waves_sent))
-        counts = {"passes": seam.passes + 1, "waves_sent": seam.waves_sent + 1}
-        return replace(seam, assumed=start, better=None, mismatch=0.0, **counts), wave
-
-    def _settle(self, layer: int, index: int, seam: Seam, wave: Wave) -> list[Piece]:
+    def _settle(self, index: int, seam: Seam, wave: Wave) -> Outcome:
         stands = seam.better is None
         onward = Wave(
+            self._side,
             seam.better,
             is_settled=True,
-            number=seam.waves_sent,
+            number=seam.passes,
             widest_bond=max(wave.widest_bond, seam.widest_bond),
             worst_mismatch=max(wave.worst_mismatch, seam.mismatch if stands else 0.0),
         )
-        ahead = self._to_next_seam(layer, index, onward) if stands else []
-        return [*ahead, self._to_site(layer, self._first_site(index), seam.passes, onward)]
-
-    def _first_site(self, seam: int) -> int:
-        """Of the stretch that begins at this seam."""
-        return seam if self._is_left else seam - 1
-
-    def _to_site(self, layer: int, index: int, passes: int, payload: Crossed | Wave) -> Piece:
-        slot = 1 if isinstance(payload, Wave) else 0
-        return Piece(layer, index, Step(self._purpose, self._kind, passes), slot, payload)
-
-    def _to_seam(self, layer: int, index: int, waves: int, payload: Seam | Wave) -> Piece:
-        slot = 1 if isinstance(payload, Wave) else 0
-        return Piece(layer, index, Step(self._purpose, self._seam_kind, waves), slot, payload)
-
-    def _to_next_seam(self, layer: int, index: int, wave: Wave) -> list[Piece]:
-        following = index + STRETCH_SITES * self.sites.step
-        return [self._to_seam(layer, following, wave.number, wave)] if following in self._seams else []
+        outcome = Outcome([(index, onward)], seam=Seam(seam.waves_seen))
+        next_seam = index + STRETCH_SITES * self.sites.step
+        if stands and next_seam in self._after_seams:
+            outcome.walkers.insert(0, (next_seam, replace(onward, is_at_seam=True)))
+        return outcome

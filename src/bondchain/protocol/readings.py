@@ -1,24 +1,19 @@
-"""The readings of one attempt on one node: which step runs next, and where its results go."""
+"""The readings of one attempt on one node: their steps as tasks, and their pieces as parcels.
 
-from collections.abc import Callable, Iterable, Sequence
+A piece goes to the owner of its site. mps/board.py decides all the rest, as it does for the reference.
+"""
 
-from bondchain.mps.readout import Piece, Point, Reader
+from collections.abc import Callable
+
+from bondchain.mps.board import Board
+from bondchain.mps.readout import Done, Reader
 from bondchain.mps.site import Site
+from bondchain.mps.steps import Piece, Purpose
 from bondchain.protocol.effects import Task
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import Carried, Parcel
-from bondchain.protocol.pieces import (
-    BATCH_BYTES,
-    WINDOW_SITES,
-    Outcome,
-    WaitingPieces,
-    Window,
-    pieces_in,
-    run_small_steps,
-    window_of,
-)
 from bondchain.protocol.snapshots import Points
 
 
@@ -37,89 +32,64 @@ class Readings:
         self._run, self._name, self._reader, self._points = run, name, reader, points
         self._send, self._fail, self._end_task = send, fail, end_task
         self._suspect_layers = range(*plan.suspect_layers)
-        self._layout, self._owned = plan.layout, range(0)
-        self._pieces = WaitingPieces(reader)
+        self._layout, self._board = plan.layout, Board(reader, range(0))
         self.done_share = 0.0  # Of the last reading.
 
     @property
     def is_empty(self) -> bool:
-        return not self._pieces
+        return self._board.is_empty
 
     @property
     def ready_count(self) -> int:
-        return len(self._pieces.ready)
+        return self._board.ready_count
 
     def held_bytes(self) -> int:
-        return sum(piece.nbytes for piece in self._pieces)
+        return self._board.held_bytes()
 
     def adopt(self, layout: Layout) -> None:
-        self._layout, self._owned = layout, layout.by_node.get(self._name, range(0))
-        pieces, self._pieces = self._pieces, WaitingPieces(self._reader)
-        self._place_pieces(pieces)
+        self._layout = layout
+        self._board.adopt(layout.by_node.get(self._name, range(0)))
+        self._send_off()
 
     def begin(self, layer: int, site: Site) -> None:
         """Take a site that has had exactly its gates below `layer`, whichever node owns it."""
-        self._place_pieces(self._reader.begin(layer, site))
+        self._board.add(self._reader.begin(layer, site))
+        self._send_off()
 
     def receive(self, piece: Piece) -> None:
-        self._place_pieces([piece])
+        self._board.add([piece])
+        self._send_off()
 
     def next_task(self, threads: int) -> Task | None:
-        if steps := self._pieces.ready:
-            if self._reader.is_small(steps[0]) and steps[0][0].layer not in self._suspect_layers:
-                return self._small_steps_task(window_of(steps[0][0]))
-            return self._reading_task(steps.popleft(), threads)
-        return None
+        if not self._board.ready_count:
+            return None
+        reader, layer = self._reader, self._board.next_layer
+        step = self._board.take(one_site_only=layer in self._suspect_layers)  # So that a failure names it.
+        self._send_off()
+        reading, first_site = reader.readings[step.piece.purpose], step.piece.site
+        ends = sorted([first_site, step.sites[-1].site.index if step.sites else first_site])
 
-    def _place_pieces(self, pieces: Iterable[Piece]) -> None:
-        for piece in pieces:
-            if piece.site in self._owned:
-                self._pieces.add(piece)
-            else:
+        def finish(done: Done) -> None:
+            self._end_task()
+            self._board.finish(step, done)
+            self._send_off()
+            if reading.purpose == Purpose.FINAL:
+                self.done_share += reading.progress(step, done.outcome)
+            if done.point:
+                self._points.add(done.point)
+
+        return Task(
+            "reading",
+            lambda _: reader.run(step, threads),
+            finish,
+            self._fail,
+            reading.cost_s(step),
+            memory_bytes=reading.workspace_bytes(step),
+            spot=Spot(self._run, "reading", ends[0], ends[1], layer, layer),
+        )
+
+    def _send_off(self) -> None:
+        if leaving := self._board.leaving:
+            self._board.leaving = []
+            for piece in leaving:
                 self._send(self._layout.owner(piece.site), Carried(piece))
-
-    def _small_steps_task(self, window: Window) -> Task:
-        (layer, start), reader, owned = window, self._reader, self._owned
-        sites = range(max(start, owned.start), min(start + WINDOW_SITES, owned.stop))
-        ready, waiting = self._pieces.take_window(window)
-
-        def done(outcome: Outcome) -> None:
-            self._end_task()
-            self.done_share += outcome.progress
-            if self._owned == owned:
-                self._pieces.put_back(window, outcome.waiting)
-            else:
-                self._place_pieces(pieces_in(outcome.waiting))
-            self._place_pieces(outcome.left_over)
-
-        return Task(
-            "reading",
-            lambda _: run_small_steps(reader, sites, ready, waiting),
-            done,
-            self._fail,
-            len(sites) * reader.cost_s(ready[0]),
-            memory_bytes=BATCH_BYTES,
-            spot=Spot(self._run, "reading", sites[0], sites[-1], layer, layer),
-        )
-
-    def _reading_task(self, pieces: Sequence[Piece], threads: int) -> Task:
-        reader = self._reader
-
-        def done(outcome: list[Piece] | Point) -> None:
-            self._end_task()
-            self.done_share += reader.progress(pieces)
-            if isinstance(outcome, Point):
-                self._points.add(outcome)
-            else:
-                self._place_pieces(outcome)
-
-        site, layer = pieces[0].site, pieces[0].layer
-        return Task(
-            "reading",
-            lambda _: reader.run(pieces, threads),
-            done,
-            self._fail,
-            reader.cost_s(pieces),
-            memory_bytes=reader.workspace_bytes(pieces),
-            spot=Spot(self._run, "reading", site, site, layer, layer),
-        )

@@ -172,6 +172,7 @@ def _speed(record: Record) -> str:
         "last reading": _duration(timing.readout_s),
         "worst mismatch at a seam": f"{record.readout_mismatch:.1e}",
         "CPU time in gates": _duration(timing.kernel_cpu_s),
+        "CPU time in readings": _duration(timing.reading_cpu_s),
         "critical path": _duration(timing.critical_path_s),
         "symmetry": record.symmetry.describe(),
         "gates by blocks": f"{record.counts.block_gates:,}",

@@ -8,7 +8,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     shuffle      {}: the leader draws a random layout five times a second.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
 
-If $FAULT_TRAPS_ONLY is set, only the function of that name is put in, and the slow disk.
+If $FAULT_TRAPS_ONLY is set, only the slow disk and the functions that it names, with commas, are put in.
 
 A function that is renamed makes its import fail, so no trap is lost in silence.
 """
@@ -80,7 +80,7 @@ def wrap(module, name):
     """Once `module` is imported, calls of `name` go to the decorated function, which gets the original."""
 
     def register(wrapper):
-        if ONLY in (None, wrapper.__name__):
+        if ONLY is None or wrapper.__name__ in ONLY.split(","):
             WRAPPERS[module].append((name, wrapper))
         return wrapper
 

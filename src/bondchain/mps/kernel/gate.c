@@ -23,6 +23,7 @@
 #include "tridiagonal.c"
 #include "split.c"
 #include "blocks.c"
+#include "contract.c"
 
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */

@@ -33,7 +33,7 @@ void touch_pages(Work work, void *start, Size bytes); /* Or tasks would all wait
 void await(_Atomic Size *progress, Size least);       /* Of an earlier task, which shares nothing. */
 EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
 EXPORT void drop_core(void), set_slack(double slack_s);
-Times thread_times(void);
+EXPORT Times thread_times(void);
 
 INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;
@@ -97,11 +97,12 @@ typedef struct {
     bool is_by_blocks; /* The pair was not one whole matrix. */
 } Outcome;
 
+enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32 };
 typedef struct {
-    void *data;
-    Size rows, columns, down_bytes, across_bytes;
-} Strided; /* A complex NumPy array. */
+    int32_t a, b, how, diagonal; /* The last counts from the first of its 8 numbers. With 0, there is none. */
+    double factor, weights[2][2][2][2];
+} Contraction; /* As environment.py packs it. */
 
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix,
                              Settings settings); /* May fail. */
-bool matmul_in_single(Strided c, Strided a, Strided b, int threads);
+Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share);

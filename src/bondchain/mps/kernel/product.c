@@ -279,21 +279,3 @@ static void copy(Work work, Matrix to, Real factor, Matrix source) {
     if (to.rows * to.columns < SHARED_FROM / 8) work.may_share = false;
     share(work, DIVIDE_UP(to.rows, COPY_ROWS), copy_task, &(Copy){to, source, factor});
 }
-
-INLINE Matrix matrix_of(Strided x) {
-    Size size = sizeof(Real);
-    Row first = {x.data, (Real *)x.data + 1};
-    return (Matrix){first, x.rows, x.columns, x.down_bytes / size, x.across_bytes / size, 1};
-}
-
-/* c = a b. Returns false if memory ran out. */
-bool matmul(Strided c, Strided a, Strided b, int threads) {
-    Work work;
-    if (a.rows * b.rows * b.columns < 1 << 22) threads = 1;
-    if (!begin_work(&work, 2 * a.rows * (b.columns + 2 * LANES), 0, threads > 1)) return false;
-    Matrix parts = take_matrix(&work, a.rows, b.columns);
-    multiply(work, parts, SET, matrix_of(a), matrix_of(b));
-    copy(work, matrix_of(c), 1, parts);
-    end_work();
-    return true;
-}

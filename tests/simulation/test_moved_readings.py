@@ -1,0 +1,54 @@
+"""A machine is drained while the state is being read. Each site moves once, however many lanes read it."""
+
+import pytest
+
+from bondchain.mps.request import Request
+from bondchain.protocol.commands import Declare
+from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.messages import Envelope
+from tests.simulation.network import encode
+from tests.simulation.people import insist
+from tests.simulation.scripted import scene
+from tests.simulation.workloads import Workload, brickwork
+
+QUBITS, BOND, SHOTS = 18, 32, 4096  # The shots make 32 lanes.
+
+
+def parcels_of_a_run(workload, drained=None):
+    """Each parcel that goes from node to node once the last reading has begun, as it is on the wire."""
+    parcels = {}
+    with scene() as cluster:
+        cluster.submit_workload(workload, Tuning(balance=False))
+        cluster.until(lambda: cluster.run and cluster.run.plan and cluster.status().phase == "reading")
+        send, epoch = cluster.network.send, cluster.run.plan.epoch
+
+        def watched(source, address, message):
+            if isinstance(message, Envelope) and message.packet.parcel:
+                link = message.sender, message.sender_joined, message.receiver, message.receiver_joined
+                parcels[link, message.packet.number] = encode(message)
+            send(source, address, message)
+
+        cluster.network.send = watched
+        if drained:
+            cluster.world.spawn(insist(cluster, Declare(drained, "draining")))
+            cluster.until(lambda: cluster.run.plan.epoch > epoch)
+            assert cluster.status().phase == "reading", "the move came too late"
+        cluster.until(lambda: cluster.run.phase == "done", within_s=600)
+        assert cluster.run.attempt == 1
+        cluster.finish()
+    return list(parcels.values())
+
+
+@pytest.mark.parametrize("drained", ["m0", "m1", "m2"])
+def test_a_move_during_a_reading_sends_each_site_once(monkeypatch, drained):
+    monkeypatch.setattr("tests.simulation.processes.READING_S", 0.2)
+    workload = Workload(QUBITS, brickwork(QUBITS, 8), Request(shots=SHOTS, seed=1), BOND)
+    sites = [site.tensor.data.tobytes() for site in workload.final_sites]
+    parcels = parcels_of_a_run(workload, drained)
+
+    # One copy belongs to the gates, and one to the reading. A site at an end is equal to one of its halves.
+    first, *inner, last = (sum(parcel.count(site) for parcel in parcels) for site in sites)
+    assert max(inner) == 2 and max(first, last) <= 3
+    # The reading's copy comes with two halves. The shots cross two cuts, and may have to move once besides.
+    shot_bytes = SHOTS * (16 * BOND + QUBITS)
+    assert sum(map(len, parcels)) < 4 * sum(map(len, sites)) + 3 * shot_bytes
