@@ -31,7 +31,7 @@ from bondchain.mps.program import Program, write_program
 from bondchain.mps.reference import climb_reference
 from bondchain.mps.request import Request
 
-SHORTCUTS = ("single", "blocks", "stretches")
+SHORTCUTS = ("single", "blocks", "stretches", "warm")
 MOST_ERROR_RATIO = 1.5
 MOST_EXTRA_MISSES = 0.05  # A share of the values.
 ROUNDING = 1e-11  # Errors are not compared below this.
@@ -152,10 +152,14 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     program, names = compile_case(case, seed), observable_names(case)
     if case.has_symmetry and "blocks" not in shortcuts:
         program = without_blocks(program)
-    truncation = Truncation(case.cap, precision="auto" if "single" in shortcuts else "double")
+    precision, update = (
+        "auto" if "single" in shortcuts else "double",
+        "auto" if "warm" in shortcuts else "full",
+    )
+    truncation = Truncation(case.cap, precision=precision, update=update)
     request = Request(tuple(names), exact_readout="stretches" not in shortcuts)
     result, _ = climb_reference(program, truncation, request, Ladder((case.cap // 2, case.cap)))
-    counts = result.counts.single_precision_gates, result.counts.block_gates
+    counts = result.counts.single_precision_gates, result.counts.block_gates, result.counts.warm_gates
     shares = (f"{count / result.gate_count:.0%}" for count in counts)
     return Run(
         np.array([result.observables[name] for name in names]),
@@ -205,7 +209,7 @@ def main() -> None:
     cases = [case for case in cases if not options.only or case.name in options.only]
 
     print(f"Seed {options.seed}\n")
-    headings = "circuit", "qubits", "layers", "cap", "shortcuts", "single", "blocks", "discarded"
+    headings = "circuit", "qubits", "layers", "cap", "shortcuts", "single", "blocks", "warm", "discarded"
     headings += "worst error", "r.m.s. error", "÷ none", "outside bars", "no bar", ""
     print_row(*headings)
     print_row(*["---"] * len(headings))

@@ -56,6 +56,7 @@ class _Primitive:
         *,
         cutoff: float = 1e-14,
         precision: str = "auto",
+        update: str = "auto",
         error_bars: bool = False,
         tolerance: float | None = None,
         exact_readout: bool = False,
@@ -68,7 +69,7 @@ class _Primitive:
         """The arguments are those of `bondchain.run`."""
         caps = bond_caps(max_bond)
         self._ladder = choose_ladder(caps, error_bars, None if tolerance is None else float(tolerance))
-        self._truncation = Truncation(max(caps, default=0), float(cutoff), str(precision))
+        self._truncation = Truncation(max(caps, default=0), float(cutoff), str(precision), str(update))
         check_truncation(self._truncation)
         self._exact_readout = bool(exact_readout)
         self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress

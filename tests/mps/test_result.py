@@ -23,6 +23,7 @@ def test_the_json_has_the_promised_names_and_reads_back():
         "layout_epochs": 1,
         "block_gates": 0,
         "single_precision_gates": 0,
+        "warm_gates": 0,
     }
     timing = plain["timing"]
     assert timing.keys() == {

@@ -36,10 +36,19 @@ def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0, pre
     return outcome((left, right, matrix), cap, cutoff, precision)
 
 
-def outcome(gate, cap, cutoff=1e-14, precision="double"):
+def warm_gate(bond, cap, cutoff=1e-14):
+    """The middle bond's weights fade, and the gate is the identity but for a little."""
+    fading = np.cumprod(np.full(bond, 1 - 4 / bond))
+    left = dense_site(0, noise(bond, 2, bond, seed=1) * fading, np.ones(bond))
+    right = dense_site(1, noise(bond, 2, bond, seed=2), np.ones(bond))
+    return outcome((left, right, np.eye(4) + 1e-4 * noise(4, 4)), cap, cutoff, update="auto")
+
+
+def outcome(gate, cap, cutoff=1e-14, precision="double", update="full"):
     left, right, matrix = gate
     right = replace(right, discarded=1.0) if precision == "auto" else right
-    left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, precision), threads=2)
+    left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, precision, update), threads=2)
+    assert right.warm_gates == (update == "auto")
     assert right.single_precision_gates == (precision == "auto")
     errors = np.array([right.discarded, right.discarded_amplitude, right.log_fidelity])
     return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
@@ -76,6 +85,9 @@ ROUTES = {
     "single: two stages": partial(one_gate, 801, 370, 801, cap=100, precision="auto"),
     "single: U(1)": lambda: outcome(charged_gate((1, 9, 60, 131, 90, 20, 2)), cap=300, precision="auto"),
     "single: Z2": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357, precision="auto"),
+    "warm: at the cap": partial(warm_gate, 41, cap=41),
+    "warm: with spare vectors": partial(warm_gate, 70, cap=100, cutoff=1e-6),
+    "warm: on threads": partial(warm_gate, 300, cap=300),
     "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
 }
 

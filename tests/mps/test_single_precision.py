@@ -42,7 +42,7 @@ def infidelity(schmidt, *pairs):
 
 def assert_as_good_as_double(left, right, matrix, cap):
     """Where weights are nearly equal the two may keep different states, so compare what each loses."""
-    new_left, new_right = apply_gate(left, right, matrix, 0, Truncation(cap))
+    new_left, new_right = apply_gate(left, right, matrix, 0, Truncation(cap, update="full"))
     expected, whole = by_the_rule(left, right, matrix, cap), by_the_rule(left, right, matrix, 10**6)
     lost = infidelity(left.schmidt, (new_left.tensor.dense(), new_right.tensor.dense()), whole[:2])
     assert lost == pytest.approx(expected.discarded, rel=1e-4, abs=1e-10)
@@ -115,7 +115,7 @@ def test_a_vain_try_leaves_the_bits_of_double_precision(scale, cutoff):
 def test_a_bond_that_keeps_trying_in_vain_tries_seldom():
     left, right, _ = after_truncation(*random_gate(48, 40, 48))
     for layer in range(200):  # The cutoff takes all but a few values, so the cap never cuts.
-        _, new_right = apply_gate(left, right, np.eye(4), layer, Truncation(40, 0.1))
+        _, new_right = apply_gate(left, right, np.eye(4), layer, Truncation(40, 0.1, update="full"))
         right = replace(
             right, clock=new_right.clock, single_precision_misses=new_right.single_precision_misses
         )
@@ -169,7 +169,7 @@ def hold(sites, layers, precision):
         matrix = np.diag(np.exp((1e-5j if layer % 4 < 2 else -1e-5j) * signs))
         for bond in range(layer % 2, len(sites) - 1, 2):
             sites[bond : bond + 2] = apply_gate(
-                *sites[bond : bond + 2], matrix, layer, Truncation(32, precision=precision)
+                *sites[bond : bond + 2], matrix, layer, Truncation(32, 1e-14, precision, "full")
             )
     return sites
 

@@ -36,6 +36,7 @@ def run(
     *,
     cutoff: float = 1e-14,
     precision: str = "auto",
+    update: str = "auto",
     error_bars: bool = False,
     tolerance: float | None = None,
     correlations: str | Iterable[str] = (),
@@ -72,6 +73,8 @@ def run(
         cutoff: The share of the squared weight that each gate may discard.
         precision: With "auto", gates use single precision where the cap discards far more than that blurs.
             With "double", none does.
+        update: With "auto", a weak gate may start from its bond's old basis, which is quicker. With "full",
+            every gate decomposes its pair anew.
         error_bars: Also run half the cap, for `Result.error_bars`. See docs/accuracy.md.
         tolerance: Raise the cap, up to `max_bond`, until every error bar is below this. See
             `Result.tolerance_met`.
@@ -123,7 +126,7 @@ def run(
     if on_series and not request.wants_series:
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
     caps = bond_caps(max_bond)
-    truncation = Truncation(max(caps, default=0), float(cutoff), str(precision))
+    truncation = Truncation(max(caps, default=0), float(cutoff), str(precision), str(update))
     ladder = choose_ladder(caps, error_bars, None if tolerance is None else float(tolerance))
     job = Job(source, truncation, request, _path(start_state), _path(save_state), ladder=ladder)
     place = Place.choose(Host(nodes, threads, folder=_path(dir)), server, token)

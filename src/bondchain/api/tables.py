@@ -116,6 +116,7 @@ def _totals(result: Result) -> list[str]:
         "symmetry": f" {result.symmetry.describe()}",
         "gates by blocks": f" {result.counts.block_gates:,}",
         "in single precision": f" {result.counts.single_precision_gates:,}",
+        "warm gates": f" {result.counts.warm_gates:,}",
         "state digest": f" {result.state_digest}",
     }
     return [f"{name:<{NAME_WIDTH}} {text}" for name, text in totals.items()]

@@ -49,6 +49,13 @@ def make_job(
             help="auto: single precision in gates where the cap discards far more than that blurs.",
         ),
     ] = "auto",
+    update: Annotated[
+        str,
+        Option(
+            metavar="auto|full",
+            help="auto: a weak gate may start from its bond's old basis. full: decompose every pair anew.",
+        ),
+    ] = "auto",
     error_bars: Annotated[
         bool, Option("--error-bars", help="Also run half the cap, for an error bar on each observable.")
     ] = False,
@@ -114,7 +121,7 @@ def make_job(
         exact_readout=exact_readout,
     )
     ladder = choose_ladder(caps, error_bars, tolerance)
-    return Job(circuit, Truncation(max(caps), cutoff, precision), request, start_state, ladder=ladder)
+    return Job(circuit, Truncation(max(caps), cutoff, precision, update), request, start_state, ladder=ladder)
 
 
 def make_tuning(

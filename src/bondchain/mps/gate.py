@@ -21,6 +21,8 @@ __all__ = ["Truncation", "advance", "apply_gate", "single_threaded"]
 
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
 PRECISIONS = ("auto", "double")
+# With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
+UPDATES = ("auto", "full")
 
 _RECORD = struct.Struct(
     f"3Q{len(TALLIES)}d"
@@ -38,6 +40,7 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     max_bond: int
     cutoff: float = 1e-14
     precision: str = "auto"  # One of PRECISIONS.
+    update: str = "auto"  # One of UPDATES.
 
 
 def apply_gate(
@@ -84,7 +87,8 @@ def _run(
 ) -> list[Site]:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
-    settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads, truncation.precision == "auto"
+    shortcuts = truncation.precision == "auto", truncation.update == "auto"
+    settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads, *shortcuts
     row = [_for_kernel(site, page) for site, page in zip(sites, pages, strict=True)]
     with single_threaded():
         changes, failure, bond = kernel.advance(row, until_layer, settings, budget_s, COST_TERMS_S, stretch)

@@ -43,6 +43,7 @@ class Point(Struct, frozen=True):
     block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
     last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
     single_precision_gates: int = 0
+    warm_gates: int = 0
     same_from_cap: int | None = None  # See Site. None if the cap has mattered.
     readout_mismatch: float = 0.0  # The worst that any seam between two stretches kept: see sweep.py.
     observables: dict[str, float] = {}  # Empty if the point was read only to watch the fidelity.

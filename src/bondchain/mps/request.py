@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput
-from bondchain.mps.gate import PRECISIONS, Truncation
+from bondchain.mps.gate import PRECISIONS, UPDATES, Truncation
 from bondchain.mps.program import Header
 
 MAX_POINTS = 4096
@@ -245,6 +245,11 @@ def check_truncation(truncation: Truncation) -> None:
         raise BadInput(
             f"the precision cannot be {_quote(truncation.precision)}.",
             'choose "auto", which uses single precision only where that is harmless, or "double".',
+        )
+    if truncation.update not in UPDATES:
+        raise BadInput(
+            f"the update cannot be {_quote(truncation.update)}.",
+            'choose "auto", which lets weak gates start from the old basis, or "full".',
         )
 
 

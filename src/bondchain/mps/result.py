@@ -36,6 +36,7 @@ class Counts(Struct, frozen=True):
     layout_epochs: int = 1
     block_gates: int = 0  # Gates that a symmetry split into smaller problems.
     single_precision_gates: int = 0
+    warm_gates: int = 0  # Gates that started from their bond's old basis.
 
 
 class Settings(Struct, frozen=True):
@@ -44,7 +45,8 @@ class Settings(Struct, frozen=True):
     max_bond: int
     cutoff: float
     request: Request
-    precision: str = "double"  # Release 0.1 knew no other.
+    precision: str = "double"  # Release 0.1 knew no other precision,
+    update: str = "full"  # and no other update.
 
 
 class Rung(Struct, frozen=True):
@@ -190,7 +192,9 @@ def assemble(
         state_digest=last.state_digest,
         arithmetic=arithmetic,
         program_digest=header.digest,
-        settings=Settings(truncation.max_bond, truncation.cutoff, request, truncation.precision),
+        settings=Settings(
+            truncation.max_bond, truncation.cutoff, request, truncation.precision, truncation.update
+        ),
         timing=replace(
             timing,
             kernel_cpu_s=last.kernel_cpu_s,
@@ -201,6 +205,7 @@ def assemble(
             counts or Counts(),
             block_gates=sum(last.block_gates),
             single_precision_gates=last.single_precision_gates,
+            warm_gates=last.warm_gates,
         ),
     )
 

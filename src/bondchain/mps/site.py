@@ -39,6 +39,8 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     # own cap may have mattered. The rungs of a ladder share a state while this is finite in all its sites.
     same_from_cap: float = 0.0
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
+    warm_gates: float = 0.0  # How many gates started from the old basis.
+    warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
 
 
 def same_from_cap(tallies: Iterable[float]) -> int | None:

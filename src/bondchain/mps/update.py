@@ -16,6 +16,18 @@ and the two new sites hold no more. `may_suit_single` is its guess, and `stands_
 Rounding can repeat itself from gate to gate, and an observable feels it in first order, while it may feel
 truncation only in second. So the *amplitudes* that a bond's gates blur are added up, and their sum must stay
 far below the *weight* that the bond has discarded.
+
+A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
+subspace iteration from the old ones finds V, and the norms of the new left site's columns serve as Schmidt
+values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly. Three things
+make it about as good as the SVD's choice (journal/warm-gates.md):
+
+- One step cannot bring in a direction that the old basis lacks. So the gate stands only if the directions
+  that it loses are typically much lighter than the lightest state that it keeps. The SVD would lose them too.
+- Later gates take the bond's states for Schmidt vectors. That matters for the few heaviest ones, the *head*,
+  which therefore get a second step, and are rotated apart.
+- Below the cap a bond must be able to grow. A few *spare* vectors start as noise, and stay if the cutoff
+  needs them.
 """
 
 from typing import NamedTuple
@@ -29,6 +41,8 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
+HEAD_STATES = 8
+LOST_PER_KEPT = 0.25
 
 
 class Update(NamedTuple):
@@ -99,3 +113,37 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     is_resolved = found.schmidt.min() ** 2 * (1 - found.discarded) > 1e-11
     discards_enough = found.discarded >= to_discard_for_single(right)
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
+
+
+class WarmSplit(NamedTuple):
+    vectors: Array  # The rows of V†, heaviest first.
+    weights: Array
+    lost: float
+    typical_lost: float  # The mean of the lost directions' weights, each counted in proportion to itself.
+
+
+def split_warm(weighted: Array, guess: Array, spare: int = 0) -> WarmSplit:
+    """Split one component of the weighted pair. `guess` holds its old left vectors, turned by the gate."""
+
+    def step(left: Array) -> Array:
+        return np.asarray(np.linalg.qr(weighted.conj().T @ left).Q)
+
+    head = min(HEAD_STATES, 2 + guess.shape[1] // 32)
+    noise = np.random.default_rng(0).normal(size=(len(guess), spare))
+    better_head = weighted @ step(guess[:, :head])
+    rotation = np.linalg.svd(weighted.conj().T @ better_head, full_matrices=False).Vh  # By Jacobi's method.
+    vectors = step(np.hstack([better_head @ rotation.conj().T, guess[:, head:], noise]))
+    kept = weighted @ vectors
+    weights = np.sum(abs(kept) ** 2, axis=0)
+    order = np.argsort(-weights, kind="stable")
+    lost = np.linalg.svd(weighted - kept @ vectors.conj().T, compute_uv=False) ** 2
+    # The kernel estimates the typical weight from one probe.
+    return WarmSplit(vectors.conj().T[order], weights[order], lost.sum(), np.sum(lost**2) / lost.sum())
+
+
+def stands_warm(found: WarmSplit, max_bond: int, cutoff: float) -> bool:
+    """If not, the gate is done again in full. This is for a pair of weight 1 that is one component."""
+    is_at_cap = len(found.weights) >= max_bond
+    return bool(
+        found.lost <= cutoff or (is_at_cap and found.typical_lost <= LOST_PER_KEPT * found.weights[-1])
+    )

@@ -7,14 +7,17 @@
  */
 #include "gate.c"
 
-#define SINGLE_BLUR 4e-7          /* The amplitude by which one gate in single precision moves the state. */
-#define DISCARDED_PER_BLUR 10     /* A bond must have discarded so many times the sum of its blurs. */
-#define SINGLE_FROM 32            /* Narrower blocks fill too few registers to gain. */
-#define CLEAR_WEIGHT 1e-10        /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
-#define STRONG_WEIGHT 2e-4        /* Divided by the cap. If such weights overflow, a gate discards enough. */
-#define CLOCKS_PER_MISS 32        /* A vain try in single precision costs about a third of a gate. */
-#define LONGEST_STRETCH_S 0.01    /* Beyond, bonds have grown, and gates are better shared one by one. */
-#define ROUNDS_AT_ONCE 8          /* Of stretches. Then all wait, to see if any gate was still ready. */
+#define SINGLE_BLUR 4e-7       /* The amplitude by which one gate in single precision moves the state. */
+#define DISCARDED_PER_BLUR 10  /* A bond must have discarded so many times the sum of its blurs. */
+#define SINGLE_FROM 32         /* Narrower blocks fill too few registers to gain. */
+#define CLEAR_WEIGHT 1e-10     /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
+#define STRONG_WEIGHT 2e-4     /* Divided by the cap. If such weights overflow, a gate discards enough. */
+#define CLOCKS_PER_MISS 32     /* A vain try in single precision costs about a third of a gate. */
+#define WARM_BOND_FROM 12      /* Below, an eigenproblem costs no more than a warm split. */
+#define WEAKEST 1e-5           /* Gates count as at least so strong, */
+#define STRONGEST_WARM 0.04    /* and no stronger ones than this are tried warm. */
+#define LONGEST_STRETCH_S 0.01 /* Beyond, bonds have grown, and gates are better shared one by one. */
+#define ROUNDS_AT_ONCE 8       /* Of stretches. Then all wait, to see if any gate was still ready. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -22,6 +25,7 @@ typedef struct {
     uint64_t clock, layer, history;
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
     double block_gates, last_block_layer, single_gates, single_misses, same_from_cap, blurred;
+    double warm_gates, warm_caution;
 } Record;
 
 /* A site, with its page of the program (program.Page). */
@@ -38,7 +42,7 @@ typedef struct {
     Site *row;
     Size count, until_layer, stretch, stretch_count;
     Settings settings;
-    int allows_single;
+    int allows_single, allows_warm;
     double budget_s, cost_s[3];
     _Atomic Size spent_ns, failure, failed_bond; /* A failure is a Route, and 0 is none. */
     _Atomic Size *rounds_done, last_round;       /* The first is for each stretch. */
@@ -75,6 +79,17 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
     return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
 }
 
+/* Try a weak gate warm, unless tries of that strength have lately failed on this bond. */
+static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings settings, double *caution) {
+    double strength = MAX(effective_rank(matrix) - 1, WEAKEST);
+    *caution *= 0.96;
+    if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
+    settings.is_warm = true;
+    Outcome out = apply_gate(left, right, matrix, settings);
+    *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
+    return out;
+}
+
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
     if (!share_a_bond(left->tensor.table, right->tensor.table) ||
@@ -83,6 +98,10 @@ static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
     const void *matrix = left->matrices[left->slots[left->step]];
     Record *bond = &right->record;
     Settings settings = b->settings;
+    if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
+        Outcome out = try_warm(left->tensor, right->tensor, matrix, settings, &bond->warm_caution);
+        if (out.route != NO_ROUTE_PASSED) return out;
+    }
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= bond->clock &&
         may_suit_single(left->tensor, right->tensor, matrix, settings.max_bond, settings.least_discarded)) {
@@ -108,7 +127,7 @@ static void tally_gate(Record *left, Record *right, const Outcome *out, Size cap
     right->log_fidelity += out->log_fidelity;
     right->wipeouts += out->is_wiped_out;
     if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;
-    right->single_gates += out->right.is_single;
+    right->single_gates += out->right.is_single, right->warm_gates += out->is_warm;
     right->cpu_s += now.cpu_s - before.cpu_s;
     left->path_s = right->path_s = MAX(left->path_s, right->path_s) + (now.path_s - before.path_s);
     /* A cap plays no part in a gate whose pair cannot have more Schmidt values than that. In any other it may

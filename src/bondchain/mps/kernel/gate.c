@@ -22,13 +22,15 @@
 #include "band.c"
 #include "tridiagonal.c"
 #include "split.c"
+#include "warm.c"
 #include "blocks.c"
 #include "contract.c"
 
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
-#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of its small weights would underflow. */
+#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of its small weights would underflow.  \
+                                                            */
 #define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
@@ -52,9 +54,9 @@ typedef struct Gate {
     bool is_shared;
     bool (*step)(Work *work, struct Gate *gate, Size index);
     Size tiles_down, tiles_across;
-    double kept_weight;
+    double kept_weight, lost_limit; /* The second is for warm_split_stands. */
     Outcome out;
-    const Real *left_reals, *right_reals, *matrix_reals; /* While they are merged. */
+    const Real *left_reals, *right_reals, *matrix_reals; /* The last two only while they are merged. */
 } Gate;
 
 INLINE Split *split_of(const Gate *g, const Strip *strip) {
@@ -111,7 +113,6 @@ static void merge_blocks(Work work, Gate *g) {
     Size largest = 1;
     for (Size i = 0; i < g->plan.strip_count; i++) largest = MAX(largest, g->plan.strips[i].size);
     g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
-    g->left_reals = as_reals(&work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     g->matrix_reals = as_reals(&work, g->matrix, false, 32);
     share(work, g->plan.left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
@@ -132,6 +133,7 @@ static double merge(Work *work, Gate *g) {
         for (Size a = 0; plan->strips[i].component && a < plan->strips[i].size; a++)
             split_of(g, plan->strips + i)->row_weights[plan->strips[i].start + a] =
                 g->matrix ? schmidt[a] * schmidt[a] : 1;
+    g->left_reals = as_reals(work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     merge_blocks(*work, g);
     if (!g->matrix) *g->parts->split.matrix.first.re = 1;
 
@@ -145,10 +147,44 @@ static double merge(Work *work, Gate *g) {
     return weight;
 }
 
+/* The cap, unless the pair cannot have so many Schmidt values. */
+INLINE Size largest_bond(const Gate *g) {
+    return MIN(g->settings.max_bond, 2 * MIN(g->left.left, g->right.right));
+}
+
+/* Guess a component's block of the new left site: the old one, turned as the gate turns the left qubit.
+ * Returns its number of states, or 0 unless it comes from one old sector, of a size that suits a warm split.
+ */
+static Size guess_left(Work *work, const Gate *g, Size k, Split *s) {
+    const Complex(*gate)[2][2][2] =
+        g->matrix; /* Near u ⊗ v, it is u times an entry of v. Take a large one. */
+    int q = squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
+    const Block *first = NULL;
+    for (Size i = 0, rank = MIN(s->matrix.rows, s->matrix.columns); i < g->plan.row_strip_count; i++)
+        for (const Block *x = g->plan.left_blocks[i / 2]; x < g->plan.left_blocks[i / 2 + 1]; x++) {
+            Complex turn = gate[i % 2][q][x->qubit][0];
+            if (g->plan.strips[i].component != g->plan.components + k || !squared_size(turn)) continue;
+            if (x->columns < WARM_FROM || x->columns > rank || (first && first->right != x->right))
+                return s->left.rows = 0;
+            if (!first) {
+                Size spare = g->right.left < largest_bond(g) ? 1 + x->columns / 16 : 0;
+                first = x, s->left = take_matrix(work, s->matrix.rows, MIN(x->columns + spare, rank));
+                clear(s->left.rows * s->left.down, s->left.first);
+            }
+            Matrix old = view(g->left_reals, x->offset, x->rows, x->columns, x->down);
+            Matrix to = block(s->left, g->plan.strips[i].start, 0, x->rows, x->columns);
+#define ADD_TURNED(a, j, z) store(at(to, a, 0), j, plus(load(at(to, a, 0), j), spread(turn), z))
+            FOR_EACH_PACK(old, ADD_TURNED);
+        }
+    return first ? first->columns : 0;
+}
+
 static bool weigh_component(Work *work, Gate *g, Size k) {
     Split *s = &g->parts[k].split;
-    return s->weight < LEAST_COMPONENT_WEIGHT ||
-           find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
+    if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
+    Size old_count = !IS_SINGLE && g->settings.is_warm ? guess_left(work, g, k, s) : 0;
+    if (old_count) return split_warm(work, s, old_count), isfinite(s->rest);
+    return find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 
 /* The component that holds the smallest weight still kept. Of equal weights, the later component's goes. */
@@ -172,7 +208,7 @@ static bool choose_kept(Gate *g) {
         const Split *s = &g->parts[k].split;
         for (Size j = s->count - 1; j >= 0; j--) total += s->weights[j];
         kept += components[k].kept = s->count, tail += s->rest + s->lacking, total += s->rest + s->lacking;
-        is_blurred |= s->is_by_gram;
+        is_blurred |= s->is_by_gram || s->left.rows;
     }
     for (most = MIN(kept, g->settings.max_bond);; kept--) {
         Component *c = lightest(g, &last);
@@ -185,6 +221,11 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
+    /* A warm split can add only a few states. So it must be within the cutoff, or have no room for more. */
+    bool is_within_cutoff = tail <= cutoff * total;
+    if (g->settings.is_warm && !is_within_cutoff && kept < largest_bond(g)) return false;
+    g->lost_limit = is_within_cutoff ? INFINITY : LOST_PER_KEPT * last;
+
     /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
     return last > 0 && (cutoff >= GRAM_RESOLUTION || is_clear || !is_blurred);
@@ -195,10 +236,13 @@ static bool write_component(Work *room, Gate *g, Size k) {
     const Component *c = g->plan.components + k;
     Split *s = &g->parts[k].split;
     Work work = *room;
+    Matrix left = s->left;
+    if (left.rows && !warm_split_stands(work, s, g->lost_limit)) return false;
     if (!c->kept) return true;
-    if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
-    Matrix left = take_matrix(&work, c->rows, c->kept);
-    multiply(work, left, SET, s->matrix, conjugated(s->vectors));
+    if (!left.rows) {
+        if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
+        multiply(work, left = take_matrix(&work, c->rows, c->kept), SET, s->matrix, conjugated(s->vectors));
+    }
     if (s->lacking) weigh_columns(s->weights, left, s->row_weights);
     for (const Strip *strip = g->plan.strips; strip < g->plan.strips + g->plan.row_strip_count; strip++)
         if (strip->component == c)
@@ -257,6 +301,7 @@ static Route try_route(Work work, Gate *g) {
         g->parts[k].room = (Work){room, work.next, work.may_share};
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
+    for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
     if (!lay_out_sites(&g->plan, &out->left, &out->right)) return OUT_OF_MEMORY;
     memcpy(out->left.schmidt, g->left.schmidt, g->left.left * sizeof(double));
     g->kept_weight = sum_kept(g);
@@ -301,11 +346,11 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     const Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
-    Route found = NO_ROUTE_PASSED, last = IS_SINGLE ? BY_GRAM : BY_ROTATIONS;
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);
     free(g.plan.strips);
-    if (!g.out.is_wiped_out || IS_SINGLE) return g.out.route = found, g.out;
+    if (!g.out.is_wiped_out || last == BY_GRAM) return g.out.route = found, g.out;
 
     /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
     Outcome out = apply_gate(left, right, NULL, settings);

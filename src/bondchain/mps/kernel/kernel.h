@@ -85,6 +85,7 @@ typedef struct {
     double cutoff;
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
+    bool is_warm;           /* Components start from the old basis, where they can. That may fail. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
@@ -95,6 +96,7 @@ typedef struct {
     double discarded, log_fidelity;
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
+    bool is_warm;      /* Some component had a warm split. */
 } Outcome;
 
 enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32 };

@@ -4,7 +4,7 @@
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 60
-#define LIKELY 32 /* Pivots whose rows are prepared together. */
+#define LIKELY 32             /* Pivots whose rows are prepared together. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 #define LEVEL_SPAN 1e-9       /* From the largest weight of a level to its smallest. */
 #define ROUNDING_SHARE 2e-30  /* Of the weight, for each column: what rounding leaves after a subtraction. */
@@ -22,6 +22,7 @@ typedef struct {
     Size count;
     double lacking; /* If this is not 0, the weights lack that sliver. Measure them with the vectors. */
     Matrix vectors; /* conj(V). */
+    Matrix left;    /* Only in a warm split: first a guess at matrix V, and then that product. */
 
     bool is_by_gram; /* Then the vectors are yet to be found, from what follows. */
     Reduction reduction;
@@ -50,17 +51,20 @@ static Size *heaviest_first(Work *work, const double *weights, Size n, Size want
     return order;
 }
 
-static void sort_columns(Work *work, Split *s) {
-    Size n = s->matrix.columns;
-    double *weights = take_doubles(work, n);
-    weigh_columns(weights, s->matrix, s->row_weights);
-    s->origins = heaviest_first(work, weights, n, n);
+/* Put the heaviest columns first, and give their weights. Returns where each of them was. */
+static Size *sort_columns(Work *work, Matrix m, const double *row_weights, double *weights) {
+    Size n = m.columns;
+    double *unsorted = take_doubles(work, n);
+    weigh_columns(unsorted, m, row_weights);
+    Size *origins = heaviest_first(work, unsorted, n, n), first_moved = 0;
+    while (first_moved < n && origins[first_moved] == first_moved) first_moved++;
+    for (Size j = 0; weights && j < n; j++) weights[j] = unsorted[origins[j]];
     Row before = take_row(work, n);
-    for (Size i = 0; i < s->matrix.rows; i++) {
-        Row row = at(s->matrix, i, 0);
-        scale_into(n, before, 1, row);
-        for (Size j = 0; j < n; j++) set(row, j, get(before, s->origins[j]));
+    for (Size i = 0; i < m.rows && first_moved < n; i++) {
+        scale_into(n, before, 1, at(m, i, 0));
+        for (Size j = first_moved; j < n; j++) set(at(m, i, 0), j, get(before, origins[j]));
     }
+    return origins;
 }
 
 /* Tridiagonalise a Gram matrix, and find its leading eigenvalues. */
@@ -192,7 +196,7 @@ static bool weights_of_smaller_side(Work *work, Split *s, double cutoff) {
     if (4 * s->matrix.rows <= 3 * s->matrix.columns)
         s->wide = weighted_copy(work, s);
     else {
-        if (IS_SINGLE) sort_columns(work, s);
+        if (IS_SINGLE) s->origins = sort_columns(work, s->matrix, s->row_weights, NULL);
         Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
         gram_matrix(*work, gram, s->matrix, s->row_weights);
         if (IS_SINGLE || !find_short_factor(work, s, gram, cutoff)) return weights_by_gram(work, s, gram);

@@ -157,6 +157,7 @@ INLINE Complex get(Row x, Size i) { return (Complex){x.re[i], x.im[i]}; }
 INLINE void set(Row x, Size i, Complex z) { x.re[i] = z.re, x.im[i] = z.im; }
 INLINE Complex bar(Complex z) { return (Complex){z.re, -z.im}; }
 INLINE Complex scaled(Complex z, Real factor) { return (Complex){z.re * factor, z.im * factor}; }
+INLINE Real squared_size(Complex z) { return z.re * z.re + z.im * z.im; }
 
 INLINE Pack spread(Complex z) { return (Pack){splat(z.re), splat(z.im)}; }
 INLINE Pack load(Row x, Size i) { return (Pack){VEC(x.re + i), VEC(x.im + i)}; }

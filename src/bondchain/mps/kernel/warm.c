@@ -1,0 +1,87 @@
+/* A warm split: one step of subspace iteration from the bond's old vectors, with no eigenproblem. update.py
+ * has the rule and its reasons, and the same constants. */
+
+#define WARM_FROM 6      /* States. A smaller sector is split in full. */
+#define HEAD_STATES 8    /* So many of a sector's heaviest states, at most, get a second step, */
+#define HEAD_WEIGHT 1e-3 /* if the sector has this much of the weight. */
+#define LOST_PER_KEPT                                                                                        \
+    0.25 /* A typical lost direction may weigh so much of the lightest state that is kept. */
+
+/* Fixed numbers with no pattern, of about size 1. */
+INLINE Complex noise(uint64_t index) {
+    uint64_t bits = (index + 1) * 0x9E3779B97F4A7C15u;
+    bits = (bits ^ bits >> 32) * 0x9E3779B97F4A7C15u;
+    return (Complex){(int8_t)(bits >> 56) / 128.0, (int8_t)(bits >> 48) / 128.0};
+}
+
+/* Gram-Schmidt in which nearly all is large products. One pass will do for rows that are nearly orthogonal.
+ */
+static void orthonormalise_by_halves(Work work, Matrix rows) {
+    if (rows.rows <= 16) return (void)orthonormalise(work, rows, NULL, 0, 0, rows.rows);
+    Size half = ROUND_UP(rows.rows / 2, 16);
+    Matrix top = block(rows, 0, 0, half, rows.columns), overlaps = take_matrix(&work, rows.rows - half, half);
+    Matrix bottom = block(rows, half, 0, overlaps.rows, rows.columns);
+    orthonormalise_by_halves(work, top);
+    multiply(work, overlaps, SET, bottom, adjoint(top)), multiply(work, bottom, SUBTRACT, overlaps, top);
+    orthonormalise_by_halves(work, bottom);
+}
+
+/* One step for the first `count` vectors of both sides. Those from `old_count` on began as noise. A step
+ * hardly separates states of like weight, so the first `head` also get a sweep of Jacobi's rotations. */
+static void iterate(Work work, const Split *s, Matrix rows, Size head, Size old_count, Size count) {
+    Matrix left = block(s->left, 0, 0, s->left.rows, rows.rows = count);
+    run(work, rows, SET, adjoint(left), s->matrix, s->row_weights);
+    double weights[HEAD_STATES];
+    for (Size i = 0; i < head; i++) weights[i] = squared_norm(rows.columns, at(rows, i, 0));
+    for (Size i = 0; i < head; i++)
+        for (Size j = i + 1; j < head; j++)
+            rotate_apart(rows.columns, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, 0, 1e-15);
+    orthonormalise_by_halves(work, block(rows, 0, 0, old_count, rows.columns));
+    if (count > old_count) orthonormalise(work, rows, NULL, 0, old_count, count);
+    multiply(work, left, SET, s->matrix, adjoint(rows));
+}
+
+/* The first `old_count` columns of `s->left` hold the guess. The others are spare, for the bond to grow. */
+static void split_warm(Work *room, Split *s, Size old_count) {
+    Size n = s->matrix.columns, count = s->count = s->left.columns;
+    Size head = s->weight > HEAD_WEIGHT ? MIN(HEAD_STATES, 2 + old_count / 32) : 0;
+    s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
+    for (Size i = 0; i < s->left.rows; i++)
+        for (Size j = old_count; j < count; j++)
+            set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
+    Work work = *room;
+    Matrix rows = take_matrix(&work, count, n);
+    if (head) iterate(work, s, rows, 0, head, head);
+    iterate(work, s, rows, head, old_count, count);
+    Size *origins = sort_columns(&work, s->left, s->row_weights, s->weights);
+    for (Size j = count - 1; j >= 0; j--)
+        scale_into(n, at(s->vectors, 0, j), 1, at(rows, origins[j], 0)), s->rest += s->weights[j];
+    s->rest = s->weight - s->rest;
+}
+
+/* Take the span of the vectors out of x. Returns the weight that this took. */
+static double take_out(const Split *s, Row x) {
+    double weight = 0;
+    for (Size j = 0; j < s->count; j++) {
+        Complex overlap = dot(s->matrix.columns, at(s->vectors, 0, j), x);
+        add_to(s->matrix.columns, x, scaled(overlap, -1), at(s->vectors, 0, j));
+        weight += squared_size(overlap);
+    }
+    return weight;
+}
+
+/* Are the vectors orthonormal, and does a typical direction outside their span weigh at most `limit`? */
+static bool warm_split_stands(Work work, const Split *s, double limit) {
+    Size n = s->matrix.columns;
+    Row probe = take_row(&work, n), image = take_row(&work, n);
+    for (Size j = 0; j < n; j++) set(probe, j, noise(j)), set(image, j, (Complex){0, 0});
+    double inside = take_out(s, probe), weight = 0;
+    if (!(take_out(s, probe) < PROBE_TOLERANCE * PROBE_TOLERANCE * inside)) return false;
+    if (s->rest <= limit) return true;
+    for (Size i = 0; i < s->matrix.rows; i++) { /* A step of the power method, on what was lost. */
+        Complex overlap = dot(n, at(s->matrix, i, 0), probe);
+        add_to(n, image, scaled(overlap, s->row_weights[i]), at(s->matrix, i, 0));
+        weight += s->row_weights[i] * squared_size(overlap);
+    }
+    return take_out(s, image), squared_norm(n, image) <= limit * weight;
+}

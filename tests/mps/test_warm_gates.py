@@ -1,0 +1,164 @@
+"""Warm gates: how good they are, when they give way to the full update, and that their bits are fixed."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.linalg import expm
+from scipy.stats import unitary_group
+
+from bondchain.errors import BadInput
+from bondchain.mps import gate
+from bondchain.mps.gate import Truncation, apply_gate, matmul
+from bondchain.mps.native import Kernel, kernel
+from bondchain.mps.reference import run_reference
+from bondchain.mps.request import Request
+from bondchain.mps.site import zero_site
+from bondchain.mps.state import load_state, save_state
+from bondchain.mps.update import split_warm, stands_warm, update
+from tests.mps.oracles import PAULIS, dense, program_of
+from tests.mps.pairs import bits, canonical_sites, dense_site, noise
+
+X, Y, Z = (PAULIS[letter] for letter in "XYZ")
+QUBITS = 12
+MODELS = {  # A coupling, the axis of the random fields, and the start.
+    "dense": (np.kron(Z, Z) + np.kron(X, np.eye(2)), Z, ""),
+    "Z2": (np.kron(X, X), Z, ""),
+    "U(1)": (np.kron(X, X) + np.kron(Y, Y) + np.kron(Z, Z), Z, "01" * (QUBITS // 2)),
+}
+
+
+def small_steps(model, layers, step=0.02):
+    coupling, axis, _ = MODELS[model]
+    fields = np.random.default_rng(0).uniform(-2, 2, QUBITS)
+    matrices = [expm(-1j * step * (coupling + field * np.kron(axis, np.eye(2)))) for field in fields]
+    return [
+        (layer, bond, matrices[bond]) for layer in range(layers) for bond in range(layer % 2, QUBITS - 1, 2)
+    ]
+
+
+def run(model, layers, truncation, **request):
+    program = program_of(QUBITS, small_steps(model, layers))
+    return run_reference(program, truncation, Request(start_bits=MODELS[model][2], **request))
+
+
+def weighted(schmidt, left, right):
+    return np.tensordot(schmidt[:, None, None] * left, right, 1).reshape(2 * len(left), -1)
+
+
+def weak_gate(bond, angle, decay=8.0):
+    """A pair in canonical form, and a gate that turns both qubits far but couples them only by `angle`."""
+    rng = np.random.default_rng(bond)
+    outer = np.exp(-decay * np.arange(bond) / bond)
+    pair = noise(rng, 2 * bond, 2 * bond) * np.minimum(np.repeat(outer, 2)[:, None], np.tile(outer, 2))
+    u, values, rows = np.linalg.svd(pair)
+    values = values[:bond] / np.linalg.norm(values[:bond])
+    left = (u[:, :bond] * values).reshape(bond, 2, bond)
+    schmidt = np.linalg.norm(left, axis=(1, 2))
+    sites = (
+        dense_site(0, left / schmidt[:, None, None], schmidt),
+        dense_site(1, rows[:bond].reshape(bond, 2, -1), values),
+    )
+    turns = unitary_group.rvs(2, 2, rng)
+    return *sites, np.kron(*turns) @ expm(-1j * angle * (np.kron(Z, Z) + np.kron(X, Y)))
+
+
+@pytest.mark.parametrize(("bond", "angle"), [(16, 1e-3), (50, 1e-2), (130, 1e-2), (50, 0.09)])
+def test_the_kernel_follows_the_rule(bond, angle):
+    left, right, matrix = weak_gate(bond, angle)
+    whole = update(left.schmidt, left.tensor.dense(), right.tensor.dense(), matrix, 2 * bond, 0)
+    turn = max(matrix.reshape(2, 2, 2, 2)[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
+    guess = (left.schmidt[:, None, None] * (turn @ left.tensor.dense())).reshape(2 * bond, bond)
+    expected = split_warm(weighted(left.schmidt, whole.left, whole.right), guess)
+
+    _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
+    assert new.warm_gates == stands_warm(expected, bond, 1e-14) == 1
+    assert new.discarded == pytest.approx(expected.lost, abs=2e-15)
+    assert new.schmidt**2 * (1 - expected.lost) == pytest.approx(expected.weights, rel=1e-4, abs=0)
+
+
+@pytest.mark.parametrize(("cap", "cutoff"), [(16, 1e-14), (16, 0), (64, 1e-9)])
+@pytest.mark.parametrize("model", MODELS)
+def test_every_gate_reports_what_it_lost_and_loses_little_more_than_it_must(model, cap, cutoff):
+    sites, lost, least = [zero_site(index, MODELS[model][2]) for index in range(QUBITS)], 0, 0
+    for layer, bond, matrix in small_steps(model, 500):
+        left, right = sites[bond : bond + 2]
+        sites[bond : bond + 2] = new = apply_gate(left, right, matrix, layer, Truncation(cap, cutoff))
+        if new[1].warm_gates == right.warm_gates:
+            continue
+        old = left.tensor.dense(), right.tensor.dense()
+        exact = weighted(left.schmidt, *update(left.schmidt, *old, matrix, 10**6, 0)[:2])
+        found = weighted(left.schmidt, new[0].tensor.dense(), new[1].tensor.dense())
+        infidelity = np.linalg.norm(exact - found * np.vdot(found, exact)) ** 2
+        assert new[1].discarded - right.discarded == pytest.approx(infidelity, abs=2e-15)
+        assert len(new[1].schmidt) == cap or infidelity <= cutoff + 2e-15
+        lost += infidelity
+        least += np.sum(np.linalg.svd(exact, compute_uv=False)[len(new[1].schmidt) :] ** 2)
+    assert sum(site.warm_gates for site in sites) > 100 and lost < 1.3 * least
+
+
+def test_a_gate_that_would_bring_in_new_directions_is_done_in_full():
+    left, right, matrix = weak_gate(40, 0.05, decay=2)
+    tensor = left.tensor.dense() * np.where(np.arange(40) < 30, 1, 1e-4)  # Ten states hold next to nothing.
+    case = dense_site(0, tensor, left.schmidt), right, matrix
+    tried, full = (apply_gate(*case, 0, Truncation(40, 1e-14, "double", how)) for how in ("auto", "full"))
+    assert tried[1].warm_caution > 0
+    assert bits([tried[0], replace(tried[1], warm_caution=0.0)]) == bits(full)
+
+    right, tries = tried[1], 0
+    for _ in range(100):  # A bond that keeps trying in vain tries seldom.
+        _, new = apply_gate(
+            case[0], replace(case[1], warm_caution=right.warm_caution), matrix, 0, Truncation(40)
+        )
+        tries, right = tries + (new.warm_caution > right.warm_caution), new
+    assert 0 < tries < 8
+
+
+def test_strong_gates_are_never_tried():
+    _, right = apply_gate(*weak_gate(40, 0.5), 0, Truncation(40))
+    assert right.warm_gates == right.warm_caution == 0
+
+
+@pytest.mark.parametrize("cap", [200, 400], ids=["at the cap", "with spare vectors"])
+def test_bits_depend_on_no_thread_register_or_scratch_memory(cap, monkeypatch):
+    found, poison, case = [], np.full((700, 1), complex(np.nan, np.inf)), weak_gate(200, 1e-3)
+    builds = [build for build in kernel.builds() if build != "portable"] or ["portable"]
+    for threads, build in zip((1, 3, 8), builds * 3, strict=False):
+        monkeypatch.setattr(gate, "kernel", Kernel(build))
+        matmul(poison, poison.T)
+        found.append(apply_gate(*case, 0, Truncation(cap, 1e-8), threads))
+    assert found[0][1].warm_gates == 1
+    assert bits(found[0]) == bits(found[1]) == bits(found[2])
+
+
+@pytest.mark.parametrize("model", MODELS)
+def test_a_run_is_as_right_as_with_the_full_update(model, tmp_path):
+    exact = dense(run(model, 300, Truncation(64, 0, "double", "full"))[1]).ravel()
+    (warm, sites), (full, full_sites) = (
+        run(model, 300, Truncation(24, update=how), entropies=True) for how in ("auto", "full")
+    )
+    assert warm.counts.warm_gates > 100 and full.counts.warm_gates == 0
+    assert (warm.settings.update, full.settings.update) == ("auto", "full")
+    warm_error, full_error = (
+        1 - abs(np.vdot(exact, dense(each).ravel())) ** 2 for each in (sites, full_sites)
+    )
+    assert warm_error < 1.5 * full_error
+
+    weights = [site.schmidt**2 for site in canonical_sites(dense(sites).ravel())[1:]]
+    assert warm.entropies == pytest.approx([-np.sum(each * np.log2(each)) for each in weights], abs=1e-9)
+    save_state(tmp_path / "state", sites)
+    assert len(load_state(tmp_path / "state")) == QUBITS
+
+
+@pytest.mark.parametrize("model", MODELS)
+def test_a_run_that_nothing_cuts_is_right_to_rounding_and_can_be_continued(model, tmp_path):
+    exact = dense(run(model, 600, Truncation(64, 0, "double", "full"))[1]).ravel()
+    result, sites = run(model, 600, Truncation(64, 0))
+    found = dense(sites).ravel()
+    assert result.counts.warm_gates > 0 and np.linalg.norm(found - exact * np.vdot(exact, found)) < 1e-11
+    save_state(tmp_path / "state", sites)
+    assert len(load_state(tmp_path / "state")) == QUBITS
+
+
+def test_an_unknown_update_is_refused():
+    with pytest.raises(BadInput, match="update cannot be"):
+        run("dense", 2, Truncation(4, update="cold"))
