@@ -8,7 +8,7 @@ from scipy.stats import unitary_group
 
 from bondchain.errors import BadInput
 from bondchain.mps import gate
-from bondchain.mps.gate import Truncation, apply_gate, matmul
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
@@ -16,7 +16,7 @@ from bondchain.mps.site import zero_site
 from bondchain.mps.state import load_state, save_state
 from bondchain.mps.update import split_warm, stands_warm, update
 from tests.mps.oracles import PAULIS, dense, program_of
-from tests.mps.pairs import bits, canonical_sites, dense_site, noise
+from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
 X, Y, Z = (PAULIS[letter] for letter in "XYZ")
 QUBITS = 12

@@ -156,6 +156,7 @@ class Plan:
             discarded_amplitudes=columns["discarded_amplitude"][inner_bonds],
             block_gates=list(map(int, columns["block_gates"][inner_bonds])),
             single_precision_gates=int(total(columns["single_precision_gates"])),
+            warm_gates=int(total(columns["warm_gates"])),
             same_from_cap=same_from_cap(columns["same_from_cap"]),
             last_block_layers=[int(layer) - 1 for layer in columns["last_block_layer"][inner_bonds]],
             readout_mismatch=max(map(msgpack.decode, found[Topic.MISMATCH]), default=0.0),
