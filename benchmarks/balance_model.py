@@ -1,47 +1,44 @@
 #!/usr/bin/env python3
-"""The real balancer and the nodes' real rules in modelled time, on more machines than one has.
+"""The real balancer in modelled time, on more machines than one has.
 
-    balance_model.py [CASE ...] [--seeds 0 1] [--fixed] [--spread 0] [--jobs 4]
+    balance_model.py [CASE ...] [--machines 8 24] [--threads 8] [--link 1,2] [--seeds 0 1] [--fixed]
 
-Each node is a real `Segment`. Only what lies below it is imagined: a gate does no arithmetic but takes
-the time of mps/cost.py, cores help one another's gates, the wire has a cost, and machines' speeds wander.
-For each case it prints the seconds of gates, the share of the cores' capacity that was used, the number of
+The leader's side is real: `Progress` and `Balancer`, fed with reports that are as old as real ones. The nodes
+are imagined, in small steps of time. A gate does no arithmetic but takes the time of mps/cost.py, cores help
+one another's gates, links have a delay and a rate, and machines' speeds differ and wander. It leaves out
+checkpoints and the interpreter's lock, so it is too hopeful at small bonds.
+
+For each case it prints the seconds of gates, the bound, the machines in the last layout, the number of
 layouts, and how many times the average site changed its owner.
 """
 
 import argparse
-import heapq
 import io
 import itertools
 import math
 import random
-import statistics
-from collections.abc import Callable, Sequence
+from collections import deque
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass, field, replace
-from functools import cache
-from types import SimpleNamespace
+from dataclasses import dataclass, replace
 
 import numpy as np
 import workloads
 
-from bondchain.mps.cost import HELPER_WORTH, LEAST_SHARED_S, pair_cost_s, site_bytes
+from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
-from bondchain.protocol import segment
 from bondchain.protocol.balancer import Balancer, Worker
+from bondchain.protocol.crossing import SWINGS, UNMEASURED_LINK, LinkSpeed
 from bondchain.protocol.dispatch import SHORTEST_REPORT_S
-from bondchain.protocol.effects import Clock, Host, Task
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Traveller
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.speeds import Stopwatch
 
-MIB = 2**20
-TICK_S, COMMIT_S, TASK_S = 0.04, 0.015, 1e-4
-PARCEL_CPU_S, CPU_S_PER_MIB, LATENCY_S, WIRE_S_PER_MIB = 1e-4, 4e-4, 3e-4, 1.5e-3
-LINK_S_PER_MIB = 5.5e-3  # As traced between virtual machines.
+TICK_S, COMMIT_S, JOIN_S = 0.04, 0.02, 0.05
+HANDLING_S = 5e-4  # Added to the delay of every crossing.
+SITE_CPU_S, CPU_S_PER_BYTE = 5e-5, 1e-9  # At each end of a crossing.
+PERIOD = 2 * SWINGS.max()  # After so many layers, all cuts are where they were.
+DRIFT_S = 20.0  # A machine's speed is forgotten in this time.
 
 
 @dataclass(frozen=True)
@@ -49,349 +46,249 @@ class Case:
     workload: str
     layers: int
     max_bond: int
-    nodes: int
-    threads: int
+    step_s: float  # No bond runs more than one gate in a step.
     fill: float = 1.0
     growth: float = 4.0  # The most that one gate multiplies its bond by.
-    first_bond: int = 1
-    spread: float = 0.12  # The standard deviation of the logarithm of a machine's speed,
-    drift_s: float = 20.0  # which it forgets in this time.
-    drained_at_s: float = math.inf  # Then the middle machine is taken away.
     qubits: int = 1500
+    machines: int = 24
+    threads: int = 8
+    link: LinkSpeed = UNMEASURED_LINK
+    spread: float = 0.2  # The standard deviation of the logarithm of a machine's speed.
     balance: bool = True
     seed: int = 0
 
-    @property
-    def has_links(self) -> bool:
-        """The cases with 32 nodes stand for one host."""
-        return self.nodes > 32
-
 
 CASES = {
-    "lab-96x8": Case("lab", 70, 1024, 96, 8, spread=0.25),
-    "jump-96x8": Case("jump", 54, 1024, 96, 8),
-    "hopping-96x8": Case("lab", 44, 1024, 96, 8, fill=0.22, growth=1.55),
-    "echo-96x8": Case("lab", 160, 1024, 96, 8, fill=0.22, first_bond=1024, spread=0.25, drained_at_s=15),
-    "hotspot-96": Case("hotspot", 400, 256, 96, 1),
-    "hotspot-32": Case("hotspot", 400, 256, 32, 1),
-    "windows-32": Case("windows", 400, 256, 32, 1),
-    "regions-32": Case("regions", 400, 256, 32, 1),
-    "front-32": Case("front", 500, 128, 32, 1, fill=0.25),
-    "lab-32": Case("lab", 400, 64, 32, 1),
-    "idle-32": Case("idle", 1200, 64, 32, 1),
-    "staircase-32": Case("staircase", 400, 64, 32, 1),
+    "disordered": Case("disordered", 4000, 96, 1e-4, fill=0.25),
+    "fsim": Case("lab", 1000, 64, 1e-4, fill=0.25, growth=1.55),
+    "lab-8": Case("lab", 4000, 8, 2e-5),
+    "lab-64": Case("lab", 400, 64, 2e-4),
+    "lab-1024": Case("lab", 40, 1024, 2e-2),
+    "hopping": Case("lab", 44, 1024, 2e-3, fill=0.22, growth=1.55),
+    "jump": Case("jump", 54, 1024, 2e-3),
+    "hotspot": Case("hotspot", 400, 256, 2e-4),
+    "windows": Case("windows", 200, 256, 2e-4),
+    "regions": Case("regions", 400, 256, 2e-4),
+    "front": Case("front", 800, 128, 1e-4, fill=0.25),
+    "idle": Case("idle", 1200, 64, 2e-4),
+    "staircase": Case("staircase", 400, 64, 2e-4),
 }
 
 
-@dataclass(frozen=True)
-class Tensor:
-    """What the protocol asks of a tensor."""
+def gates_of(case: Case) -> np.ndarray:
+    """A row for each gate: its layer, its bond, and that bond's size afterwards."""
+    if case.workload not in workloads.POOLED:
+        layers, bonds = np.nonzero(np.add.outer(range(case.layers), range(case.qubits - 1)) % 2 == 0)
+        if case.workload == "front":
+            sizes = 1.2 ** np.clip(0.45 * layers - abs(bonds - 0.4 * case.qubits), 0, 50)
+        else:  # As measured on `disordered`: stretches of 10 to 30 sites, with bonds from 10 to the cap.
+            noise = np.random.default_rng(case.seed).normal(size=case.qubits + 29)
+            profile = np.exp(3.5 + 0.22 * np.convolve(noise, np.hanning(30), "valid"))
+            sizes = np.minimum(profile[bonds] * (layers / 4000) ** 0.2, 2 + layers / 4)
+        return np.stack([layers, bonds, np.clip(sizes, 1, case.max_bond).astype(int)], axis=1)
+    sizes, depths, rows = [1] * (case.qubits + 1), [0] * case.qubits, []
+    earlier_sizes: list[list[int]] = [[] for _ in depths]
+    for name, at in workloads.POOLED[case.workload](case.qubits, case.layers, random.Random(case.seed)):
+        left, old, right = sizes[at : at + 3]
+        if name[0] == "s":  # Scrambling gates grow a bond, inverses undo that, and weak ones do nothing.
+            earlier_sizes[at].append(old)
+            sizes[at + 1] = min(case.max_bond, 2 * left, 2 * right, math.ceil(case.growth * old))
+        elif name[0] == "i":
+            sizes[at + 1] = earlier_sizes[at].pop()
+        rows.append((layer := max(depths[at : at + 2]), at, sizes[at + 1]))
+        depths[at] = depths[at + 1] = layer + 1
+    return np.array(rows)
 
-    shape: tuple[int, int, int]
-    fill: float
-    nbytes: float
-    data: SimpleNamespace
 
-
-@cache
-def tensor_of(left: int, right: int, fill: float) -> Tensor:
-    size_bytes = site_bytes(left, right, fill)
-    return Tensor((left, 2, right), fill, size_bytes, SimpleNamespace(size=size_bytes / 16, itemsize=16))
-
-
-@dataclass(slots=True)
-class Site:
-    index: int
-    tensor: Tensor
-    clock: int = 0
-    cpu_s: float = 0.0
-
-
-class Circuit:
-    """Stands for the program. Scrambling gates grow a bond, inverses undo that, weak ones do nothing."""
+class Sites:
+    """How far the circuit has got."""
 
     def __init__(self, case: Case) -> None:
-        count, self.case = case.qubits, case
-        bonds, earlier = [1, *[case.first_bond] * (count - 1), 1], [[] for _ in range(count)]
-        self.first_sites = [Site(at, tensor_of(*bonds[at : at + 2], case.fill)) for at in range(count)]
-        self.steps: list[list[tuple[int, int, int]]] = [[] for _ in range(count)]  # Layer, bond, new size.
-        depths, places = [0] * count, []
-        gates = workloads.POOLED.get(case.workload, workloads.lab)(
-            count, case.layers, random.Random(case.seed)
-        )
-        for name, at in gates:
-            left, old, right = bonds[at : at + 3]
-            layer = max(depths[at : at + 2])
-            if case.workload == "front":
-                behind_front = 0.45 * layer - abs(at - 0.4 * count)
-                bonds[at + 1] = int(1.2 ** min(max(behind_front, 0), math.log(case.max_bond + 0.5, 1.2)))
-            elif name[0] == "s":
-                earlier[at].append(old)
-                bonds[at + 1] = min(case.max_bond, 2 * left, 2 * right, math.ceil(case.growth * old))
-            elif name[0] == "i":
-                bonds[at + 1] = earlier[at].pop()
-            depths[at] = depths[at + 1] = layer + 1
-            places.append((layer, at))
-            for site in (at, at + 1):
-                self.steps[site].append((layer, at, bonds[at + 1]))
-        layers, where = np.array(places).T
-        write_program(file := io.BytesIO(), count, layers, where, np.zeros_like(layers), np.eye(4)[None])
-        self.program = Program(file)
-        self.site_count, self.depth = count, self.program.depth
-        for site, steps in enumerate(self.steps):
-            steps.append((self.depth, site, 0))
+        layers, bonds, sizes = gates_of(case).T
+        write_program(file := io.BytesIO(), case.qubits, layers, bonds, 0 * layers, np.eye(4)[None])
+        self.program, self._fill = Program(file), case.fill
+        depth, sites = self.program.depth, np.arange(case.qubits)
+        self._size_after = np.zeros((depth + 1, case.qubits), np.int16)  # 0 where there is no gate.
+        self._size_after[layers, bonds] = sizes
+        next_layers = np.full(self._size_after.shape, depth, np.int16)
+        next_layers[layers, bonds] = next_layers[layers, bonds + 1] = layers
+        self._next_layers = np.minimum.accumulate(next_layers[::-1])[::-1]
+        self.layers, self.bonds = self._next_layers[0].astype(int), np.ones(case.qubits + 1, int)
+        self.is_left_of_gate = self._size_after[self.layers, sites] > 0
+        self.path_s, self.work_s = np.zeros(case.qubits), 0.0
 
-    def next_step(self, site: Site) -> tuple[int, int]:
-        return self.steps[site.index][site.clock][:2]
+    def costs_s(self, bonds: np.ndarray) -> np.ndarray:
+        return gate_cost_s(self.bonds[bonds], self.bonds[bonds + 2], self._fill)
 
+    def sizes_bytes(self, sites: np.ndarray) -> np.ndarray:
+        return site_bytes(self.bonds[sites], self.bonds[sites + 1], self._fill)
 
-def advance(
-    circuit: Circuit, sites: Sequence[Site], until_layer: int, _: Truncation, budget_s: float, *__: int
-) -> list[Site]:
-    """Stands for `mps.gate.advance`: the lowest layers first, until the budget is spent."""
-    sites, spent_s, steps, fill = list(sites), 0.0, circuit.steps, circuit.case.fill
-    while not spent_s or spent_s < budget_s:
-        nexts = [steps[site.index][site.clock] for site in sites]
-        ready = [k for k in range(len(sites) - 1) if nexts[k] == nexts[k + 1] and nexts[k][0] < until_layer]
-        if not ready:
-            break
-        lowest = min(nexts[k][0] for k in ready)
-        for k in ready:
-            if nexts[k][0] == lowest and (not spent_s or spent_s < budget_s):
-                left, right, size = sites[k], sites[k + 1], nexts[k][2]
-                cost_s = pair_cost_s(left.tensor, right.tensor)
-                sites[k] = Site(
-                    left.index, tensor_of(left.tensor.shape[0], size, fill), left.clock + 1, left.cpu_s
-                )
-                tensor = tensor_of(size, right.tensor.shape[2], fill)
-                sites[k + 1] = Site(right.index, tensor, right.clock + 1, right.cpu_s + cost_s)
-                spent_s += cost_s
-    return sites
+    def next_bonds(self, sites: np.ndarray) -> np.ndarray:
+        return sites - (~self.is_left_of_gate[sites] & (self.layers[sites] < self.program.depth))
 
-
-@dataclass(slots=True)
-class Running:
-    task: Task
-    result: list[Site]
-    left_s: float  # Of one typical core.
-    began_s: float
-    most_cores: float
-    cores: float = 1.0
-    cpu_s: float = 0.0
-
-    @property
-    def pace(self) -> float:
-        return 1 + HELPER_WORTH * (self.cores - 1)
-
-
-@dataclass(eq=False)
-class Machine:
-    name: str
-    log_speed: float
-    segment: "segment.Segment | None" = None
-    running: list[Running] = field(default_factory=list)
-    updated_s: float = 0.0
-    serial: int = 0  # Of the only finishing event that still counts.
-    debt_s: float = 0.0  # Core time spent on the wire, which delays the next task.
-    idle_since_s: float = 0.0
-    wire_free_s: float = 0.0
-    stopwatch: Stopwatch = field(default_factory=Stopwatch)
+    def apply(self, bonds: np.ndarray, threads: int) -> np.ndarray:
+        """Return the sites of these gates."""
+        costs_s, sites = self.costs_s(bonds), np.concatenate([bonds, bonds + 1])
+        path_s = np.maximum(self.path_s[bonds], self.path_s[bonds + 1]) + costs_s / speedup(costs_s, threads)
+        self.path_s[bonds] = self.path_s[bonds + 1] = path_s
+        self.work_s += costs_s.sum()
+        self.bonds[bonds + 1] = self._size_after[self.layers[bonds], bonds]
+        self.layers[sites] = self._next_layers[self.layers[sites] + 1, sites]
+        self.is_left_of_gate[sites] = self._size_after[self.layers[sites], sites] > 0
+        return sites
 
 
 class Cluster:
     def __init__(self, case: Case) -> None:
-        self.case, self.circuit, self.rng = case, Circuit(case), random.Random(case.seed)
-        self.speed_rng = random.Random(case.seed)
-        names = [f"n{k}" for k in range(case.nodes)]
-        self.machines = {name: Machine(name, self.speed_rng.gauss(0, case.spread)) for name in names}
-        self.balancer = Balancer(self.circuit.program, Truncation(case.max_bond), case.balance)
+        self.case, self.sites, self.rng = case, Sites(case), np.random.default_rng(case.seed)
+        self.names = [f"n{k}" for k in range(case.machines)]
+        self.log_speeds = self.rng.normal(0, case.spread, case.machines)
+        self.stopwatches = [Stopwatch() for _ in self.names]
+        self.untimed: list[tuple[np.ndarray, ...]] = []  # Finished gates that no stopwatch has had yet.
+        self.balancer = Balancer(self.sites.program, Truncation(case.max_bond), case.balance)
         self.progress = Progress(case.qubits, 0, (), 0.0)
-        self.progress.fills[:] = case.fill
-        self.layers = [steps[0][0] for steps in self.circuit.steps]
-        self.bonds = [site.tensor.shape[0] for site in self.circuit.first_sites] + [1]
-        self.site_cpu_s = [0.0] * case.qubits
-        self.events: list[tuple[float, int, Callable[..., None], tuple[object, ...]]] = []
-        self.now_s, self.order = 0.0, itertools.count()
-        self.unfinished = sum(layer < self.circuit.depth for layer in self.layers)
+        self.orders: deque[tuple[float, Layout | None, int]] = deque()  # When due, and the horizon.
         self.layout: Layout | None = None
-        self.layouts = self.moved_sites = 0
-        self.work_s = self.capacity_s = 0.0
+        self.now_s, self.horizon, self.layout_count, self.moved_sites = 0.0, 0, 0, 0
+        self.holders, self.arrives_s = np.full(case.qubits, -1), np.zeros(case.qubits)
+        self.spent_s = np.zeros(case.qubits)  # On each bond's gate under way.
+        self.debts_s, self.joins_s = np.zeros(case.machines), np.full(case.machines, np.inf)
+        self.sending_until_s, self.receiving_until_s = [0.0] * case.machines, [0.0] * case.machines
 
-    def run(self) -> tuple[float, float, int, float]:
-        self.coordinate(*self.report())
-        self.wander()
-        while self.unfinished:
-            self.now_s, _, action, arguments = heapq.heappop(self.events)
-            action(*arguments)
-        return self.now_s, self.work_s / self.capacity_s, self.layouts, self.moved_sites / self.case.qubits
+    def run(self) -> tuple[float, float, int, int, float]:
+        sites, case, ticks = self.sites, self.case, 0
+        while sites.layers.min() < sites.program.depth:
+            while self.now_s >= ticks * TICK_S:
+                self.lead(ticks := ticks + 1)
+            while self.orders and self.orders[0][0] <= self.now_s:
+                _, layout, self.horizon = self.orders.popleft()
+                if layout:
+                    self.adopt(layout)
+            self.now_s += case.step_s
+            self.work()
+        assert self.layout
+        bound_s = max(sites.work_s / case.machines / case.threads, sites.path_s.max())
+        return self.now_s, bound_s, len(self.layout.ranges), self.layout_count, self.moved_sites / case.qubits
 
-    def after(self, delay_s: float, action: Callable[..., None], *arguments: object) -> None:
-        heapq.heappush(self.events, (self.now_s + delay_s, next(self.order), action, arguments))
-
-    def wander(self, step_s: float = 0.05) -> None:
-        keep = math.exp(-step_s / self.case.drift_s)
-        for machine in self.machines.values():
-            push = self.speed_rng.gauss(0, self.case.spread * math.sqrt(1 - keep**2))
-            machine.log_speed = keep * machine.log_speed + push
-            self.capacity_s += step_s * self.case.threads * math.exp(machine.log_speed)
-        self.after(step_s, self.wander)
-
-    def report(self) -> tuple[list[int], list[int], list[Worker]]:
-        case = self.case
-        workers = [
-            Worker(
-                name,
-                name,
-                case.threads,
-                case.threads * 2**32,
-                machine.stopwatch.timings,
-                name * case.has_links,
-            )
-            for name, machine in self.machines.items()
-        ]
-        if self.now_s >= case.drained_at_s:
-            del workers[case.nodes // 2]
-        return self.layers.copy(), self.bonds.copy(), workers
-
-    def coordinate(self, layers: list[int], bonds: list[int], workers: list[Worker]) -> None:
-        """A tick of the leader, on reports that are half a period old."""
-        self.after(TICK_S - SHORTEST_REPORT_S / 2, self.listen)
-        progress = self.progress
-        progress.layers[:], progress.bonds[:] = layers, bonds
+    def lead(self, tick: int) -> None:
+        """The machines take turns to report."""
+        case, progress, keep = self.case, self.progress, math.exp(-TICK_S / DRIFT_S)
+        pushes = self.rng.normal(0, case.spread * math.sqrt(1 - keep**2), case.machines)
+        self.log_speeds = keep * self.log_speeds + pushes
+        self.time_gates()
         progress.absorb({}, self.now_s)
-        horizon = progress.horizon
-        progress.advance_horizon(None, [self.circuit.depth], self.case.nodes, 512)
-        if move := self.balancer.propose(self.now_s, progress.chain(), workers, self.layout):
-            self.count(move.layout)
-            self.after(COMMIT_S, self.adopt, move.layout)
-        if progress.horizon > horizon:
-            self.after(COMMIT_S, self.raise_horizon, progress.horizon)
+        progress.advance_horizon(None, [self.sites.program.depth], case.machines, 10**6)
+        workers = [
+            Worker(name, name, case.threads, case.threads * 2**32, stopwatch.timings, case.link)
+            for name, stopwatch in zip(self.names, self.stopwatches, strict=True)
+        ]
+        if move := self.balancer.propose(self.now_s, progress.chain(), workers, old := self.layout):
+            self.layout, self.layout_count = move.layout, self.layout_count + 1
+            if old:
+                self.moved_sites += sum(old.owner(at) != move.layout.owner(at) for at in range(case.qubits))
+        self.orders.append((self.now_s + COMMIT_S, move and move.layout, progress.horizon))
+        reported = np.flatnonzero((self.holders + tick) % round(SHORTEST_REPORT_S / TICK_S) == 0)
+        progress.layers[reported] = self.sites.layers[reported]
+        progress.bonds[reported], progress.fills[reported] = self.sites.bonds[reported], case.fill
 
-    def listen(self) -> None:
-        self.after(SHORTEST_REPORT_S / 2, self.coordinate, *self.report())
-
-    def count(self, layout: Layout) -> None:
-        if old := self.layout:
-            self.moved_sites += sum(old.owner(site) != layout.owner(site) for site in range(self.case.qubits))
-        self.layout, self.layouts = layout, self.layouts + 1
+    def time_gates(self) -> None:
+        if self.untimed:
+            machines, costs_s = map(np.concatenate, zip(*self.untimed, strict=True))
+            keys = np.stack([machines, np.round(np.log2(costs_s))])
+            groups, which = np.unique(keys, axis=1, return_inverse=True)
+            for (machine, log_cost), modelled_s in zip(groups.T, np.bincount(which, costs_s), strict=True):
+                took_s = modelled_s * math.exp(self.rng.normal(0, 0.1) - self.log_speeds[int(machine)])
+                self.stopwatches[int(machine)].add(2**log_cost, modelled_s, took_s, took_s)
+            self.untimed = []
 
     def adopt(self, layout: Layout) -> None:
-        plan = Plan(1, 1, 0, 0, 0, 1, layout, {})
-        for machine in self.machines.values():
-            if machine.segment:
-                machine.segment.adopt(plan)
-                self.work(machine)
-            else:
-                self.load(machine, plan)
+        is_first, sites = self.holders[0] < 0, np.arange(self.case.qubits)
+        self.row = np.array([self.names.index(part.node) for part in layout.ranges])
+        cuts = [right for _, right in layout.cuts_around.values()]
+        self.stops = np.array([[cut.position(turn) for cut in cuts] for turn in range(PERIOD)])
+        self.joins_s[self.row] = np.minimum(self.joins_s[self.row], self.now_s + JOIN_S * (not is_first))
+        if is_first:
+            self.holders = self.runners(sites)
+        self.send(np.flatnonzero(self.arrives_s <= self.now_s))
 
-    def load(self, machine: Machine, plan: Plan) -> None:
-        host = Host(Clock(), print, lambda: None, print)
-        reader = SimpleNamespace(layers=[])
+    def runners(self, sites: np.ndarray) -> np.ndarray:
+        bonds, turns = self.sites.next_bonds(sites), self.sites.layers[sites] % PERIOD
+        offsets = np.arange(PERIOD) * (self.case.qubits + 1)  # So that one search serves all turns.
+        places = np.searchsorted((self.stops + offsets[:, None]).ravel(), bonds + offsets[turns], "right")
+        return self.row[places % len(self.row)]
 
-        def send(peer: str, parcel: Traveller) -> None:
-            self.send(machine, self.machines[peer], parcel)
+    def send(self, sites: np.ndarray) -> None:
+        """Those whose next gate is another machine's. A link carries one site each way at a time."""
+        runners, link = self.runners(sites), self.case.link
+        is_leaving = runners != self.holders[sites]
+        sites, runners = sites[is_leaving], runners[is_leaving]
+        for site, to, size in zip(sites, runners, self.sites.sizes_bytes(sites), strict=True):
+            sender, sending_s = self.holders[site], size / link.bytes_per_s
+            self.sending_until_s[sender] = max(self.sending_until_s[sender], self.now_s) + sending_s
+            self.receiving_until_s[to] = max(self.receiving_until_s[to], self.now_s) + sending_s
+            arrives_s = max(self.sending_until_s[sender], self.receiving_until_s[to], self.joins_s[to])
+            self.holders[site], self.arrives_s[site] = to, arrives_s + link.delay_s + HANDLING_S
+            self.debts_s[[sender, to]] += SITE_CPU_S + CPU_S_PER_BYTE * size
 
-        machine.segment = segment.Segment(
-            "run", machine.name, self.circuit, reader, Truncation(1), plan, host, send, print
-        )
-        for index in plan.layout.by_node.get(machine.name, ()):
-            machine.segment.receive(Traveller(self.circuit.first_sites[index]))
-
-    def raise_horizon(self, horizon: int) -> None:
-        for machine in self.machines.values():
-            machine.segment.raise_horizon(horizon)
-            self.work(machine)
-
-    def send(self, sender: Machine, receiver: Machine, parcel: Traveller) -> None:
-        size_mib = parcel.site.tensor.nbytes / MIB
-        cpu_s = PARCEL_CPU_S + CPU_S_PER_MIB * size_mib
-        sender.debt_s += cpu_s
-        sender.wire_free_s = (
-            max(sender.wire_free_s, self.now_s)
-            + PARCEL_CPU_S
-            + (LINK_S_PER_MIB if self.case.has_links else WIRE_S_PER_MIB) * size_mib
-        )
-        self.after(sender.wire_free_s - self.now_s + LATENCY_S, self.arrive, receiver, parcel, cpu_s)
-
-    def arrive(self, machine: Machine, parcel: Traveller, cpu_s: float) -> None:
-        machine.debt_s += cpu_s
-        machine.segment.receive(parcel)
-        self.work(machine)
-
-    def work(self, machine: Machine) -> None:
-        """Start what can start, share out the cores, and foresee the next task's end."""
-        threads, running = self.case.threads, machine.running
-        if len(running) == threads:
+    def work(self) -> None:
+        """Each machine gives its cores to the gates that are ready, the lowest layers first."""
+        sites, case, holders = self.sites, self.case, self.holders
+        if holders[0] < 0:
             return
-        self.catch_up(machine)
-        if machine.idle_since_s < self.now_s:  # A core that had nothing to do has paid.
-            machine.debt_s = max(0.0, machine.debt_s - (self.now_s - machine.idle_since_s))
-        while len(running) < threads and (task := machine.segment.next_task(threads)):
-            result = task.work(None)
-            cost_s = sum(site.cpu_s - self.site_cpu_s[site.index] for site in result)
-            self.work_s += cost_s
-            left_s = cost_s * self.rng.uniform(0.9, 1.1) + TASK_S + machine.debt_s
-            machine.debt_s = 0.0
-            running.append(
-                Running(task, result, left_s, self.now_s, max(1, (task.cost_s / LEAST_SHARED_S) ** 0.5))
-            )
-        spare = threads - len(running)
-        machine.idle_since_s = self.now_s if spare else math.inf
-        for k, each in enumerate(sorted(running, key=lambda each: each.most_cores)):
-            each.cores = min(each.most_cores, 1 + spare / (len(running) - k))
-            spare -= each.cores - 1
-        machine.serial += 1
-        if running:
-            first = min(running, key=lambda each: each.left_s / each.pace)
-            wait_s = max(0.0, first.left_s) / first.pace / math.exp(machine.log_speed)
-            self.after(wait_s, self.finish, machine, machine.serial, first)
-
-    def catch_up(self, machine: Machine) -> None:
-        elapsed_s, machine.updated_s = self.now_s - machine.updated_s, self.now_s
-        for each in machine.running:
-            each.left_s -= elapsed_s * each.pace * math.exp(machine.log_speed)
-            each.cpu_s += elapsed_s * (each.pace + each.cores) / 2  # Half of what helping wastes is spinning.
-
-    def finish(self, machine: Machine, serial: int, ended: Running) -> None:
-        if serial != machine.serial:
-            return
-        self.catch_up(machine)
-        machine.running.remove(ended)
-        before_s = machine.segment.modelled_s
-        for site in ended.result:
-            layer = self.circuit.next_step(site)[0]
-            self.unfinished -= self.layers[site.index] < layer == self.circuit.depth
-            self.layers[site.index], self.bonds[site.index] = layer, site.tensor.shape[0]
-            self.site_cpu_s[site.index] = site.cpu_s
-        ended.task.done(ended.result)
-        modelled_s = machine.segment.modelled_s - before_s
-        machine.stopwatch.add(ended.task.cost_s, modelled_s, self.now_s - ended.began_s, ended.cpu_s)
-        self.work(machine)
+        self.send(np.flatnonzero(abs(self.arrives_s - self.now_s) <= case.step_s))  # The cuts may have moved.
+        is_here = (self.arrives_s <= self.now_s) & (sites.layers < self.horizon)
+        is_pair = sites.is_left_of_gate[:-1] & (sites.layers[:-1] == sites.layers[1:])
+        bonds = np.flatnonzero(is_pair & is_here[:-1] & is_here[1:] & (holders[:-1] == holders[1:]))
+        bonds = bonds[np.lexsort((-self.spent_s[bonds], sites.layers[bonds], holders[bonds]))]
+        machines, costs_s = holders[bonds], sites.costs_s(bonds)
+        one_core_s = case.step_s * np.exp(self.log_speeds)
+        paid_s = np.minimum(self.debts_s, one_core_s * case.threads)
+        self.debts_s -= paid_s
+        left_s = costs_s - self.spent_s[bonds]
+        wanted_s = np.minimum(left_s, one_core_s[machines] * speedup(costs_s, case.threads))
+        before_s = np.cumsum(wanted_s) - wanted_s
+        before_s -= before_s[np.searchsorted(machines, machines)]
+        given_s = np.clip((one_core_s * case.threads - paid_s)[machines] - before_s, 0, wanted_s)
+        self.spent_s[bonds] += given_s
+        is_done = given_s >= left_s - 1e-12
+        self.spent_s[bonds[is_done]] = 0
+        self.untimed.append((machines[is_done], costs_s[is_done]))
+        self.send(sites.apply(bonds[is_done], case.threads))
 
 
-def simulate(case: Case) -> tuple[float, float, int, float]:
-    segment.advance = advance
+def simulate(case: Case) -> tuple[float, float, int, int, float]:
     return Cluster(case).run()
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("cases", nargs="*", default=list(CASES), help=", ".join(CASES))
+    parser.add_argument("--machines", type=int, nargs="+", default=[24])
+    parser.add_argument("--threads", type=int, default=8)
+    parser.add_argument("--link", default="1,2", help="Gbit/s, and the round trip in ms")
     parser.add_argument("--seeds", type=int, nargs="+", default=[0, 1])
     parser.add_argument("--fixed", action="store_true", help="even cuts that never move")
-    parser.add_argument("--spread", type=float, help="of the machines' speeds; 0 makes them equal")
+    parser.add_argument("--spread", type=float, default=0.2, help="of machines' speeds; 0 makes them equal")
     parser.add_argument("--jobs", type=int, default=4)
     args = parser.parse_args()
-    changes = {"balance": not args.fixed} | ({} if args.spread is None else {"spread": args.spread})
-    cases = [replace(CASES[name], seed=seed, **changes) for name in args.cases for seed in args.seeds]
-    print("case           seconds  used  layouts  moved  each seed's seconds")
+    gbit_per_s, round_trip_ms = map(float, args.link.split(","))
+    link = LinkSpeed(round_trip_ms / 2000, gbit_per_s * 1.25e8)
+    settings = {"threads": args.threads, "link": link, "balance": not args.fixed, "spread": args.spread}
+    rows = list(itertools.product(args.cases, args.machines))
+    cases = [
+        replace(CASES[name], machines=machines, seed=seed, **settings)
+        for name, machines in rows
+        for seed in args.seeds
+    ]
+    print("case        machines  seconds    bound  used  layouts  moved")
     with ProcessPoolExecutor(args.jobs) as pool:
         results = pool.map(simulate, cases)
-        for name in args.cases:
-            columns = list(zip(*itertools.islice(results, len(args.seeds)), strict=True))
-            time_s, used, layouts, moved = map(statistics.mean, columns)
-            each = " ".join(f"{time_s:.2f}" for time_s in columns[0])
-            print(f"{name:14} {time_s:7.2f}  {used:4.0%}  {layouts:7.0f}  {moved:5.1f}  {each}", flush=True)
+        for name, machines in rows:
+            means = np.mean(list(itertools.islice(results, len(args.seeds))), axis=0)
+            print(
+                "{:11} {:8} {:8.2f} {:8.2f} {:5.0f} {:8.0f} {:6.1f}".format(name, machines, *means),
+                flush=True,
+            )
 
 
 if __name__ == "__main__":

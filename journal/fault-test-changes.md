@@ -47,6 +47,7 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's poison in a reading (`harm.py`) | It strikes any step whose sites include the poisoned one, where it struck a step that began there | [A step now takes many sites](native-readings.md), on short chains too. Those had one step for each site, so the two conditions were the same | Not yet checked |
 | The simulator's seeds | Each takes from its number, with no draw, the most sites in a step of a reading: 1 to 5, or 64. The clock of readings reads 0, and `untimed` clears `reading_cpu_s`. A reading has fewer steps, so stories differ. `test_pieces.py`, whose 40 seeds had short batches, is gone with the batches | Short chains must reach the code that splits a reading, and a seed must replay | Not yet checked |
 | `test_moved_readings.py`, and the campaign's "drain a machine during a reading" | Both are new. The campaign's nodes also load the trap `readout`. With one more kind in the deck, a campaign's seed deals other faults | A move during a reading sent a copy of each site for every lane: 35 in the new test | They only add; not yet checked |
+| The simulator's nodes | Each claims a drawn link, from 10 µs to 1 s and from 1 kB/s to 10 GB/s, or none. It is drawn apart from the world's chance, so a seed deals the faults that it did | [The balancer now plans from links](measured-links.md) | Not yet checked |
 
 ## The old seeds
 

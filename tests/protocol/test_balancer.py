@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.protocol.balancer import Balancer, Chain, Worker
+from bondchain.protocol.crossing import LinkSpeed
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.speeds import Stopwatch
 
@@ -36,8 +37,8 @@ def crew(count: int, threads: int = 1, memory_bytes: int = 2**34) -> list[Worker
 class Driver:
     """Calls a balancer as a coordinator does, on a chain that stands still."""
 
-    def __init__(self, program: Program, workers: list[Worker], balance: bool = True) -> None:
-        self.balancer, self.workers = Balancer(program, Truncation(256), balance), workers
+    def __init__(self, program: Program, workers: list[Worker], balance: bool = True, cap: int = 256) -> None:
+        self.balancer, self.workers = Balancer(program, Truncation(cap), balance), workers
         self.now_s, self.reasons = 0.0, []
         self.layout: Layout | None = None
         self.stopwatches = [Stopwatch() for _ in workers]
@@ -176,9 +177,8 @@ def test_a_hot_spot_gets_a_machine_for_each_gate_that_threads_can_shorten() -> N
     state = chain(1500, 64)
     state.bonds[100:140] = 1024
     driver.run(state)
-    assert (
-        len({driver.layout.owner(site) for site in range(100, 140)}) >= 20
-    )  # Of 40 bonds, half run at once.
+    owners = {driver.layout.owner(site) for site in range(100, 140)}
+    assert len(owners) >= 18, "of 40 bonds half run at once, and they also wait for the links"
 
 
 def test_a_new_hot_spot_does_not_push_every_node_along() -> None:
@@ -217,12 +217,36 @@ def test_nodes_wait_where_a_front_is_heading() -> None:
     assert len(driver.layout.by_node[driver.layout.owner(edge)]) < 40
 
 
-def test_sites_that_are_ahead_in_a_growing_chain_are_not_taken_for_a_hot_spot() -> None:
-    driver = Driver(brickwork(376, 400), crew(8))
-    driver.run(chain(376, 1, layer=0), for_s=0.05)
-    for step in range(1, 6):
-        state = chain(376, 8 * 2**step, layer=5 * step)
-        state.layers[100:150] += 3
-        state.bonds[100:150] = 1.5 * state.bonds[100:150].clip(max=170)
-        sizes = driver.run(state, for_s=0.3)
-        assert min(sizes.values()) > 42
+def machines(count: int, gbit_per_s: float = 1, round_trip_ms: float = 2) -> list[Worker]:
+    link = LinkSpeed(round_trip_ms / 2000, gbit_per_s * 1.25e8)
+    return [Worker(f"n{k}", f"m{k}", 8, 2**35, link=link) for k in range(count)]
+
+
+def test_slower_links_mean_fewer_machines_and_wider_swings() -> None:
+    layouts, useful = [], []
+    for round_trip_ms in (0.1, 4, 40):
+        driver = Driver(brickwork(1500, 4000), machines(96, 10, round_trip_ms), cap=24)
+        driver.run(state := chain(1500, 24), for_s=0.2)
+        layouts.append(driver.layout)
+        useful.append(driver.balancer.useful_threads(state))
+    near, far, farthest = layouts
+    assert len(near.ranges) > len(far.ranges) > len(farthest.ranges) > 1 and useful == sorted(useful)[::-1]
+    assert np.median(near.swings) < np.median(farthest.swings)
+
+
+def test_large_gates_get_every_machine_even_on_slow_links() -> None:
+    assert len(Driver(brickwork(1500, 400), machines(96)).run(chain(1500, 256))) == 96
+
+
+def test_a_narrow_link_is_not_made_to_carry_a_hot_spot() -> None:
+    state = chain(1500, 16, hot=slice(700, 720))
+    for gbit_per_s, is_cut in ((10, True), (0.05, False)):
+        driver = Driver(brickwork(1500, 400), machines(24, gbit_per_s, 0.2))
+        driver.run(state)
+        assert (driver.layout.owner(702) != driver.layout.owner(717)) == is_cut
+
+
+def test_one_chain_of_gates_stays_on_one_machine() -> None:
+    bonds = np.tile(np.r_[0:199, 198:-1:-1], 10)
+    write_program(file := io.BytesIO(), 200, np.arange(len(bonds)), bonds, 0 * bonds, np.eye(4)[None])
+    assert len(Driver(Program(file), machines(8)).run(chain(200, 32))) == 1

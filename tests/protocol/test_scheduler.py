@@ -32,6 +32,10 @@ class Lab:
         self.claims = {run: replace(claim, nodes=names.get(run, ())) for run, claim in self.claims.items()}
         return {run: set(nodes) for run, nodes in names.items()}
 
+    def settle(self, seconds: int = 30) -> dict[str, set[str]]:
+        """The grants once running runs have had time to give up nodes, or to take them back."""
+        return [self.tick(1.0) for _ in range(seconds)][-1]
+
 
 def test_a_lone_run_gets_every_node() -> None:
     lab = Lab(7)
@@ -49,10 +53,47 @@ def test_a_small_run_starts_at_once_beside_a_large_one(owner: str) -> None:
     lab.tick()
     lab.submit("small", owner)
     grants = lab.tick()
-    assert len(grants["small"]) == 1 and len(grants["large"]) == 15
-    assert not grants["small"] & grants["large"]
+    assert len(grants["small"]) == 1 and len(grants["large"]) == 16, "it may be over in a moment"
+    grants = lab.settle(5)
+    assert len(grants["large"]) == 15 and not grants["small"] & grants["large"]
     del lab.claims["small"]
-    assert len(lab.tick()["large"]) == 16
+    assert len(lab.tick()["large"]) == 15, "another may come in a moment"
+    assert len(lab.settle()["large"]) == 16
+
+
+@pytest.mark.parametrize("threads", [1, 8])
+@pytest.mark.parametrize("mean_gap_s", [0.3, 1.5, 10.0])
+def test_a_stream_of_small_runs_seldom_moves_a_large_one(threads: int, mean_gap_s: float) -> None:
+    lab, rng, history = Lab(10, threads), np.random.default_rng(0), []
+    lab.submit("large", "ann", 500)
+    for tick in range(3000):
+        if rng.random() < 0.1 / mean_gap_s:
+            lab.submit(f"small {tick}", f"owner {tick % 5}", int(rng.choice([1, 1, 2, 4])))
+        lab.claims.pop(f"small {tick - 12}", None)
+        grants = lab.tick()
+        assert grants.keys() == lab.claims.keys() or mean_gap_s < 1
+        history.append(grants["large"])
+    assert sum(before != after for before, after in pairwise(history)) <= 15
+
+
+@pytest.mark.parametrize(("work_left_s", "large_keeps"), [(20.0, 10), (2000.0, 5)])
+def test_a_large_run_makes_way_at_once_only_for_a_run_that_will_last(work_left_s, large_keeps) -> None:
+    lab = Lab(10, threads=8)
+    lab.submit("large", "ann", 500)
+    lab.tick()
+    lab.submit("wide", "bob", 80, work_left_s=work_left_s)
+    assert {run: len(nodes) for run, nodes in lab.tick().items()} == {"large": large_keeps, "wide": 5}
+
+
+def test_small_runs_go_to_the_nodes_that_a_large_one_does_not_use() -> None:
+    lab, used = Lab(8, threads=8), ("n1", "n4", "n5", "n6", "n7")
+    lab.submit("large", "ann", 40)
+    lab.tick()
+    lab.claims["large"] = replace(lab.claims["large"], unused=frozenset({"n0", "n2", "n3"}))
+    for k in range(3):
+        lab.submit(f"r{k}", "bob", 8)
+    for grants in lab.tick(), lab.settle():
+        assert grants.pop("large") == set(used) and set().union(*grants.values()) == {"n0", "n2", "n3"}
 
 
 def test_shares_go_by_owner_and_not_by_run() -> None:
@@ -186,11 +227,10 @@ def test_a_busy_queue_drains_with_no_idle_node_suspension_or_churn(node_count: i
         del lab.claims[rng.choice(small)]
         before, grants = grants, lab.tick()
         assert before.keys() & lab.claims.keys() <= grants.keys()
-        assert len(set().union(*grants.values())) == node_count
         if len(lab.claims) % 20 == 0:
-            settled = [lab.tick() for _ in range(40)]
+            settled = [lab.tick(0.5) for _ in range(40)]
             grants = settled[-1]
-            assert settled[-2] == grants
+            assert settled[-2] == grants and len(set().union(*grants.values())) == node_count
 
 
 @pytest.mark.parametrize("threads", [1, 4])

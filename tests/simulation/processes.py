@@ -3,8 +3,10 @@
 from collections import deque
 from functools import partial
 from itertools import count
+from random import Random
 
 from bondchain.protocol.coordinator import Commit, Committed, Coordinator, Deposed, Elected
+from bondchain.protocol.crossing import LinkSpeed
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.ledger import Ledger
@@ -20,6 +22,12 @@ from tests.simulation.world import Killed
 FETCH_TIMEOUT_S = 5.0
 STORE_TIMEOUT_S = 3.0
 READING_S = 0.002  # What a step of a reading typically takes.
+
+
+def draw_link(random):
+    """What a node claims to have measured. It need not be true, and may be missing."""
+    link = LinkSpeed(10 ** random.uniform(-5, 0), 10 ** random.uniform(3, 10))
+    return link if random.random() < 0.8 else None
 
 
 class Process:
@@ -154,6 +162,7 @@ class NodeProcess(Process):
         self.jobs_under_way = {}  # Each task, and from when the flight recorder has a note of it.
         self._was_refused_memory, self._disk_was_quick_s = False, self.world.now_s
         self._task_cpu_s, self._computing, self._ticked_s = 0.0, 0, self.world.now_s
+        self._link = draw_link(Random(incarnation))  # Its own chance, so that the seed's other draws stay.
 
     def death(self, cause):
         """What the supervisor would tell the next process."""
@@ -169,7 +178,15 @@ class NodeProcess(Process):
         self._was_refused_memory &= self.machine.sickness == "finds no memory"
         now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self.cluster.shape.memory_bytes
         self.feed(
-            Tick(now_s, 0.0, self._task_cpu_s, memory_bytes, self._was_refused_memory, self._slow_sync_s())
+            Tick(
+                now_s,
+                0.0,
+                self._task_cpu_s,
+                memory_bytes,
+                self._was_refused_memory,
+                self._slow_sync_s(),
+                self._link,
+            )
         )
 
     def _slow_sync_s(self):

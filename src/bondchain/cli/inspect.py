@@ -158,6 +158,7 @@ def _show(found: Status) -> None:
         "truncation error": f"{found.truncation_error:.3e}",
         "fidelity": f"{format_fidelity(found.log_fidelity_pessimistic)} (pessimistic)",
         "nodes": " ".join(found.nodes),
+        "why so many": found.nodes_reason,
         "unreachable": " ".join(found.unreachable),
     }
     rungs = [("ladder", line) for line in describe_climb(found.climb)] if found.climb else []

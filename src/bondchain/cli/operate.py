@@ -100,7 +100,7 @@ def list_machines(folder: Folder = None, config_file: ConfigFile = None, as_json
         return print_json(found)
     rows = map(_machine_row, found)
     return print_table(
-        ["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "RACK", "DISK"], rows
+        ["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "RACK", "LINK", "DISK"], rows
     )
 
 
@@ -196,6 +196,7 @@ def _machine_row(each: MachineStatus) -> list[object]:
         "?" if each.copy_count is None else each.copy_count,
         " ".join(sorted({node.arithmetic for node in workers})) or "-",
         each.rack or "-",
+        next((str(node.link) for node in workers if node.link), "-"),
         each.disk_error or "ok",
     ]
 

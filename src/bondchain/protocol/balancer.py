@@ -1,8 +1,9 @@
-"""Where the cuts should be. Its choices change the speed, never the bits.
+"""How many nodes a run uses, where its cuts are, and how far they swing. None of that changes the bits.
 
-The nodes' timings say what gates cost and how fast each node is (speeds.py). The forecast says how much work
-each bond should get next (forecast.py). From these come a few layouts, some faster and some cheaper to reach
-(options.py). The cuts move once staying has cost more than moving would (Nicol and Saltz 1988).
+The nodes' timings say what gates cost and how fast each node is (speeds.py), and their links say what a cut
+costs (crossing.py). The forecast says how much work each bond should get next (forecast.py). From these come
+a few layouts, some faster and some cheaper to reach (options.py). The cuts move once staying has cost more
+than moving would (Nicol and Saltz 1988).
 """
 
 import math
@@ -13,14 +14,15 @@ from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.protocol.forecast import Chain, Forecaster
+from bondchain.protocol.crossing import BUSY_ENOUGH, UNMEASURED_LINK, typical_link
+from bondchain.protocol.forecast import Chain, Forecast, Forecaster, Fronts
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.options import BUSY_ENOUGH, LEAST_WORK_S, Option, Options, lay_out
+from bondchain.protocol.options import LEAST_WORK_S, NOISE, Option, Options, lay_out
 from bondchain.protocol.speeds import Speeds, Worker
 
 __all__ = ["Balancer", "Chain", "Move", "Worker"]
 
-NOISE = 0.03  # A predicted gain below this is no reason to move.
+HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
 CALM_PAUSES = 4  # While little changes, it thinks this many times less often.
 COMMIT_S = 0.01  # What any move costs, however few sites travel.
 ANNOUNCE_S = 1e-6  # Times the square of the nodes: each is sent the whole layout.
@@ -42,12 +44,14 @@ class Balancer:
         self._site_count, self._depth, self._balance = program.site_count, program.depth, balance
         # That of the attempt before. A new one begins near it, so that machines load their own files.
         self.previous_layout: Layout | None = None
-        self._speeds = Speeds()
+        self.nodes_reason = "" if balance else "balancing is off, so it uses all the nodes that it is given"
+        self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
         self._thought_s = -math.inf
         self._thought_size = 0.0  # The state's size times the number of workers, when it last thought.
+        self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
         self._useful = -1, 1  # The sum of the layers, and the useful threads then.
-        self._threads = 1.0  # Of a typical node.
+        self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._regret_s = 0.0  # The time lost by staying with the current layout.
 
     def is_reading(self, chain: Chain) -> bool:
@@ -58,11 +62,16 @@ class Balancer:
         """How many cores would help the run now."""
         progress = int(chain.layers.sum())
         if progress != self._useful[0]:  # It is asked of every queued run, at every tick.
-            busy_cores, work_s = self._forecaster.parallelism(chain, self._threads)
+            unlimited = self._forecaster.forecast(chain, chain.bonds, 1e9, self._threads, self._link)
+            busy_cores, work_s = (
+                unlimited.work_s.sum() / unlimited.span_s,
+                self._forecaster.work_left_s(chain),
+            )
             reading_s = chain.reading_costs_s
             if reading_s.sum() > NOTICEABLE * work_s:  # Or the run would shrink to one node just before it.
                 busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
                 work_s += reading_s.sum()
+            self.work_left_s = work_s
             self._useful = progress, max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, work_s / LEAST_WORK_S)))
         return self._useful[1]
 
@@ -96,8 +105,13 @@ class Balancer:
         speeds = self._speeds.update(workers, elapsed_s, gate_s)
         threads = np.array([worker.threads for worker in workers])
         self._threads = float(threads @ threads / threads.sum())
-        forecast = self._forecaster.forecast(now_s, chain, float(speeds @ threads), self._threads)
+        self._link, bonds = (
+            typical_link(each.link for each in workers),
+            self._fronts.expected_bonds(now_s, chain),
+        )
+        forecast = self._forecaster.forecast(chain, bonds, float(speeds @ threads), self._threads, self._link)
         options = Options(chain, forecast, workers, speeds * threads, current)
+        self.nodes_reason = _why_so_many(options.best, forecast, workers)
 
         if options.would_hold_up_reading:
             return Move(options.for_reading().layout, forced_by) if forced_by else None
@@ -108,15 +122,16 @@ class Balancer:
             per_pace = lasts_s / options.best.pace_s
             choice = min(options.all(), key=lambda option: per_pace * option.pace_s + option.travel_s)
             return Move(choice.layout, forced_by or "a node is short of memory")
-        if better := self._worth_moving_to(options, elapsed_s, forecast.left_s, len(current.ranges)):
+        if better := self._worth_moving_to(options, forecast, elapsed_s, len(current.ranges)):
             self._regret_s, slowest = 0.0, options.present.slowest
-            fault = "is slow" if speeds[slowest] < SLOW else "has too much work"
+            fault = f"{workers[slowest].name} {'is slow' if speeds[slowest] < SLOW else 'has too much work'}"
+            fault = "gates wait for the links" if options.present.waits_for_links else fault
             gain = 1 - better.pace_s / options.present.pace_s
-            return Move(better.layout, f"{workers[slowest].name} {fault}: expecting to save {gain:.0%}")
+            return Move(better.layout, f"{fault}: expecting to save {gain:.0%}")
         return None
 
     def _worth_moving_to(
-        self, options: Options, elapsed_s: float, left_s: float, node_count: int
+        self, options: Options, forecast: Forecast, elapsed_s: float, node_count: int
     ) -> Option | None:
         """The option that would save most, if any would save more than its move costs."""
         slowdown = options.present.pace_s / options.best.pace_s
@@ -126,7 +141,8 @@ class Balancer:
         if gain <= 0 or self._regret_s < commit_s:
             return None
         # The imbalance will probably last as long again as it has, unless the run ends first.
-        lasts_s = min(self._regret_s / gain, left_s * slowdown)
+        at_least_s = gain * HOT_SPOT_LAYERS * options.present.pace_s / forecast.layers
+        lasts_s = min(self._regret_s / gain + at_least_s, forecast.left_s * slowdown)
 
         def saving_s(option: Option) -> float:
             return lasts_s * (1 - option.pace_s / options.present.pace_s - NOISE) - commit_s - option.travel_s
@@ -141,6 +157,20 @@ class Balancer:
         if current and not forced_by and current.by_node.keys() == layout.by_node.keys():
             return None
         return Move(layout, forced_by or "the nodes changed")
+
+
+def _why_so_many(best: Option, forecast: Forecast, workers: Sequence[Worker]) -> str:
+    """For status."""
+    useful_count, links = len(best.swings) + 1, [each.link for each in workers if each.link]
+    known = f"links of {typical_link(links)}" if links else "its links are not measured yet"
+    if useful_count == len(workers):
+        return f"it can use all the nodes that it is given ({known})"
+    why = "more would wait for the links"
+    if forecast.path_s > BUSY_ENOUGH * best.pace_s:
+        why = "too few of its gates can run at once"
+    if forecast.left_s < LEAST_WORK_S:
+        why = "too little work is left"
+    return f"only {useful_count} of the {len(workers)} nodes that it is given make it faster: {why} ({known})"
 
 
 def _pause_s(workers: Sequence[Worker]) -> float:

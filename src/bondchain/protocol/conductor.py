@@ -104,6 +104,10 @@ class Conductor:
             self._granted,
             self._blame.isolation(run),
             is_reading=run.plan is not None and self.balancer.is_reading(self.progress.chain()),
+            work_left_s=self.balancer.work_left_s,
+            unused=frozenset(self._granted).difference(
+                run.plan.layout.by_node if run.plan else self._granted
+            ),
         )
 
     def observe(self, run: Run, saved: Saved) -> None:

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import chain, islice
+from itertools import chain, islice, pairwise, zip_longest
 
 from msgspec.structs import replace
 
@@ -35,6 +35,16 @@ def wants_to_send(wants: Sequence[Want], now_s: float) -> tuple[Want, ...]:
     return (*wants[:half], *wants[first : first + half])
 
 
+def _link_partners(roster: Roster) -> dict[str, str]:
+    """For each node that computes, the address of the next in a ring that goes from machine to machine."""
+    by_machine = defaultdict(list)
+    for name, node in roster.nodes.items():
+        if node.identity.threads and roster.responsive(name):
+            by_machine[node.identity.machine].append(node.identity)
+    ring = [node for nodes in zip_longest(*by_machine.values()) for node in nodes if node]
+    return {node.name: after.files_address for node, after in pairwise(ring + ring[:1]) if after is not node}
+
+
 class Dispatcher:
     def __init__(self, address: str, roster: Roster, containment: Containment) -> None:
         self._address, self._roster, self._containment = address, roster, containment
@@ -56,7 +66,7 @@ class Dispatcher:
 
         stamp, revoked = roster.next_stamp(), ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
-        sends = []
+        sends, partners = [], _link_partners(roster)
         for name, node in roster.nodes.items():
             identity, chores = node.identity, None
             machine = roster.machines[identity.machine]
@@ -67,11 +77,13 @@ class Dispatcher:
                 chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead, scan_s)
             own = tuple(assignments.get(name, ()))
             sent_s, sent = self._sent.get(name, (0.0, None))
-            if (
-                content := (identity.incarnation, own, chores, revoked)
-            ) != sent or now_s - sent_s >= HEARTBEAT_S:
+            content = identity.incarnation, own, chores, revoked
+            if content != sent or now_s - sent_s >= HEARTBEAT_S:
                 self._sent[name] = now_s, content
-                orders = Orders(stamp, name, self._address, report_every_s, own, chores, revoked)
+                partner = partners.get(name, "")
+                orders = Orders(
+                    stamp, name, self._address, report_every_s, own, chores, revoked, link_partner=partner
+                )
                 sends.append(Send(identity.address, orders))
         return sends
 

@@ -2,7 +2,7 @@
 
 Sites are at different layers, so the cost of one layer says little. The forecast moves each bond by the
 same share of its way to the horizon, and chooses the share that fills the cores. But a bond's gates run
-one after another, so a hot spot can use only so many cores:
+one after another, and wait for the links (crossing.py), so a hot spot can use only so many cores:
 
     layer ^  . . . . . . . . . . . . . . .  horizon
           |  ------.             .--------  forecast: the cold bonds get what the hot ones cannot use,
@@ -11,7 +11,6 @@ one after another, so a hot spot can use only so many cores:
           +-------------------------------> bond
 """
 
-import math
 from collections import deque
 from collections.abc import Callable
 
@@ -21,15 +20,14 @@ from msgspec import Struct
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
+from bondchain.protocol.crossing import Crossings, LinkSpeed
 
-MIB = 2**20
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.
 SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
 CATCH_UP = 0.02  # A bond's share of the cores grows by this for each layer that it lags,
 MOST_CATCH_UP = 0.3  # but by no more than this.
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
-GROWTH, GROWTH_LAYERS = 1.2, 4  # A chain is growing if its median bond gains this factor in so many layers.
 HOT = 0.6  # A bond is hot if it is this share of the largest.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
@@ -52,12 +50,16 @@ class Chain(Struct, frozen=True):
         """What the last reading would cost at each site, with the bonds as they are."""
         return np.append(READING_GATES * self.gate_costs_s(self.bonds), 0)
 
-    def gate_costs_s(self, bonds: Array) -> Array:
+    def likely_fills(self, bonds: Array) -> Array:
         """If the chain had these bonds. A site that has yet to grow will be as full as the largest."""
         fills = np.broadcast_to(self.fills, len(self.layers))
         largest = int(np.argmax(self.bonds[:-1] * self.bonds[1:]))
         typical = fills[largest] if self.bonds.max() > 2 else 1.0
-        fills = np.where(bonds[:-1] * bonds[1:] > self.bonds[:-1] * self.bonds[1:], typical, fills)
+        return np.where(bonds[:-1] * bonds[1:] > self.bonds[:-1] * self.bonds[1:], typical, fills)
+
+    def gate_costs_s(self, bonds: Array) -> Array:
+        """If the chain had these bonds."""
+        fills = self.likely_fills(bonds)
         precision_costs = np.broadcast_to(self.precision_costs, len(self.layers))
         double_s = gate_cost_s(bonds[:-2], bonds[2:], (fills[:-1] + fills[1:]) / 2)
         return np.asarray(double_s * precision_costs[1:])
@@ -68,18 +70,14 @@ class Forecast(Struct, frozen=True):
 
     gates: Array  # For each bond; fractions too.
     work_s: Array  # For each bond.
-    span_s: float  # How long the work takes on the given cores, or along its critical path.
+    work_at_cap_s: Array  # What that would be for a bond that grew to the cap, and had gates all the time.
+    layers: float  # How many the slowest sites advance.
+    gates_abreast: float  # How many gates one of these layers has,
+    usual_gates_abreast: float  # and how many a layer of the whole circuit has.
+    path_s: float  # How long the work takes along its critical path, if crossing a cut takes no time.
+    span_s: float  # How long it takes on the given cores and links.
     left_s: float  # The same for the rest of the run, if it goes on like this.
-
-
-def transfer_cpu_s(size_bytes: Array) -> Array:
-    """What sending a site costs the sender, and again the receiver."""
-    return np.asarray(1e-4 + 5e-4 * size_bytes / MIB)
-
-
-def round_trip_s(size_bytes: Array) -> Array:
-    """A site's journey over a cut and back. On the low side: a node too many does little harm."""
-    return np.asarray(1e-3 + 3e-3 * size_bytes / MIB)
+    crossings: Crossings
 
 
 class Fronts:
@@ -111,30 +109,10 @@ class Fronts:
         return bonds
 
 
-class Growth:
-    """Expects a chain that is growing everywhere to go on growing.
-
-    Sites that happen to be a few layers ahead have the largest bonds, but they are no hot spot.
-    """
-
-    def __init__(self) -> None:
-        self._layer, self._bond = 0.0, math.inf  # The median of each, when they were last compared.
-        self._is_growing = False
-
-    def expected_bond(self, chain: Chain) -> float:
-        """What all bonds will soon have reached."""
-        layer, bond = float(np.median(chain.layers)), float(np.median(chain.bonds))
-        if self._bond == math.inf or abs(layer - self._layer) >= GROWTH_LAYERS:
-            self._is_growing = bond > GROWTH * self._bond
-            self._layer, self._bond = layer, bond
-        return 2 * float(np.quantile(chain.bonds, 0.75)) if self._is_growing else 1.0
-
-
 class Forecaster:
     def __init__(self, program: Program, max_bond: int, real_s: Callable[[Array], Array]) -> None:
         """`real_s` turns the modelled costs of gates into measured ones."""
         self._depth, self._real_s = program.depth, real_s
-        self._fronts, self._growth = Fronts(), Growth()
         # All bonds' counts are laid end to end, so that one interpolation serves the whole chain.
         edges, counts = program.census()
         self._totals = counts[:, -1].astype(float)
@@ -146,51 +124,69 @@ class Forecaster:
         doublings = np.minimum(to_end, 2 * np.pad(self._totals, 1))  # A gate at most quadruples its bond.
         self._largest_bonds = np.minimum(max_bond, 2 ** np.minimum(doublings, 32))
 
-    def forecast(self, now_s: float, chain: Chain, cores: float, threads: float) -> Forecast:
-        """For so many typical cores in all, on nodes of so many threads."""
-        layers = np.maximum(chain.layers[:-1], chain.layers[1:])
-        done = self._gates_below(layers)
-        slowest = int(chain.layers.min())
-        lead = max(chain.horizon - slowest, 8)
-        expected = np.maximum(self._fronts.expected_bonds(now_s, chain), self._growth.expected_bond(chain))
-        bonds = np.maximum(chain.bonds, np.minimum(expected, self._largest_bonds))
-        cost_s, cycle_s = self._gate_times(chain, bonds, done, threads)
+    def forecast(self, chain: Chain, bonds: Array, cores: float, threads: float, link: LinkSpeed) -> Forecast:
+        """If the chain had these bonds, and so many typical cores in all, on nodes of so many threads."""
+        layers, slowest = np.maximum(chain.layers[:-1], chain.layers[1:]), int(chain.layers.min())
+        done, lead = self._gates_below(layers), max(chain.horizon - slowest, 8)
+        aim = min(slowest + lead * (1 + BEYOND), self._depth)
+        layers_ahead = np.maximum(aim - layers, 0)
+        ahead = self._gates_below(layers + layers_ahead) - done
+        gates_abreast = max(1.0, ahead.sum() / max(1, aim - slowest))
 
-        aim = np.maximum(layers, min(slowest + lead * (1 + BEYOND), self._depth))
-        ahead = self._gates_below(aim) - done
+        bonds = self._likely_bonds(chain, bonds, done)
+        cost_s = self._real_s(chain.gate_costs_s(bonds))
+        gate_s = cost_s / speedup(cost_s, threads)
+        size_bytes = site_bytes(bonds[1:-1], bonds[2:], chain.likely_fills(bonds)[1:])
+        crossings = Crossings(cost_s * (ahead > 0), gate_s, size_bytes, link, threads)
+        # Between two gates on one bond, each of its sites has a gate with its other neighbour.
+        beside_s = np.pad(gate_s, 1)
+        uncut_cycle_s = gate_s + np.maximum(beside_s[:-2], beside_s[2:])
+        cycle_s = np.maximum(uncut_cycle_s, 2 * crossings.fastest_layer_s())
         to_horizon_s = max(float(ahead @ cost_s) / cores, float((ahead * cycle_s).max()), 1e-9)
         span_s = LOOKAHEAD * to_horizon_s
 
         most = np.minimum(ahead, span_s / cycle_s)
-        soon = self._gates_below(layers + LOOKAHEAD * (aim - layers)) - done
+        soon = self._gates_below(layers + LOOKAHEAD * layers_ahead) - done
         soon *= _catching_up(layers, soon * cost_s)
         wanted = soon / LOOKAHEAD * (cost_s.max() / cost_s) ** SCOUTING
         share = _water_level(wanted * cost_s, most * cost_s, span_s * cores)
         gates = np.minimum(share * wanted, most)
-        left_s = to_horizon_s * max(1.0, (self._depth - slowest) / lead)
-        return Forecast(gates, gates * cost_s, span_s, left_s)
 
-    def parallelism(self, chain: Chain, threads: float) -> tuple[float, float]:
-        """The cores that would be busy if each unfinished bond ran flat out, and the work that is left."""
+        # A chain of gates may stay at the dearest bond, or wander. It is then as long as there are layers.
+        path_s = max(float((gates * uncut_cycle_s).max()), float(gates @ gate_s) / gates_abreast)
+        to_horizon_s = max(to_horizon_s, float(ahead @ gate_s) / gates_abreast)
+        layer_count = max(1.0, LOOKAHEAD * (aim - slowest))
+        cost_at_cap_s = self._real_s(chain.gate_costs_s(self._largest_bonds))
+        return Forecast(
+            gates=gates,
+            work_s=gates * cost_s,
+            work_at_cap_s=np.minimum(self._totals - done, layer_count / 2) * cost_at_cap_s,
+            layers=layer_count,
+            gates_abreast=gates_abreast,
+            usual_gates_abreast=self._totals.sum() / max(1, self._depth),
+            path_s=path_s,
+            span_s=max(span_s, path_s),
+            left_s=to_horizon_s * max(1.0, (self._depth - slowest) / lead),
+            crossings=crossings,
+        )
+
+    def work_left_s(self, chain: Chain) -> float:
         done = self._gates_below(np.maximum(chain.layers[:-1], chain.layers[1:]))
-        cost_s, cycle_s = self._gate_times(chain, chain.bonds, done, threads)
-        left = self._totals - done
-        return float((cost_s / cycle_s) @ np.minimum(left, 1)), float(left @ cost_s)
+        cost_s = self._real_s(chain.gate_costs_s(self._likely_bonds(chain, chain.bonds, done)))
+        return float((self._totals - done) @ cost_s)
 
-    def _gate_times(self, chain: Chain, bonds: Array, done: Array, threads: float) -> tuple[Array, Array]:
-        """For each bond, the cost of a gate, and the shortest time from one gate to the next."""
-        bonds = bonds.astype(float)
-        started = np.pad(done >= 1, 1)
+    def _likely_bonds(self, chain: Chain, expected: Array, done: Array) -> Array:
+        """`done` counts each bond's gates so far."""
+        bonds, started = (
+            np.maximum(chain.bonds, np.minimum(expected, self._largest_bonds)),
+            np.pad(done >= 1, 1),
+        )
         if done.sum() < np.count_nonzero(self._totals):  # Little is known, and bonds usually grow fast.
-            bonds = np.maximum(bonds, self._largest_bonds)
-        elif started.any():  # Bonds that a front has yet to reach will be like those behind it.
+            return np.asarray(np.maximum(bonds, self._largest_bonds))
+        if started.any():  # Bonds that a front has yet to reach will be like those behind it.
             typical = np.minimum(bonds[started].mean(), self._largest_bonds)
             bonds = np.where(started, bonds, np.maximum(bonds, typical))
-        cost_s = self._real_s(chain.gate_costs_s(bonds))
-        gate_s = cost_s / speedup(cost_s, threads)
-        beside_s = np.pad(gate_s, 1)
-        trip_s = round_trip_s(site_bytes(bonds[:-1], bonds[1:], chain.fills)[1:])
-        return cost_s, gate_s + np.maximum(beside_s[:-2], beside_s[2:]) + trip_s
+        return np.asarray(bonds)
 
     def _gates_below(self, layers: Array) -> Array:
         return np.asarray(np.interp(layers + self._layer_bases, self._layers, self._counts))

@@ -1,5 +1,8 @@
 """The layouts that the balancer may choose from, each with its pace and the price of getting there.
 
+The best layout has as many nodes as the forecast's work keeps busy, or fewer if the waits at its cuts would
+set the pace (crossing.py). Each cut gets the swing that makes it fastest.
+
 The best cuts for a row of nodes depend on sums over the whole chain, so a small change anywhere shifts them
 all, and a new hot spot pushes every node along. Two kinds of cheaper layout avoid that:
 
@@ -18,7 +21,8 @@ from msgspec import Struct
 
 from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.site import Array
-from bondchain.protocol.forecast import Chain, Forecast, transfer_cpu_s
+from bondchain.protocol.crossing import BUSY_ENOUGH, transfer_cpu_s, typical_link
+from bondchain.protocol.forecast import Chain, Forecast
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.partition import Partitioner
 from bondchain.protocol.speeds import Worker
@@ -26,10 +30,13 @@ from bondchain.protocol.speeds import Worker
 STATE_SHARE = 0.4  # Of a node's memory. A checkpoint may hold an older copy of each site.
 OVERFULL = 1.25  # A node that holds this many times its room is relieved at once.
 LEAST_WORK_S = 0.25  # A core that would get less than this is not worth starting.
-BUSY_ENOUGH = 0.75  # When the critical path sets the pace, a node that is no busier does not hold it up.
-SPARSEST = 0.3  # Nodes are left out rather than be less busy than this.
+SHORTEST_RUN_S = 0.1  # Nor is a node, if the others would finish in this time.
+SLOW_CUT = 1.1  # Times the forecast's span. Bonds that would make slower cuts are avoided, if that helps.
+FEWER = 0.7  # The step by which the number of nodes is lowered.
+NOISE = 0.03  # A predicted gain below this counts for nothing.
+RESERVE_SITES = 32  # Spare nodes take ranges of no fewer sites, whose cuts can still swing widely.
+RESERVE_CORES_PER_GATE = 4  # And no more cores than this for each further gate that can run at once.
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
-LINK_S_PER_BYTE = 5e-9  # Between machines. We count on 1.6 Gbit/s, and a faster link loses little by that.
 # Other gates go on while sites are on a link. That hides a wait of up to this share of the time left.
 HIDDEN_SHARE = 0.1
 NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node.
@@ -39,15 +46,17 @@ Row = list[int]  # Workers, by their place in the list of all, in the order in w
 
 class Option(Struct, frozen=True):
     names: list[str]
-    cuts: list[int]
+    cuts: list[int]  # A node between two equal ones is not used.
+    swings: list[int]  # For the cuts between nodes that are used.
     pace_s: float  # How long the forecast's work would take.
     travel_s: float  # The time that the busiest node would spend sending and receiving sites.
+    waits_for_links: bool  # They set the pace, and not the work of any node.
     slowest: int  # The place of the worker that would take longest.
     is_short_of_memory: bool
 
     @property
     def layout(self) -> Layout:
-        return lay_out(self.names, self.cuts)
+        return lay_out(self.names, self.cuts, self.swings)
 
 
 class Options:
@@ -60,13 +69,13 @@ class Options:
         self._transfers_s = transfer_cpu_s(self._sizes)
         self._rooms = _rooms(workers, chain, self._sizes)
         self._cut_costs_s = 2 * forecast.gates * self._transfers_s[1:]
-        self._enough_s = max(SPARSEST * forecast.span_s, self._costliest_pair_s())
-        is_on_one_host = len({worker.host for worker in workers}) == 1
-        self._links_s = self._sizes * (0.0 if is_on_one_host else LINK_S_PER_BYTE)
-        # A site with no gates must still be received, saved and read. Spare nodes may as well share that.
-        spare_s = SPARSEST * forecast.span_s * cores.sum() - forecast.work_s.sum()
-        upkeep_s = self._transfers_s * np.clip(spare_s / self._transfers_s.sum(), 1e-3, 1)
-        self._work_s = np.append(forecast.work_s, 0) + upkeep_s
+        self._links_s = self._sizes / typical_link(worker.link for worker in workers).bytes_per_s
+        # Each node should have so much to do before another is used.
+        self._enough_s = forecast.span_s * max(BUSY_ENOUGH, SHORTEST_RUN_S / forecast.left_s)
+        # What the cuts share out. Sites with no work count for a little, so that they are shared too.
+        self._weights_s = np.append(forecast.work_s + self._reserve_s(), 0) + 1e-6 * self._transfers_s
+        is_slow_cut = 2 * forecast.gates * forecast.crossings.best_layer_s > SLOW_CUT * forecast.span_s
+        self._wary_cut_costs_s = self._cut_costs_s + is_slow_cut * self._weights_s.sum()
 
         # Each site's present owner. One more than the last worker stands for all that may not be used.
         places = {worker.name: place for place, worker in enumerate(workers)}
@@ -75,30 +84,23 @@ class Options:
         self._owners = np.repeat(holders, [part.stop - part.start for part in ranges])
         self._row = [place for place in holders if place < len(workers)]
         self._row += sorted(set(places.values()) - set(holders))
-        self._partitioner = self._partitioner_for(self._row)
+        is_whole = len(workers) not in holders
+        self._present_swings = [cut.swing for cut in current.cuts] if current and is_whole else []
 
     @cached_property
     def best(self) -> Option:
         """The fastest layout that keeps the nodes in their order, whatever it costs to get there."""
-        if self._forecast.work_s.sum() < self._forecast.span_s * self._cores[self._row[0]]:
-            alone = [0] + [len(self._sizes)] * len(self._row)  # One node is as fast as the round trips.
-            if self._partitioner.fullness(alone) <= 1:
-                return self._option(self._row, self._partitioner, alone)
-        return self._option(self._row, self._partitioner, self._best_cuts(self._partitioner))
+        return self._best_for(self._row)[0]
 
     @cached_property
     def present(self) -> Option:
-        return self._option(self._row, self._partitioner, self._present_cuts(self._row))
+        return self._option(self._row, self._present_cuts(self._row), self._present_swings)
 
     def all(self) -> list[Option]:
-        found = [self.best]
-        if len(set(self.best.cuts)) == 2:
-            return found
-        found += self._near(self._row, self._partitioner, self.best.cuts)
-        if (row := self._matching_row(self.best.cuts)) != self._row:
-            partitioner = self._partitioner_for(row)
-            cuts = self._best_cuts(partitioner)
-            found += [self._option(row, partitioner, cuts), *self._near(row, partitioner, cuts)]
+        found = []
+        for row in dict.fromkeys(map(tuple, [self._row, self._matching_row(self.best.cuts)])):
+            best, partitioner = self._best_for(list(row))
+            found += [best, *self._near(list(row), partitioner, best.cuts)]
         return found
 
     @property
@@ -114,31 +116,52 @@ class Options:
         )
         cuts = partitioner.best(LEAST_WORK_S)
         assert cuts, "the rooms are stretched to fit"
-        return self._option(row, self._partitioner, cuts)
+        return self._option(row, cuts)
 
-    def _costliest_pair_s(self) -> float:
-        """What two neighbouring bonds would take on one of the slower nodes. Cutting finer cannot help.
+    def _reserve_s(self) -> Array:
+        """Work that each bond is counted as having beyond the forecast's, if there are cores to spare.
 
-        The two share a site, so their gates never run at once. A cut between them only adds crossings.
+        Any bond may be the next hot spot, and a node that held hundreds of them would be swamped.
         """
-        work_s, cuts_s = np.pad(self._forecast.work_s, (0, 1)), np.pad(self._cut_costs_s, (1, 1))
-        pairs_s = work_s[:-1] + work_s[1:] + cuts_s[:-2] + cuts_s[2:]
-        return float(pairs_s.max() / np.quantile(self._cores, 0.25))
+        forecast = self._forecast
+        cores = min(self._cores.sum(), RESERVE_CORES_PER_GATE * (forecast.usual_gates_abreast - 1))
+        spare_s = self._enough_s * cores - forecast.work_s.sum()
+        most_s = np.minimum(forecast.work_at_cap_s, self._enough_s * np.median(self._cores) / RESERVE_SITES)
+        wanted_s = np.maximum(most_s - forecast.work_s, 0)
+        return np.asarray(wanted_s * np.clip(spare_s / (wanted_s.sum() + 1e-12), 0, 1))
 
-    def _partitioner_for(self, row: Row) -> Partitioner:
-        return Partitioner(self._work_s, self._cut_costs_s, self._sizes, self._cores[row], self._rooms[row])
+    def _best_for(self, row: Row) -> tuple[Option, Partitioner]:
+        """The fastest layout on the first nodes of the row, and the partitioner that found it."""
+        cores, rooms = self._cores[row], self._rooms[row]
+        is_too_little_room = (rooms - self._sizes.max()).cumsum() < self._sizes.sum()
+        least_count = min(len(row), int(is_too_little_room.sum()) + 1)
+        would_be_busy = (cores.cumsum() - cores / 2) * self._enough_s < self._weights_s.sum()
+        count = max(least_count, int(would_be_busy.sum()))
 
-    def _best_cuts(self, partitioner: Partitioner) -> list[int]:
-        cuts = partitioner.best(self._enough_s)
-        assert cuts, "the rooms are stretched to fit"
-        return cuts
+        def best_on(partitioner: Partitioner, count: int) -> Option:
+            cuts = partitioner.first(count).best()
+            assert cuts, "the rooms are stretched to fit"
+            return self._option(row, cuts + cuts[-1:] * (len(row) - count))
+
+        partitioner = Partitioner(self._weights_s, self._cut_costs_s, self._sizes, cores, rooms)
+        best = best_on(partitioner, count)
+        if best.waits_for_links:
+            wary = Partitioner(self._weights_s, self._wary_cut_costs_s, self._sizes, cores, rooms)
+            if (other := best_on(wary, count)).pace_s < best.pace_s:
+                best, partitioner = other, wary
+        while best.waits_for_links and count > least_count:
+            count = max(least_count, int(FEWER * count))
+            if (other := best_on(partitioner, count)).pace_s > (1 - NOISE) * best.pace_s:
+                break
+            best = other
+        return best, partitioner
 
     def _near(self, row: Row, partitioner: Partitioner, best_cuts: list[int]) -> Iterator[Option]:
-        least_s = float(partitioner.times(best_cuts).max())
-        wanted = self._present_cuts(row) if row is self._row else self._likest_cuts(row, best_cuts)
+        least_s = max(float(partitioner.times(best_cuts).max()), self._enough_s)
+        wanted = self._present_cuts(row) if row == self._row else self._likest_cuts(row, best_cuts)
         for factor in NEARLY:
             if cuts := partitioner.nearest(factor * least_s, wanted):
-                yield self._option(row, partitioner, cuts)
+                yield self._option(row, cuts)
 
     def _present_cuts(self, row: Row) -> list[int]:
         """The sites of nodes that may not be used go to the node before them."""
@@ -170,19 +193,35 @@ class Options:
         others = iter(free)
         return [chosen[slot] if slot in chosen else next(others) for slot in range(count)]
 
-    def _option(self, row: Row, partitioner: Partitioner, cuts: list[int]) -> Option:
-        names, times_s = [self._workers[place].name for place in row], partitioner.times(cuts)
+    def _option(self, row: Row, cuts: list[int], swings: Sequence[int] = ()) -> Option:
+        """Without `swings`, it gets the best."""
+        forecast, crossings, ends = self._forecast, self._forecast.crossings, np.unique(cuts)
+        cut_bonds = ends[1:-1] - 1
+        chosen = np.array(swings) if swings else crossings.best_swings(cut_bonds, np.diff(ends))
+        crossing_gates = forecast.gates[cut_bonds]
+        slowest_cut_s = np.max(2 * crossing_gates * crossings.layer_s(cut_bonds, chosen), initial=0)
+        # The waits at different cuts overlap only as far as gates do. A lone chain of gates has them all.
+        waits_s = crossing_gates @ crossings.single_wait_s[cut_bonds] / forecast.gates_abreast
+        work_s, cuts_s = np.pad(forecast.work_s, 1).cumsum()[cuts], np.pad(self._cut_costs_s, 1)[cuts]
+        times_s = (np.diff(work_s) + (cuts_s[:-1] + cuts_s[1:]) * (np.diff(cuts) > 0)) / self._cores[row]
         slowest = int(times_s.argmax())
-        if len(set(cuts)) == 2:
-            pace_s = float(self._forecast.work_s.sum() / self._cores[row[slowest]]) + 1e-12
-        else:  # Any cut at all holds the run to the pace of the round trips.
-            pace_s = max(float(times_s[slowest]), BUSY_ENOUGH * self._forecast.span_s)
+        pace_s = float(max(times_s[slowest], slowest_cut_s, forecast.path_s + waits_s, 1e-12))
+        waits_for_links = pace_s > 1.01 * max(times_s[slowest], forecast.path_s)
+
+        names = [self._workers[place].name for place in row]
         owners = np.repeat(row, np.diff(cuts))
         travel_s = TRAVEL_PER_CPU * self._busiest_mover_s(owners, self._transfers_s)
         link_s = self._busiest_mover_s(owners, self._links_s)
         if link_s > HIDDEN_SHARE * self._forecast.left_s:
             travel_s += link_s
-        return Option(names, cuts, pace_s, travel_s, row[slowest], partitioner.fullness(cuts) > OVERFULL)
+        is_overfull = self._fullness(row, cuts) > OVERFULL
+        return Option(
+            names, cuts, chosen.tolist(), pace_s, travel_s, waits_for_links, row[slowest], is_overfull
+        )
+
+    def _fullness(self, row: Row, cuts: list[int]) -> float:
+        """The largest share of its room that any node would need."""
+        return float((np.diff(np.append(0, self._sizes.cumsum())[cuts]) / self._rooms[row]).max())
 
     def _busiest_mover_s(self, owners: Array, costs_s: Array) -> float:
         """The most that any worker would spend on the sites that it gives up and takes over."""
@@ -191,8 +230,9 @@ class Options:
         return float(by_worker_s[:-1].max())
 
 
-def lay_out(names: Sequence[str], cuts: Sequence[int]) -> Layout:
-    return Layout(tuple(part for part in map(Range, names, cuts, cuts[1:]) if part.start < part.stop))
+def lay_out(names: Sequence[str], cuts: Sequence[int], swings: Sequence[int] = ()) -> Layout:
+    ranges = tuple(part for part in map(Range, names, cuts, cuts[1:]) if part.start < part.stop)
+    return Layout(ranges, tuple(swings))
 
 
 def _rooms(workers: Sequence[Worker], chain: Chain, sizes: Array) -> Array:

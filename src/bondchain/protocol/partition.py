@@ -7,6 +7,7 @@ Cuts are given as node_count + 1 positions from 0 to site_count; a node between 
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Sequence
+from copy import copy
 
 import numpy as np
 
@@ -33,6 +34,16 @@ class Partitioner:
         self._least_stops = np.minimum.accumulate(self._stop[::-1])[::-1].tolist()
         self._best_cuts: list[int] = np.maximum.accumulate(np.arange(len(is_best)) * is_best).tolist()
         self._nodes = list(zip(speeds.tolist(), rooms.tolist(), strict=True))
+
+    def first(self, count: int) -> "Partitioner":
+        """The same chain, for only so many of the nodes."""
+        fewer = copy(self)
+        fewer._speeds, fewer._rooms, fewer._nodes = (
+            self._speeds[:count],
+            self._rooms[:count],
+            self._nodes[:count],
+        )
+        return fewer
 
     def times(self, cuts: Sequence[int]) -> Array:
         """How long each node would take."""

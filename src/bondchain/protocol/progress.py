@@ -89,6 +89,10 @@ class Progress:
             self._pessimistic_logs[sites] = np.concatenate([each.pessimistic_logs for each in fresh])[order]
             self.horizon = max(self.horizon, *(report.horizon for report in fresh))
         then_s, then_layer = self._sample
+        if self.slowest >= self.horizon:
+            # All sites wait for the horizon, and most of the time went on that. They could go much faster.
+            lately = (self.slowest - then_layer) / max(now_s - then_s, RATE_WINDOW_S / 4)
+            self.layers_per_s = max(self.layers_per_s, 3 * lately)
         if now_s - then_s >= RATE_WINDOW_S:
             self._sample = now_s, self.slowest
             self.layers_per_s = (self.layers_per_s + (self.slowest - then_layer) / (now_s - then_s)) / 2

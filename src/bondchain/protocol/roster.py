@@ -37,8 +37,7 @@ class KnownNode:
 
     def as_worker(self) -> Worker:
         who, report = self.identity, self.report
-        host, _, _ = who.address.rpartition(":")
-        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings, host)
+        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings, report.link)
 
 
 @dataclass(slots=True)

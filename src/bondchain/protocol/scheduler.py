@@ -7,6 +7,7 @@ Three steps, for each group of nodes with the same arithmetic:
    suspended, but none before it has had its turn, unless its own owner puts another ahead of it.
 2. Shares. The threads that are left go bit by bit to whichever owner has least, counting past use.
 3. Nodes. Runs keep the nodes they have, as far as their shares go. Small runs share nodes; large ones do not.
+   Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
    A run in its last reading keeps all its nodes, whatever its share, and small runs may join it there.
 
 A run that is isolated (blame.py) gets whole nodes. All other runs, the *crowd*, share the rest.
@@ -22,6 +23,7 @@ from msgspec import Struct
 
 from bondchain.protocol.options import STATE_SHARE
 from bondchain.protocol.speeds import Worker
+from bondchain.protocol.steadiness import Steadiness
 
 SEAT_THREADS = 0.5  # A small run spends much of its life starting and saving, so two keep one thread busy.
 OVERBOOKING = 2.0  # How far seats may exceed the threads before a run is suspended.
@@ -52,6 +54,12 @@ class Claim(Struct, frozen=True):
     nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
     isolation: Isolation | None = None
     is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
+    unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
+    work_left_s: float = math.inf  # On one core, as far as can be told.
+
+    @property
+    def is_small(self) -> bool:
+        return self.useful_threads <= SMALL_THREADS
 
 
 class Scheduler:
@@ -63,6 +71,7 @@ class Scheduler:
         self._usage: dict[str, float] = {}  # The same, averaged over the recent past.
         self._started_s: dict[str, float] = {}  # By run.
         self._turns: dict[str, Turns] = {}  # By arithmetic, while a run is isolated.
+        self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)  # By arithmetic, while none is.
 
     def grant(
         self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker], arithmetic: dict[str, str]
@@ -86,11 +95,12 @@ class Scheduler:
         for group, members in groups.items():
             shares = _Shares(queues[group], members, self._usage, had_turn).divide()
             if any(claim.isolation for claim in shares):
+                self._steadiness.pop(group, None)
                 turns = self._turns.setdefault(group, Turns())
                 grants |= _place_apart(shares, members, turns, now_s)
             else:
                 self._turns.pop(group, None)
-                grants |= _place(shares, members)
+                grants |= self._steadiness[group].steadied(now_s, shares, _place(shares, members), members)
             for claim, share in shares.items():
                 if claim.run in grants:
                     self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
@@ -244,7 +254,7 @@ def _threads(workers: Sequence[Worker]) -> int:
 
 
 def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
-    return -claim.priority, not claim.nodes, claim.useful_threads > SMALL_THREADS, claim.submitted_s
+    return -claim.priority, not claim.nodes, not claim.is_small, claim.submitted_s
 
 
 class Turns:
@@ -341,16 +351,17 @@ def _place(shares: dict[Claim, float], workers: list[Worker]) -> dict[str, list[
 
     smallest_first = sorted(shares, key=lambda claim: (shares[claim], claim.submitted_s))
     for claim in smallest_first:
-        for name in claim.nodes:
+        for name in sorted(claim.nodes, key=claim.unused.__contains__):
             stays = claim.is_reading or (not grants[claim.run] and len(claim.nodes) == 1)
             if name in free and (stays or needs(claim, name)):
                 give(claim, name)
 
     holders = {name: claim for claim in shares for name in claim.nodes}
+    in_use = {name for claim in shares for name in claim.nodes if name not in claim.unused}
     for claim in smallest_first:
         if not grants[claim.run]:  # The tightest fit, or else the least crowded node.
             spare = {name: free[name] - min(shares[claim], by_name[name].threads) for name in free}
-            give(claim, min(free, key=lambda name: (spare[name] < 0, abs(spare[name]), name in holders)))
+            give(claim, min(free, key=lambda name: (spare[name] < 0, abs(spare[name]), name in in_use)))
 
     # Empty nodes go to runs that are owed them, then back where they were, then to whoever can use most.
     granted = Counter({run: _threads(nodes) for run, nodes in grants.items()})

@@ -15,6 +15,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.mps.site import Array
+from bondchain.protocol.crossing import LinkSpeed
 
 SMALLEST_CLASS_S = 4e-6
 CLASS_COSTS_S = SMALLEST_CLASS_S * 4.0 ** np.arange(
@@ -22,6 +23,7 @@ CLASS_COSTS_S = SMALLEST_CLASS_S * 4.0 ** np.arange(
 )  # The modelled cost of a gate in the middle of each size class.
 MEMORY_S = 1.0  # Timings fade over this much work on each of a node's cores,
 MEMORY_GATES = 30  # or over this many of the costliest gates on the whole node, if that is longer.
+EARLIER_SHARE = 0.6  # Of such a memory, for what a node did before the run.
 FORGIVE_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
 DOUBT_S, DOUBT_GATES = 0.03, 2  # Every node is credited with this much work at the typical speed.
 WARM_UP_S = 0.6  # And with more until each core has been watched this long: first gates are erratic.
@@ -60,7 +62,7 @@ class Worker(Struct, frozen=True):
     threads: int
     memory_bytes: int  # The node's share of its machine.
     timings: Timings = NO_TIMINGS
-    host: str = ""  # Pretend machines share one, and have no link between them.
+    link: LinkSpeed | None = None  # As it has measured it.
 
 
 class Speeds:
@@ -96,8 +98,10 @@ class Speeds:
 
         memory_s = np.maximum(MEMORY_S * threads, MEMORY_GATES * gate_s)
         keep = np.exp(-(_core_s(added).sum(axis=1) + threads * elapsed_s / FORGIVE_AFTER) / memory_s)
-        nothing = np.zeros_like(totals[0])
-        recent = added + keep[:, None, None] * [self._recent.get(name, nothing) for name in names]
+        # A worker that is new to this run is judged by all that it has done before, but only faintly.
+        earlier_share = EARLIER_SHARE * memory_s / np.maximum(_core_s(totals).sum(axis=1), memory_s)
+        earlier = earlier_share[:, None, None] * totals
+        recent = added + keep[:, None, None] * list(map(self._recent.get, names, earlier))
         self._totals = dict(zip(names, totals, strict=True))
         self._recent = dict(zip(names, recent, strict=True))
         return np.asarray(recent)

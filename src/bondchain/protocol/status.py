@@ -11,6 +11,7 @@ from bondchain.mps.ladder import Climb, Ladder
 from bondchain.protocol.backoff import Why
 from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
+from bondchain.protocol.crossing import LinkSpeed
 from bondchain.protocol.ledger import MachineState, Run, Saved
 from bondchain.protocol.pace import Phase, Stage
 from bondchain.protocol.progress import Progress
@@ -76,6 +77,8 @@ class Status(Struct, frozen=True, kw_only=True):
     restart_count: int = 0
     ladder: Ladder | None = None  # With one, the gates, bonds, times and `max_bond` are the present rung's.
     climb: Climb | None = None
+    nodes_reason: str = ""  # Why it has that many nodes.
+    swings: tuple[int, ...] = ()  # Of its cuts.
 
 
 class NodeStatus(Struct, frozen=True):
@@ -86,6 +89,7 @@ class NodeStatus(Struct, frozen=True):
     responsive: bool
     runs: tuple[str, ...]
     busy_s: float
+    link: LinkSpeed | None = None  # As the node has measured it.
 
 
 class MachineStatus(Struct, frozen=True):
@@ -161,6 +165,8 @@ def run_status(
         restart_count=run.restart_count,
         ladder=run.spec.ladder,
         climb=run.climb,
+        nodes_reason=conductor.balancer.nodes_reason if conductor and plan else "",
+        swings=tuple(cut.swing for cut in plan.layout.cuts) if plan and detail else (),
     )
 
 
@@ -242,6 +248,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 responsive,
                 tuple(run for run in node.runs if responsive and (visible is None or run in visible)),
                 node.report.busy_s,
+                node.report.link,
             )
         )
     disk_errors = roster.backoff.details(Why.DISK_FAILED)

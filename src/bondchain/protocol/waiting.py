@@ -12,9 +12,10 @@ from itertools import islice
 
 from bondchain.mps.cost import gate_cost_s
 from bondchain.protocol.conductor import most_state_bytes
+from bondchain.protocol.crossing import BUSY_ENOUGH
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
-from bondchain.protocol.options import BUSY_ENOUGH, LEAST_WORK_S
+from bondchain.protocol.options import LEAST_WORK_S
 from bondchain.protocol.scheduler import Claim, Isolation, queue_order
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
@@ -41,6 +42,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         state_bytes=sum(size_of(shard.file) for shard in shards),
         state_bytes_bound=most_state_bytes(spec.site_count, max_bond),
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),
+        work_left_s=spec.gate_count * gate_s,
         isolation=Isolation() if run.suspicion.is_isolated else None,
     )
 

@@ -23,7 +23,7 @@ from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node import Node
-from bondchain.runtime import peers, transfer
+from bondchain.runtime import link_meter, peers, transfer
 from bondchain.runtime.config import Config, Machine, host_port
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_credentials
@@ -60,10 +60,12 @@ class NodeProcess:
         self._services: dict[bytes, Service] = {
             peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
             transfer.SERVICE: transfer.file_service(system),
+            link_meter.SERVICE: link_meter.answer,
         }
         self._orders: SimpleQueue[Orders] = SimpleQueue()
         self._peers = peers.Peers(trust, self._is_due)
         self._disk = Disk(system, partial(transfer.fetch_file, trust))
+        self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
             name=name,
             incarnation=secrets.randbits(62),
@@ -131,6 +133,8 @@ class NodeProcess:
 
     def _tick(self, now_s: float) -> Tick:
         tick = Tick(now_s, task_cpu_s=self._task_cpu_s(), slow_sync_s=self._syncs.slow_sync_s())
+        self._link_meter.tick(self._node.link_partner, is_busy=bool(self._node.parts))
+        tick.link = self._link_meter.link
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
             tick.memory_bytes, tick.is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()

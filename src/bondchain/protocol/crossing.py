@@ -1,0 +1,100 @@
+"""What a cut costs: the model from which the balancer chooses the swings and the number of nodes.
+
+A node does a layer in the time of its gates, divided by its cores. That falls with every node that is added.
+But one site crosses each cut in every layer, and two things about this do not get faster:
+
+    the link must carry the site                     a layer takes at least   site
+    a chain of gates waits for the link, once in     a layer takes at least   gate + (delay + message) / k
+    the k layers of a swing (layout.py)
+
+A swing of k needs ranges of nearly 2k sites. So narrow ranges wait longer, and beyond some number of nodes a
+run gets slower. Cuts are numbered as the bonds that they lie on.
+"""
+
+from collections.abc import Iterable
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta, Struct
+
+from bondchain.mps.site import Array
+
+SWINGS = np.array([1, 2, 4, 8, 16, 32])  # A cut with a swing of 1 stands still.
+WIDEST_SWING = 0.6  # As a share of the narrower range. Beyond, a chain of gates meets the next cut instead.
+MESSAGES_PER_SWING = 4
+HANDLING_S = 5e-4  # From a gate to the link and from there to the next gate, with the waits for a thread.
+SITE_CPU_S, CPU_S_PER_BYTE = 1e-4, 5e-10  # What sending a site costs the sender, and again the receiver.
+BUSY_ENOUGH = 0.7  # When waiting sets the pace, a node that is no busier than this does not hold it up.
+
+
+class LinkSpeed(Struct, frozen=True):
+    delay_s: Annotated[float, Meta(ge=0, le=1e3)]  # One way.
+    bytes_per_s: Annotated[float, Meta(ge=1, le=1e15)]
+
+    def __str__(self) -> str:
+        return f"{self.bytes_per_s * 8e-9:.3g} Gbit/s, round trip {self.delay_s * 2e3:.3g} ms"
+
+
+# A cluster that has only just started is most likely on one host. If not, sites are still small and cheap to
+# gather when the truth is known.
+UNMEASURED_LINK = LinkSpeed(1e-4, 1e9)
+
+
+def typical_link(links: Iterable[LinkSpeed | None]) -> LinkSpeed:
+    """The median of those that have been measured."""
+    measured = [(link.delay_s, link.bytes_per_s) for link in links if link]
+    return LinkSpeed(*np.median(measured, axis=0).tolist()) if measured else UNMEASURED_LINK
+
+
+def transfer_cpu_s(size_bytes: Array) -> Array:
+    return np.asarray(SITE_CPU_S + CPU_S_PER_BYTE * size_bytes)
+
+
+class Crossings:
+    def __init__(
+        self, cost_s: Array, gate_s: Array, size_bytes: Array, link: LinkSpeed, threads: float
+    ) -> None:
+        """For each bond: a gate's core time, its time with other cores' help, and the site that crosses."""
+        self._cost_s, self._threads = cost_s, threads
+        swings = SWINGS[:, None]
+        site_s = _means_around(size_bytes) / link.bytes_per_s
+        wait_s = link.delay_s + HANDLING_S + np.maximum(1, swings / MESSAGES_PER_SWING) * site_s
+        self.single_wait_s: Array = wait_s[0]  # For one site, at each cut.
+        # The least time of a layer, by swing and cut.
+        self._layer_s = np.maximum(_means_around(gate_s) + wait_s / swings, site_s + SITE_CPU_S)
+        # Half the bonds of a range have a gate in each layer.
+        narrowest_range_s = swings / WIDEST_SWING / 2 * _means_around(cost_s) / threads
+        # For each cut, the least time of a layer if the ranges beside it are made as wide as suits it best.
+        self.best_layer_s: Array = np.maximum(self._layer_s, narrowest_range_s / BUSY_ENOUGH).min(axis=0)
+
+    def layer_s(self, cuts: Array, swings: Array) -> Array:
+        return np.asarray(self._layer_s[np.searchsorted(SWINGS, swings).clip(max=len(SWINGS) - 1), cuts])
+
+    def best_swings(self, cuts: Array, widths: Array) -> Array:
+        """`widths` are those of the ranges, so there is one more of them than of cuts."""
+        most = np.maximum(1, WIDEST_SWING * np.minimum(widths[:-1], widths[1:]))
+        layer_s = np.where(SWINGS[:, None] <= most, self._layer_s[:, cuts], np.inf)
+        return np.asarray(SWINGS[layer_s.argmin(axis=0)])
+
+    def fastest_layer_s(self) -> Array:
+        """For each bond, the least time of a layer with any number of nodes.
+
+        A bond that would make a slow cut need not be one. A node can hold all around it, as far as the next
+        bonds that make faster cuts, or the ends of the chain.
+        """
+        count = len(self._cost_s)
+        bonds, cuts_s, fastest_s = np.arange(count), np.pad(self.best_layer_s, 1), self.best_layer_s
+        work_s = np.append(0, self._cost_s.cumsum()) / 2 / self._threads
+        for radius in 2 ** np.arange(count.bit_length() + 1):
+            left, right = np.maximum(bonds - radius, -1), np.minimum(bonds + radius, count)
+            ends_s = np.maximum(cuts_s[left + 1], cuts_s[right + 1])
+            fastest_s = np.minimum(fastest_s, np.maximum(ends_s, work_s[right] - work_s[left + 1]))
+        return fastest_s
+
+
+def _means_around(values: Array) -> Array:
+    """By swing and cut: the mean over the bonds that the cut swings across."""
+    sums, bonds = np.append(0, values.cumsum()), np.arange(len(values))
+    starts = np.maximum(bonds - SWINGS[:, None] // 2, 0)
+    stops = np.minimum(bonds + SWINGS[:, None] // 2 + 1, len(values))
+    return np.asarray((sums[stops] - sums[starts]) / (stops - starts))
