@@ -44,19 +44,28 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
     left_half, right_half = work.left_half(left, site), work.right_half(site, right)
     closed = work.close_left(left_half, site, environment.weights_of(FLIP), factor=0.25)
     tensors = [left_half, right_half, closed, work.close_right(right_half, site)]
-    traces = [work.join(right_half, left_half), work.join(closed, right, is_adjoint=False)]
+    halved = work.run().tensor(right_half)
+    traces = [
+        work.join_halves(left_half, halved, environment.weights_of(np.ones((2, 2))), by_state=True),
+        work.join(closed, right, is_adjoint=False),
+    ]
     results = work.run(threads)
 
     b, lf, rt = site.dense(), left.dense()[:, 0], right.dense()[:, 0]
     halves = np.tensordot(lf, b, 1), b @ rt
     opened = 0.25 * np.einsum("atc,ts,asb->cb", b.conj(), FLIP, halves[0], optimize=True)
     ended = np.einsum("asb,csb->ac", halves[1], b.conj(), optimize=True)
-    expected = [*halves, opened, ended, np.einsum("atb,asb->ts", halves[1].conj(), halves[0])]
-    found = [results.tensor(at).dense()[:, 0 if at > right_half else slice(None)] for at in tensors]
-    return [*found, results.numbers[traces[0]], results.numbers[traces[1], 0, 0]], [
-        *expected,
+    expected = [
+        *halves,
+        opened,
+        ended,
+        np.einsum("asb,atb->st", halves[0], halves[1].conj()),
         np.trace(opened @ rt),
+        np.einsum("asb,asb->a", halves[0], halves[1].conj()).real,
     ]
+    found = [results.tensor(at).dense()[:, 0 if at > right_half else slice(None)] for at in tensors]
+    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.diagonals]
+    return found, expected
 
 
 def assert_contractions_agree(left_sizes, right_sizes, seed, is_single, threads=1):

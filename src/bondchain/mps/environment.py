@@ -102,9 +102,13 @@ class Contractions:
         """The environment on the site's left bond. Here the operator is written [ket, bra]."""
         return self._add(half, site, _ADJOINT_B | self._closing(operator, rescale), operator)
 
-    def join(self, a: Operand, b: Operand, wanted: bytes = _ALL_ENTRIES, is_adjoint: bool = True) -> int:
-        """For the wanted values s and t of the middle legs, the trace of a[s]† b[t], or of a[s] b[t]."""
-        return self._add(a, b, _TRACED | _ADJOINT_A * is_adjoint, wanted)
+    def join(self, a: Operand, b: Operand, is_adjoint: bool = True, is_real: bool = False) -> int:
+        """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t].
+
+        It is quicker if the caller knows that the traces with s = t and an adjoint are real.
+        """
+        how = _TRACED | _ADJOINT_B * is_adjoint | _HERMITIAN * (is_real and is_adjoint)
+        return self._add(a, b, how | _SINGLE * (self._is_single(a) and self._is_single(b)), _ALL_ENTRIES)
 
     def join_halves(self, left: Operand, right: BlockTensor, wanted: bytes, by_state: bool = False) -> int:
         """The qubit's density matrix, times <psi|psi>.
@@ -113,9 +117,8 @@ class Contractions:
         """
         if by_state:
             self._diagonal_sizes[len(self._list)] = right.shape[0]
-        is_left_single = self._list[left][2] & _SINGLE if isinstance(left, int) else is_single(left)
-        precision = _SINGLE if is_left_single and is_single(right) else 0  # This only saves copying.
-        return self._add(left, right, _TRACED | _ADJOINT_B | precision, wanted)
+        precision = _SINGLE * (self._is_single(left) and is_single(right))
+        return self._add(left, right, _TRACED | _ADJOINT_B | _HERMITIAN | precision, wanted)
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists."""
@@ -129,6 +132,9 @@ class Contractions:
         if failure:
             raise ValueError("the tensors of a reading do not fit together")
         return Contracted(made, numbers[:size].view(complex).reshape(-1, 2, 2), numbers[size:])
+
+    def _is_single(self, operand: Operand) -> bool:
+        return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else is_single(operand)
 
     def _closing(self, operator: bytes, rescale: bool) -> int:
         is_hermitian = operator is not UPPER_ENTRY and operator is not LOWER_ENTRY

@@ -77,10 +77,10 @@ def _pair_paulis(joins: Array) -> Array:
     means = np.zeros((len(joins), 4, 4), complex)  # Of the parts 00, 11, 01 and 10, on each of the two.
     means[:, :2, :2] = joins[:, 0]
     if joins.shape[1] > 1:
-        means[:, :2, 2], means[:, 3, :2] = joins[:, 1, :, 0], joins[:, 2, 0]
-        means[:, 3, 2], means[:, 2, 2] = joins[:, 3, 0, 0], joins[:, 4, 0, 0]
-        means[:, 2, :2] = means[:, 3, :2].conj()
-        means[:, :, 3] = means[:, [0, 1, 3, 2], 2].conj()
+        means[:, :2, 3], means[:, 2, :2] = joins[:, 1, :, 0], joins[:, 2, 0]
+        means[:, 2, 3], means[:, 2, 2] = joins[:, 3, 0, 0], joins[:, 4, 0, 0]
+        means[:, :2, 2] = means[:, :2, 3].conj()
+        means[:, 3] = means[:, 2, [0, 1, 3, 2]].conj()
     for axis in (1, 2):
         up, down, upper, lower = np.moveaxis(means, axis, 0)
         means = np.stack([up + down, upper + lower, 1j * (lower - upper), up - down], axis=axis)
@@ -89,8 +89,11 @@ def _pair_paulis(joins: Array) -> Array:
 
 def _join_parts(work: Contractions, left: Sequence[Operand], right: Sequence[Operand]) -> list[int]:
     """Each side has |0><0| and |1><1| in one tensor, and perhaps |0><1| in a second."""
-    joins = [work.join(first, second) for first in left for second in right]
-    return [*joins, work.join(left[1], right[1], is_adjoint=False)] if len(left) > 1 else joins
+    joins = [work.join(left[0], right[0], is_real=True)]
+    if len(left) > 1:
+        joins += [work.join(left[0], right[1]), work.join(left[1], right[0]), work.join(left[1], right[1])]
+        joins.append(work.join(left[1], right[1], is_adjoint=False))
+    return joins
 
 
 def _normalised(paulis: Array) -> Array:

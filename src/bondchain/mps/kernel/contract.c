@@ -43,26 +43,28 @@ static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
         for (View *y = b; (is_x_wanted) && y->matrix.rows; y++)                                              \
             if (x->place.right == y->place.left && (WEIGHT(u)[0] || WEIGHT(u)[1]))
 
-/* Add the trace of x y, and perhaps each real part of its diagonal. All sums are in double precision. */
-static void add_trace(double *trace, double *diagonal, Matrix x, Matrix y) {
-    for (Size i = 0; i < x.rows; i++) {
-        double re = 0, im = 0;
-        for (Size k = 0; k < x.columns; k++) {
-            Complex p = get(at(x, i, k), 0), q = get(at(y, k, i), 0);
-            double p_im = p.im * x.sign, q_im = q.im * y.sign;
-            re += (double)p.re * q.re - p_im * q_im, im += p.re * q_im + p_im * q.re;
-        }
-        trace[0] += re, trace[1] += im;
-        if (diagonal) diagonal[i] += re;
-    }
+/* Row i of the result is row i of `m`. With `is_real`, only the real part of a dot product of such rows will
+ * count. That is a sum over all their reals, so the first half of each row can stand for the real parts. */
+static Matrix split_rows(Work *work, Matrix m, bool is_real) {
+    if (is_real) return m.first.im = m.first.re + m.columns, m;
+    Matrix split = take_matrix(work, m.rows, m.columns);
+    return copy(*work, split, 1, m), split;
 }
 
-static void take_traces(const Contraction *c, View *a, View *b, Bond rows, double *numbers) {
+/* The diagonal counts the terms whose two qubits agree. With HERMITIAN, B is adjoint and these are real. */
+static void take_traces(Work work, const Contraction *c, View *a, View *b, Bond rows, double *numbers) {
     FOR_EACH_TERM(0, true) {
-        double *diagonal = c->diagonal && x->place.qubit == y->place.qubit ? numbers + c->diagonal : NULL;
-        for (Size sector = 0; diagonal && sector < x->place.left; sector++) diagonal += rows.sizes[sector];
-        if (x->place.left == y->place.right)
-            add_trace(numbers + 4 * x->place.qubit + 2 * y->place.qubit, diagonal, x->matrix, y->matrix);
+        if (x->place.left != y->place.right) continue;
+        bool agree = x->place.qubit == y->place.qubit, is_real = agree && c->how & HERMITIAN;
+        double *trace = numbers + 4 * x->place.qubit + 2 * y->place.qubit, *diagonal = numbers + c->diagonal;
+        for (Size sector = 0; sector < x->place.left; sector++) diagonal += rows.sizes[sector];
+        Work room = work;
+        Matrix p = split_rows(&room, adjoint(y->matrix), is_real), q = split_rows(&room, x->matrix, is_real);
+        for (Size i = 0; i < p.rows; i++) {
+            Complex z = dot(p.columns, at(p, i, 0), at(q, i, 0));
+            trace[0] += z.re, trace[1] += is_real ? 0 : z.im;
+            if (c->diagonal && agree) diagonal[i] += z.re;
+        }
     }
 }
 
@@ -88,18 +90,20 @@ static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, B
 static double fill_block(Work work, const Contraction *c, View *a, View *b, Place place, Matrix out) {
     Matrix sum = take_matrix(&work, out.rows, out.columns), term = take_matrix(&work, out.rows, out.columns);
     int how = c->how & HERMITIAN && place.left == place.right ? UPPER : SET;
-    clear(sum.rows * sum.down, sum.first);
+    Size size = sum.rows * sum.down, term_count = 0;
     FOR_EACH_TERM(place.qubit, x->place.left == place.left) {
         if (y->place.right != place.right) continue;
         Complex weight = {WEIGHT(place.qubit)[0], WEIGHT(place.qubit)[1]};
-        multiply(work, term, how, x->matrix, y->matrix),
-            add_to(sum.rows * sum.down, sum.first, weight, term.first);
+        bool is_first = term_count++ == 0, is_plain = is_first && weight.re == 1 && weight.im == 0;
+        if (is_first && !is_plain) clear(size, sum.first);
+        multiply(work, is_plain ? sum : term, how, x->matrix, y->matrix);
+        if (!is_plain) add_to(size, sum.first, weight, term.first);
     }
-    copy(work, out, c->factor, how == UPPER ? adjoint(sum) : sum);
+    if (term_count == 0) clear(size, sum.first);
     double trace = 0;
-    for (Size i = 0; how == UPPER && i < out.rows; trace += *at(out, i, i).re, i++)
-        copy(work, block(out, i, i, 1, out.rows - i), c->factor, block(sum, i, i, 1, out.rows - i));
-    return trace;
+    for (Size i = 0; how == UPPER && i < sum.rows; trace += *at(sum, i, i).re, i++)
+        for (Size j = 0; j < i; j++) set(at(sum, i, j), 0, bar(get(at(sum, j, i), 0)));
+    return copy(work, out, c->factor, sum), trace;
 }
 
 Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
@@ -108,13 +112,14 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     Bond rows = bond_of(first, turns_a), columns = bond_of(second, !turns_b);
     if (!are_alike(bond_of(first, !turns_a), bond_of(second, turns_b))) return MISFIT;
     if (c->how & (TRACED | HERMITIAN) && !are_alike(rows, columns)) return MISFIT;
-    Size entries = first->entry_count + second->entry_count + 2 * rows.size * (columns.size + 2 * LANES);
+    Size widest = MAX(second->left, second->right);
+    Size entries = first->entry_count + second->entry_count + 2 * rows.size * (widest + 2 * LANES);
     Size blocks = first->table->block_count + second->table->block_count + 2 * rows.count * columns.count;
     Work work;
     if (!begin_work(&work, 2 * entries + 20 * blocks + first->left + second->left + 256, 0, may_share))
         return OUT_OF_MEMORY;
     View *a = view_blocks(&work, first, turns_a), *b = view_blocks(&work, second, turns_b);
-    if (c->how & TRACED) return take_traces(c, a, b, rows, numbers), end_work(), BY_GRAM;
+    if (c->how & TRACED) return take_traces(work, c, a, b, rows, numbers), end_work(), BY_GRAM;
     if (!lay_out_product(work, c, a, b, rows, columns, out)) return end_work(), OUT_OF_MEMORY;
     double trace = 0;
     for (View *view = view_blocks(&work, out, false); view->matrix.rows; view++)
