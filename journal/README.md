@@ -64,6 +64,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [store-lease.md](store-lease.md) | The leader's lease |
 | [handing-over.md](handing-over.md) | The coordinator that reaches the most nodes leads |
 | [silent-nodes.md](silent-nodes.md) | A node does a bounded amount of work for each event |
+| [stalls.md](stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [kept-runs.md](kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |
 | [blame.md](blame.md) | A run is isolated on suspicion, and failed only on evidence; one memory budget |

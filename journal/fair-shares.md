@@ -1,5 +1,7 @@
 # Seats first, then shares, then nodes
 
+*Three of the rules below had holes, which [the last section](#holes-that-one-owner-could-use) closes.*
+
 ## The problem
 Forty researchers share a cluster. A few submit most of the work, most runs are small, and one may last two days. We do
 not know how long a run will take: its bonds, and so its cost, show only as it runs.
@@ -41,3 +43,20 @@ runs at once on 1,000 nodes took 0.25 s.
 ## Limits
 Past use lives in the leader's memory, so a failover forgets it; shares are then equal until it builds up again. Runs with
 no arithmetic yet all go to the largest group of like nodes, even if a smaller group is idle.
+
+## Holes that one owner could use
+Each was a rule about a run, where the promise is about an owner. Each has a test in `tests/protocol/test_scheduler.py`, but for the last.
+
+| What happened | Why | Now |
+|---|---|---|
+| Four tiny runs with a vast cap kept a large run suspended, and newcomers waiting | Each reserved a quarter of all memory, and that counted like state | A running run gives way only to state that exists. Room to grow only delays runs that wait, and an owner's room counts against others for a quarter at most. An owner who wants no more than an equal share of the free memory never waits for room |
+| Ever higher priorities cut a colleague's share to a quarter | Each such run got a seat beyond the share, and kept it | It takes the seat of one of its owner's own runs. Only if all of those have larger states does it get one seat more |
+| Endless small runs that came first left a large run one node of 24 for ever. We found this while fixing the others | A running run always kept its seat | After its turn, a run beyond its owner's share gets only what others leave |
+| A circuit of 53 bytes took the leader to 13 GiB | The limits on a result held for each of 64 rungs | All rungs together may be three times the largest single result (`Ladder.check_size`) |
+
+We did not drop the room to grow altogether, though that is simpler: one owner could then start dozens of large runs at once, which would all
+run out of memory in their first turn. The price of the new rule is that different owners' first runs can still do that.
+
+A tolerance counts as the most rungs that it could take, 15 up to a cap of 1,024, though it usually takes about half as many. So with Z on 1,500 qubits it
+allows a series of about 300 points; given caps allow more. Leaving the lower rungs out of the result would not have been enough, since the
+policy holds their points too. A result at the limit still takes gigabytes to build.

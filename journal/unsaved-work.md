@@ -48,7 +48,7 @@ noise. It has not been measured at the lab's size.
   it yields at most 16 layers a second, since batches of small gates stop at each.
 - A node uses at most 5% of its memory for this, and drops every other layer when that is full.
 - Nodes report how many sites they retain at each layer, and the leader takes a layer only if the counts add up. So a
-  change of spacing, a full node and a new leader need no case of their own. Safety rests on none of it: each
+  change of spacing, a full node and a new leader need no case of their own. (That was [wrong](stalls.md).) Safety rests on none of it: each
   value is checked against the program before it is written, as always.
 - A retained layer is used only when the slowest site would need over a quarter of the bound to reach the usual one.
   A checkpoint that was named just before a hot spot appeared is replaced.

@@ -137,3 +137,13 @@ def test_a_leader_whose_disk_is_nearly_full_lets_one_with_room_lead():
         cluster.machine_of[heir].free_bytes = 2**20
         cluster.world.run_for(30)  # Now nobody would do better.
         assert (cluster.leader().name, cluster.store.term, cluster.run.attempt) == (heir, term + 1, 1)
+
+
+def test_a_leader_whose_disk_is_slow_lets_another_take_the_submissions():
+    with scene(machine_count=4, coordinator_count=3, grace_s=GRACE_S) as cluster:
+        old = cluster.until(cluster.leader)
+        cluster.world.run_for(5)
+        old.machine.volume.slowness = 1000
+        assert seconds_for_small_runs(cluster, ["bo"], depth=6) < GRACE_S + 10
+        assert cluster.leader() is not old
+        assert max(seconds_for_small_runs(cluster, ["bo"], depth=6) for _ in range(3)) < 3

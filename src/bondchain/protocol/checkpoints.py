@@ -82,7 +82,8 @@ class Checkpoints:
         if proposed and proposed.from_retained and plan.mark != proposed:
             return min(proposed.layer, progress.slowest)
         self._proposed = None
-        return progress.slowest
+        mark = plan.mark
+        return min(mark.layer, progress.slowest) if mark and mark.from_retained else progress.slowest
 
     def _nearer(self, layer: int, reports: dict[str, RunReport], progress: Progress) -> int | None:
         if self._lacked_values_count >= MOST_TRIES_WITH_RETAINED:

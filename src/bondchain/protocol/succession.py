@@ -11,7 +11,8 @@ goes to one that reaches more, so leadership does not go round in circles while 
 When the nodes are really down, all count the same and nothing changes.
 
 Submissions pass through the leader's disk. So among those that reach equally many, one whose disk is nearly
-full is outmatched by one that has several times its room. That order too has no circles.
+full is outmatched by one that has several times its room. That order too has no circles. A slow disk counts
+as having no room.
 """
 
 import math
@@ -76,6 +77,7 @@ class Succession:
         roster, machine = self._roster, self._machine
         has_disk = machine in roster.machines and not roster.backoff.holds(machine, Why.DISK_FAILED)
         would_serve = has_disk and self._clock.now_s - self._unfit_s > UNFIT_FOR_S
+        free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
         self._post_serial, self._free_bytes = self._post_serial + 1, free_bytes
         return Standing(
             self._post_serial, self._count_nodes(CLAIM_WITHIN_S) if would_serve else 0, free_bytes
@@ -125,7 +127,7 @@ class Succession:
         self.better_rival = (
             f"{name} reaches {most} nodes, and this coordinator {own}"
             if most > own
-            else f"only {self._free_bytes / 2**20:,.0f} MiB are free on {self._machine}, and {name} has more"
+            else f"{self._machine} has a slow or nearly full disk, and {name} a better one"
         )
         is_narrow_lead = own < most < 2 * own
         patience_s = max(OUTMATCHED_FOR_S, self._roster.grace_s / 2 if is_narrow_lead else 0.0)
