@@ -16,11 +16,13 @@ GRACE_S = 10.0
 def cut_the_workers_apart(cluster):
     """Each still reaches the coordinator's machine, which does not compute."""
     workers = set(cluster.machines) - {"m0"}
-    for name in workers:
-        cluster.network.cut({name}, workers - {name})
+    cuts = [({name}, workers - {name}) for name in sorted(workers)]
+    for cut in cuts:
+        cluster.network.cut(*cut)
     cluster.until(lambda: cluster.leader() and len(cluster.leader().core.roster.homes()) > len(workers))
     cluster.processes["n0"].core.leave()
     cluster.world.run_for(1)
+    return cuts
 
 
 def seconds_for_small_runs(cluster, owners, depth):
@@ -48,6 +50,30 @@ def test_a_run_whose_machines_cannot_reach_each_other_goes_on_with_one(machine_c
         cluster.until(lambda: cluster.run and "is cut off from" in cluster.status().reason)
         cluster.until(lambda: cluster.run.phase == "done", within_s=45)
         assert cluster.run.restart_count <= 2
+
+
+@pytest.mark.parametrize("run_count", [1, 3])
+def test_runs_go_on_from_their_checkpoints_while_the_workers_are_apart_and_then_spread_again(run_count):
+    with scene(moves_per_s=0.3, machine_count=11, grace_s=GRACE_S) as cluster:
+        cluster.until(cluster.leader)
+        cluster.processes["n0"].core.leave()
+        workload, ledger = Workload(20, brickwork(20, 2500), Request()), cluster.observer.ledger
+        for k in range(run_count):
+            researcher = Researcher(cluster, workload, f"user{k}", Tuning(checkpoint_every_s=2.0))
+            cluster.world.spawn(researcher.story())
+        cluster.world.run_for(10)
+        cuts = cut_the_workers_apart(cluster)
+        cluster.world.run_for(GRACE_S)
+        counts = {name: run.checkpoint_count for name, run in ledger.runs.items()}
+        cluster.until(lambda: all(ledger.runs[name].checkpoint_count > counts[name] for name in counts), 12)
+        for machine in cluster.machines.values():
+            machine.slowness = 20  # So that the runs outlast the cut.
+        cluster.world.run_for(10 * GRACE_S)
+        assert max(run.restart_count for run in ledger.runs.values()) == 1
+        assert "cannot reach each other" in cluster.status().warnings[0]
+        for cut in cuts:
+            cluster.network.mend(*cut)
+        cluster.until(lambda: len(cluster.run.plan.layout.ranges) > 1, within_s=5 * GRACE_S)
 
 
 def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere():

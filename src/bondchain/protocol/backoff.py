@@ -15,7 +15,8 @@ class Why(Enum):
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
-    WORKERS_CUT = auto()  # A run whose machines could not reach each other. It stays on one machine.
+    LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.
+    WORKERS_APART = auto()  # All links between workers, under the empty name.
 
 
 class Backoff:
@@ -25,9 +26,13 @@ class Backoff:
 
     def add(self, who: str, why: Why, for_s: float, detail: str = "") -> None:
         """`detail` is for people."""
-        now_s = self._clock.now_s
-        entries = {name: entry for name, entry in self._entries[why].items() if entry[0] > now_s}
-        self._entries[why] = entries | {who: (now_s + for_s, detail)}
+        now_s, entries = self._clock.now_s, self._entries[why]
+        if who not in entries:  # The table grows, so it is time to drop what has expired.
+            entries = self._entries[why] = {name: each for name, each in entries.items() if each[0] > now_s}
+        entries[who] = now_s + for_s, detail
+
+    def clear(self, why: Why) -> None:
+        self._entries[why] = {}
 
     def holds(self, who: str, *whys: Why) -> bool:
         """Is it avoided just now, for any of these reasons?"""

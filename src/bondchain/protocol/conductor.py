@@ -333,7 +333,7 @@ class Conductor:
                 return False
             names = [work_name(run.id, inputs.program), work_name(run.id, inputs.request)]
             for file in names + [shard.file for shard in shards_for(member, shards)]:
-                self.errands.bring(file, self._roster.nodes[name].identity.machine)
+                self.errands.supply(file, self._roster.nodes[name].identity.machine)
         return True
 
     def _rebalance(self, draft: Draft, plan: Plan, workers: list[Worker]) -> None:

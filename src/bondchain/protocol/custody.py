@@ -59,14 +59,26 @@ class Errands:
             )
         return False
 
+    def supply(self, name: str, machine: str) -> None:
+        """Bring a file that an attempt waits for. The leader's machine relays it, if its holders fail."""
+        roster, own = self._roster, self._roster.own_machine
+        can_relay = machine != own and roster.is_listed(own) and not roster.is_passed_over(own)
+        holders = {holder for holder, _ in roster.places(name)}
+        needs_relay = can_relay and holders.isdisjoint((own, machine))
+        if not (needs_relay and roster.links.are_workers_apart):
+            self.bring(name, machine)
+            needs_relay &= (machine, name) in self.wants and self._is_late(machine, name, PROMPT_COPY_S)
+        if needs_relay:
+            self.bring(name, own)
+
     def secure(self, name: str, turn: int, made_at: tuple[str, str] | None = None) -> tuple[str, ...] | None:
         """See that a file is on enough machines, and name them once it is. `turn` varies the pairing."""
         roster = self._roster
         holders = [machine for machine, file in roster.places(name) if file == name]
         chosen = [machine for machine in holders if _stays(roster, machine)]
         if len(chosen) >= roster.copy_count:
-            for overtaken in (machine for machine in self._tardy.pop(name, ()) if machine not in holders):
-                self._pass_over(overtaken, is_own_file=False)
+            if made_at:
+                self._learn_from_copies(name, made_at[0], holders)
             return tuple(spread_first(roster, chosen)[: roster.copy_count])
         if made_at and made_at[0] not in holders and not self.bring(name, made_at[0], made_at):
             chosen += [made_at[0]] if _stays(roster, made_at[0]) else []
@@ -121,8 +133,9 @@ class Errands:
         sources = [source for source, _ in places]
         if machine in sources:
             return places[sources.index(machine)]
-        own = self._roster.own_machine
-        starts_here = size_of(name) <= SMALL_FILE_BYTES and own in sources and not self._roster.is_slow(own)
+        roster, own = self._roster, self._roster.own_machine
+        prefers_own = size_of(name) <= SMALL_FILE_BYTES or roster.links.are_workers_apart
+        starts_here = prefers_own and own in sources and not roster.is_slow(own)
         first = sources.index(own) if starts_here else crc32(machine.encode())
         return places[(first + int(self._age_s(machine, name))) % len(places)]
 
@@ -140,6 +153,16 @@ class Errands:
             has_time = own in spares and not roster.is_passed_over(own) and own not in roster.declared
             has_time = has_time and roster.machines[own].backlog_s < roster.grace_s
             self.bring(name, own if has_time else spares[0], made_at)
+
+    def _learn_from_copies(self, name: str, maker: str, holders: list[str]) -> None:
+        """A new file is safe. Machines that were overtaken are passed over from now on."""
+        roster = self._roster
+        for overtaken in (machine for machine in self._tardy.pop(name, ()) if machine not in holders):
+            self._pass_over(overtaken, is_own_file=False)
+            roster.links.see_copy(maker, overtaken, has_arrived=False)
+        if len(roster.places(name)) == 2:  # Otherwise its bytes may have come from a third machine.
+            for holder in holders:
+                roster.links.see_copy(maker, holder, has_arrived=True)
 
     def _pass_over(self, machine: str, is_own_file: bool) -> None:
         """Send copies elsewhere for a while. Its work moves only if it cannot save what it wrote itself."""

@@ -2,7 +2,6 @@
 
 from collections import Counter
 
-from bondchain.protocol.backoff import Why
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.options import STATE_SHARE
 from bondchain.protocol.roster import Roster
@@ -14,8 +13,8 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
     if roster.isolated:
         members = run.plan.members if run.plan else ()
         workers = [each for each in workers if each.name in members or roster.may_join(run.id, each.name)]
-    if workers and roster.backoff.holds(run.id, Why.WORKERS_CUT):
-        return _of_one_machine(run, workers, state_bytes)
+    if workers and roster.links.are_workers_apart:
+        return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)
     return [*workers, *_slow_owners(run, workers, roster)] if workers else []
 
 
@@ -36,10 +35,16 @@ def _slow_owners(run: Run, workers: list[Worker], roster: Roster) -> list[Worker
     ]
 
 
-def _of_one_machine(run: Run, workers: list[Worker], state_bytes: int) -> list[Worker]:
-    """The machine that the run is on, or else the one with most threads. All, if the state needs them."""
-    owners, threads = run.plan.layout.by_node if run.plan else {}, Counter[str]()
-    for worker in [each for each in workers if each.name in owners] or workers:
+def _present_owners(run: Run, roster: Roster) -> list[Worker]:
+    """Sites stay where they are, whatever was granted, since they might not arrive anywhere else."""
+    owners = run.plan.layout.by_node if run.plan else {}
+    return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
+
+
+def _of_one_machine(workers: list[Worker], state_bytes: int) -> list[Worker]:
+    """Those of the machine with most threads. All of them, if the state needs them."""
+    threads = Counter[str]()
+    for worker in workers:
         threads[worker.machine] += worker.threads
     [(machine, _)] = threads.most_common(1)
     own = [worker for worker in workers if worker.machine == machine]

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 from bondchain.protocol.backoff import Backoff, Why
 from bondchain.protocol.balancer import Worker
+from bondchain.protocol.broken_links import BrokenLinks
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import Want, run_of
 from bondchain.protocol.ledger import MachineState
@@ -79,6 +80,7 @@ class Roster:
 
     def __post_init__(self) -> None:
         self.backoff = Backoff(self.clock)
+        self.links = BrokenLinks(self.backoff, self.grace_s)
 
     def next_stamp(self) -> Stamp:
         """Serials never start again: a leader that lost touch with the store may get the same term back."""

@@ -293,8 +293,8 @@ def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
         for why, warning in _WARNINGS_OF_MACHINES.items()
         for name, detail in roster.backoff.details(why).items()
     ]
-    if roster.backoff.holds(run.id, Why.WORKERS_CUT):
-        warnings.append("the run stays on one machine for now, since its machines could not reach each other")
+    if roster.links.are_workers_apart:
+        warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
     if run.suspicion.is_isolated:
         why = why_isolated(run.suspicion)
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")

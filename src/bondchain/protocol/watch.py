@@ -37,9 +37,6 @@ class Watch:
     def __init__(self, run: str, roster: Roster) -> None:
         self._run, self._roster = run, roster
         self._stalls = 0
-        self._was_all_cut = (
-            False  # The last attempt was given up with none of its machines left out of the cut.
-        )
         self._signs_of_life: object = None
         self._steps: dict[str, tuple[int, int]] = {}  # The last life of each member that got anything done.
         self._alive_s = 0.0
@@ -51,13 +48,13 @@ class Watch:
 
     def forgive(self) -> None:
         """A checkpoint was saved, so the run does get through."""
-        self._stalls, self._was_all_cut = max(0, self._stalls - 1), False
+        self._stalls = max(0, self._stalls - 1)
 
     def check(
         self, plan: Plan, reports: dict[str, RunReport], progress: Progress, excused: bool
     ) -> Trouble | None:
         """`excused`: the attempt is known to be waiting for something that a restart would not bring."""
-        trouble = self._check_nodes(plan, reports) or self._check_links(plan, reports)
+        trouble = self._check_nodes(plan, reports) or self._check_links(reports)
         # Members that come and go with nothing done are no sign of life: cuts move during a stall too.
         for name, report in reports.items():
             member = plan.members[name]
@@ -150,15 +147,16 @@ class Watch:
             f"no answer from {_listed(silent)}", silent, give_up, Loss(silent[0]) if give_up else None
         )
 
-    def _check_links(self, plan: Plan, reports: dict[str, RunReport]) -> Trouble | None:
+    def _check_links(self, reports: dict[str, RunReport]) -> Trouble | None:
         """A cut is timed from when we first see it: with no leader, a peer may only have lacked the plan."""
-        now_s = self._roster.clock.now_s
+        now_s, known = self._roster.clock.now_s, self._cut_since_s
         self._cut_since_s = cut = {
-            (name, peer): self._cut_since_s.get((name, peer), now_s - SILENT_AFTER_S)
+            (name, peer): known.get((name, peer), now_s - SILENT_AFTER_S)
             for name, report in reports.items()
             for peer, waited_s in report.unanswered_s.items()
             if waited_s >= SILENT_AFTER_S and peer in reports and reports[peer].loaded
         }
+        self._note_broken([link for link in cut if link not in known])
         if not cut:
             return None
         blame = Counter([peer for _, peer in cut] + [name for name, _ in cut])
@@ -167,28 +165,24 @@ class Watch:
         reason = f"{suspect} is cut off from {_listed(tuple(others))}"
         cut_s = self._roster.clock.waited_s(min(cut.values()))
         if cut_s > self._roster.grace_s + SILENT_AFTER_S * (2**self._stalls - 1):
-            return replace(
-                self._stall(reason, self._whom_to_avoid(plan, suspect, others)), unreachable=(suspect,)
-            )
+            avoided = self._whom_to_avoid(suspect, others)
+            return replace(self._stall(reason, avoided), unreachable=(suspect,))
         return Trouble(reason, (suspect,))
 
-    def _whom_to_avoid(self, plan: Plan, suspect: str, others: list[str]) -> tuple[str, ...]:
-        """After a cut. If no one machine explains it, nobody is avoided, and the run keeps to one machine.
+    def _note_broken(self, links: list[tuple[str, str]]) -> None:
+        nodes = self._roster.nodes
+        busy = {node.identity.machine for node in nodes.values() if node.runs} if links else set()
+        for name, peer in links:
+            if (one := nodes[name].identity.machine) != (other := nodes[peer].identity.machine):
+                self._roster.links.see_broken(one, other, busy)
 
-        Otherwise the run would lose an attempt for each machine, when the workers cannot reach each other.
-        """
-        roster = self._roster
-        machines = {name: node.identity.machine for name, node in roster.nodes.items()}
+    def _whom_to_avoid(self, suspect: str, others: list[str]) -> tuple[str, ...]:
+        """Networks fail between machines, so the suspect's neighbours would only be found cut off next."""
+        machines = {name: node.identity.machine for name, node in self._roster.nodes.items()}
         if any(machines[name] == machines[suspect] for name in others):
             return (suspect,)
-        links = [{machines[name] for name in link} for link in self._cut_since_s]
-        is_all_cut = set().union(*links) >= {machines[name] for name in plan.layout.by_node}
-        has_no_culprit = self._was_all_cut or not set.intersection(*links)
-        self._was_all_cut = is_all_cut
-        if is_all_cut and has_no_culprit:
-            roster.backoff.add(self._run, Why.WORKERS_CUT, AVOID_FOR_PATIENCES * self.patience_s)
+        if self._roster.links.are_workers_apart:
             return ()
-        # Networks fail between machines, so the suspect's neighbours would only be found cut off next.
         return tuple(name for name in machines if machines[name] == machines[suspect])
 
     def _stall(self, reason: str, suspects: tuple[str, ...]) -> Trouble:
