@@ -104,7 +104,7 @@ of spectrum, none at a cutoff of 1e-14 or more fell back.
 **A wide pair uses its smaller side.** With outer bonds of 64 and 256, that takes 5.0 ms, where the other side's
 tridiagonalisation alone takes 11. In short chains most gates are like that.
 
-**A thin bond first tries for low rank.** If the middle bond is under a third of the Gram matrix's side, a pivoted
+**A thin bond first tries for low rank.** (Superseded: [warm gates](warm-gates.md) took over, and this route is gone.) If the middle bond is under a third of the Gram matrix's side, a pivoted
 Cholesky factorisation looks for a short factor that lacks at most a thousandth of the cutoff (or only rounding). It is
 used only if what it lacks cannot change how many values are kept. On `hotspot` at 100 qubits, with both kernels run
 on every gate in turn, gates with bonds (64, 32, 64) went from 0.81 to 0.43 ms, and all gates from 2.90 to 2.16 s
@@ -112,7 +112,7 @@ on every gate in turn, gates with bonds (64, 32, 64) went from 0.81 to 0.43 ms, 
 gates never try, so `lab` and long Trotter runs gain nothing. At first the Schmidt values came from the factor, and
 a test found their squares off by more than 1e-14. Now they are measured on the new site.
 
-We did not build subspace iteration from the old tensor. At the cap the spectrum has no gap, so a few steps would
+At first we did not build [subspace iteration](warm-gates.md) from the old tensor. At the cap the spectrum has no gap, so a few steps would
 truncate worse than an SVD. Below it, fused one-qubit gates turn the old basis away.
 
 **Small gates run in a loop in C**, over a row of sites and their pages of the program. In `bondchain run` on one

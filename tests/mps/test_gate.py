@@ -88,19 +88,6 @@ def test_a_weak_gate_on_a_thin_bond(bonds, decay, angle, cutoff):
         assert_truncated_as_by_svd(left, right, matrix, Truncation(cap, cutoff))
 
 
-@pytest.mark.parametrize("spectrum", SPECTRA)
-@pytest.mark.parametrize("copies", [1, 2, 40])
-def test_a_long_factor_of_low_rank_even_if_the_likeliest_pivots_are_alike(spectrum, copies):
-    rank, bond, fallbacks = 140, 240, kernel.count_fallbacks()
-    values = SPECTRA[spectrum](np.arange(rank) / rank)
-    left, right, _ = random_gate(bond, rank, bond)
-    tensor = right.tensor.dense() * values[:, None, None] / np.linalg.norm(values) * rank**0.5
-    tensor[:, :, :copies] = 3 * tensor[:, :, :1]
-    right = replace(right, tensor=BlockTensor.from_dense(tensor))
-    assert_truncated_as_by_svd(left, right, np.eye(4), Truncation(bond), threads=3)
-    assert kernel.count_fallbacks() == fallbacks
-
-
 @pytest.mark.parametrize("bonds", [(1, 1, 1), (2, 1, 4), (8, 4, 2), (17, 20, 23), (560, 300, 571)])
 def test_the_matrix_acts_on_the_right_legs(bonds):
     fallbacks = kernel.count_fallbacks()

@@ -62,8 +62,6 @@ ROUTES = {
     "no cutoff, but clear of the blur": partial(one_gate, 40, 41, 43, cap=40, cutoff=0),
     "wide: the Gram matrix of the other side": partial(one_gate, 40, 50, 90, cap=70),
     "low rank": partial(one_gate, 64, 20, 64, cap=64, matrix=np.eye(4)),
-    "low rank, by products": partial(one_gate, 200, 120, 200, cap=200, matrix=np.eye(4)),
-    "low rank, tried in vain": partial(one_gate, 64, 30, 64, cap=64),
     "the largest without blocks of reflectors": partial(one_gate, 174, 174, 174, cap=174),
     "the smallest with blocks of reflectors": partial(one_gate, 175, 175, 175, cap=175),
     "blocks of reflectors, on threads": partial(one_gate, 256, 256, 256, cap=256),

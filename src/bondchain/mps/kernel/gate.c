@@ -29,8 +29,9 @@
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
-#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of its small weights would underflow.  \
-                                                            */
+#define LEAST_COMPONENT_WEIGHT                                                                               \
+    (IS_SINGLE ? 1e-15 : 1e-50)   /* Squares of its small weights would underflow.                           \
+                                   */
 #define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
@@ -126,7 +127,6 @@ static double merge(Work *work, Gate *g) {
         Component c = plan->components[k];
         Split *s = &g->parts[k].split;
         *s = (Split){take_matrix(work, c.rows, c.columns), take_doubles(work, c.rows)};
-        s->likely_rank = g->left.right * c.columns / (2 * g->right.right);
     }
     const double *schmidt = g->left.schmidt;
     for (Size i = 0; i < plan->row_strip_count; schmidt += i % 2 * plan->strips[i].size, i++)
@@ -207,7 +207,7 @@ static bool choose_kept(Gate *g) {
     for (Size k = 0; k < g->plan.count; k++) {
         const Split *s = &g->parts[k].split;
         for (Size j = s->count - 1; j >= 0; j--) total += s->weights[j];
-        kept += components[k].kept = s->count, tail += s->rest + s->lacking, total += s->rest + s->lacking;
+        kept += components[k].kept = s->count, tail += s->rest, total += s->rest;
         is_blurred |= s->is_by_gram || s->left.rows;
     }
     for (most = MIN(kept, g->settings.max_bond);; kept--) {
@@ -243,7 +243,6 @@ static bool write_component(Work *room, Gate *g, Size k) {
         if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
         multiply(work, left = take_matrix(&work, c->rows, c->kept), SET, s->matrix, conjugated(s->vectors));
     }
-    if (s->lacking) weigh_columns(s->weights, left, s->row_weights);
     for (const Strip *strip = g->plan.strips; strip < g->plan.strips + g->plan.row_strip_count; strip++)
         if (strip->component == c)
             copy(work, view(g->out.left.data, strip->offset, strip->size, c->kept, strip->down),
@@ -308,16 +307,10 @@ static Route try_route(Work work, Gate *g) {
     if (!for_each_component(&work, g, write_component))
         return free(out->left.data), free(out->right.data), NO_ROUTE_PASSED;
 
-    double total = sum_kept(g); /* It differs only where weights were lacking. */
-    if (total != g->kept_weight) {
-        double factor = sqrt(g->kept_weight / total);
-        for (Size i = 0; i < 2 * out->left.entry_count; i++) ((Real *)out->left.data)[i] *= factor;
-        out->discarded = MAX(0, weight - total) / weight;
-    }
     for (Size k = 0; k < g->plan.count; k++)
         for (Size j = 0; j < g->plan.components[k].kept; j++)
             out->right.schmidt[g->plan.components[k].first_state + j] =
-                sqrt(g->parts[k].split.weights[j] / total);
+                sqrt(g->parts[k].split.weights[j] / g->kept_weight);
     out->log_fidelity = log_of_rest(out->discarded);
     return out->route;
 }

@@ -4,7 +4,6 @@
 #define PROBE_TOLERANCE (IS_SINGLE ? 1e-5 : 1e-11)
 #define ROTATIONS_UNTIL 5 /* Rows. Beyond, the Gram matrix is quicker. */
 #define MAX_SWEEPS 60
-#define LIKELY 32             /* Pivots whose rows are prepared together. */
 #define GRAM_RESOLUTION 1e-14 /* Rounding blurs smaller shares of the weight in a Gram matrix. */
 #define LEVEL_SPAN 1e-9       /* From the largest weight of a level to its smallest. */
 #define ROUNDING_SHARE 2e-30  /* Of the weight, for each column: what rounding leaves after a subtraction. */
@@ -15,12 +14,10 @@ extern int spoiled_routes; /* For tests: so many of the first routes give wrong 
 typedef struct {
     Matrix matrix;
     double *row_weights, weight;
-    Size likely_rank; /* Only a hint. */
-    Size *origins;    /* If the columns have been sorted, where each of them was. */
+    Size *origins; /* If the columns have been sorted, where each of them was. */
 
     double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
     Size count;
-    double lacking; /* If this is not 0, the weights lack that sliver. Measure them with the vectors. */
     Matrix vectors; /* conj(V). */
     Matrix left;    /* Only in a warm split: first a guess at matrix V, and then that product. */
 
@@ -41,10 +38,10 @@ static void weigh_columns(double *weights, Matrix m, const double *row_weights) 
 
 /* A Gram matrix whose diagonal descends is *graded*, and Householder's reduction then blurs each eigenvalue
  * only by rounding at about its own scale. Single precision needs that, or it would lose all below 1e-7. */
-static Size *heaviest_first(Work *work, const double *weights, Size n, Size wanted) {
+static Size *heaviest_first(Work *work, const double *weights, Size n) {
     Size *order = (Size *)take_doubles(work, n);
     for (Size i = 0; i < n; i++) { /* Sorting by insertion is nothing beside a gate's n³ steps. */
-        Size place = MIN(i, wanted);
+        Size place = i;
         for (; place > 0 && weights[order[place - 1]] < weights[i]; place--) order[place] = order[place - 1];
         order[place] = i;
     }
@@ -56,7 +53,7 @@ static Size *sort_columns(Work *work, Matrix m, const double *row_weights, doubl
     Size n = m.columns;
     double *unsorted = take_doubles(work, n);
     weigh_columns(unsorted, m, row_weights);
-    Size *origins = heaviest_first(work, unsorted, n, n), first_moved = 0;
+    Size *origins = heaviest_first(work, unsorted, n), first_moved = 0;
     while (first_moved < n && origins[first_moved] == first_moved) first_moved++;
     for (Size j = 0; weights && j < n; j++) weights[j] = unsorted[origins[j]];
     Row before = take_row(work, n);
@@ -130,51 +127,9 @@ static bool vectors_of_wide(Work work, const Split *s) {
     return true;
 }
 
-static void gram_row(Row row, Matrix gram, Size i) {
-    for (Size j = 0; j < i; j++) set(row, j, bar(get(at(gram, j, i), 0)));
-    scale_into(gram.rows - i, from(row, i), 1, at(gram, i, i));
-}
-
-/* Cholesky's method with pivots: fill the first rows of `factor` until factor† factor lacks at most `slack`
- * of the Gram matrix's trace, and set `slack` to what it lacks. Returns how many rows that took, or 0.
- * Once the factor is long, one shared product takes its `known` rows out of those of the likeliest pivots.
- * These then serve until none is nearly as good as the best. */
-static Size factor_if_low_rank(Work work, Matrix gram, Matrix factor, double *slack) {
-    Size n = gram.rows, known = 0, *likely = NULL;
-    double *lacking = take_doubles(&work, n);
-    Matrix ready = take_matrix(&work, LIKELY, n), parts = take_matrix(&work, LIKELY, factor.rows);
-    for (Size j = 0; j < n; j++) lacking[j] = *at(gram, j, j).re;
-    for (Size rank = 0; rank < factor.rows; rank++) {
-        Size pivot = 0, best = 0;
-        double trace = 0;
-        for (Size j = 0; j < n; j++) trace += lacking[j], pivot = lacking[j] > lacking[pivot] ? j : pivot;
-        if (trace <= *slack) return *slack = MAX(trace, 1e-300), rank;
-        for (Size c = 0; known && c < LIKELY; c++)
-            if (lacking[likely[c]] > lacking[likely[best]]) best = c;
-        if (known ? 4 * lacking[likely[best]] < lacking[pivot] : rank == 2 * LIKELY) {
-            Work rest = work;
-            known = rank, best = 0, likely = heaviest_first(&rest, lacking, n, LIKELY);
-            for (Size c = 0; c < LIKELY; c++) {
-                gram_row(at(ready, c, 0), gram, likely[c]);
-                for (Size i = 0; i < rank; i++) set(at(parts, c, i), 0, get(at(factor, i, 0), likely[c]));
-            }
-            multiply(rest, ready, SUBTRACT, conjugated(block(parts, 0, 0, LIKELY, rank)),
-                     block(factor, 0, 0, rank, n));
-        }
-        Row row = at(factor, rank, 0);
-        if (known) pivot = likely[best], scale_into(n, row, 1, at(ready, best, 0));
-        if (!known) gram_row(row, gram, pivot);
-        for (Size i = known; i < rank; i++)
-            add_to(n, row, scaled(bar(get(at(factor, i, 0), pivot)), -1), at(factor, i, 0));
-        scale_into(n, row, 1 / sqrt(lacking[pivot]), row);
-        for (Size j = 0; j < n; j++) lacking[j] -= row.re[j] * row.re[j] + row.im[j] * row.im[j];
-    }
-    return 0;
-}
-
 static Matrix weighted_copy(Work *work, const Split *s) {
     Matrix weighted = take_matrix(work, s->matrix.rows, s->matrix.columns);
-    Size *order = IS_SINGLE ? heaviest_first(work, s->row_weights, weighted.rows, weighted.rows) : NULL;
+    Size *order = IS_SINGLE ? heaviest_first(work, s->row_weights, weighted.rows) : NULL;
     for (Size to = 0; to < weighted.rows; to++) {
         Size i = order ? order[to] : to;
         scale_into(weighted.columns, at(weighted, to, 0), sqrt(s->row_weights[i]), at(s->matrix, i, 0));
@@ -182,26 +137,13 @@ static Matrix weighted_copy(Work *work, const Split *s) {
     return weighted;
 }
 
-/* A gate that adds little to a thin bond leaves a Gram matrix of low rank, and so a short, wide factor. */
-static bool find_short_factor(Work *work, Split *s, Matrix gram, double cutoff) {
-    if (3 * s->likely_rank >= gram.rows || gram.rows < 32 || cutoff < GRAM_RESOLUTION) return false;
-    double slack = MAX(1e-15, MIN(1e-3 * cutoff, 1e-12)) * s->weight;
-    s->wide = take_matrix(work, gram.rows / 3, gram.rows);
-    s->wide.rows = factor_if_low_rank(*work, gram, s->wide, &slack);
-    s->lacking = s->wide.rows ? slack : 0;
-    return s->wide.rows;
-}
-
-static bool weights_of_smaller_side(Work *work, Split *s, double cutoff) {
+static bool weights_of_smaller_side(Work *work, Split *s) {
     if (4 * s->matrix.rows <= 3 * s->matrix.columns)
-        s->wide = weighted_copy(work, s);
-    else {
-        if (IS_SINGLE) s->origins = sort_columns(work, s->matrix, s->row_weights, NULL);
-        Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
-        gram_matrix(*work, gram, s->matrix, s->row_weights);
-        if (IS_SINGLE || !find_short_factor(work, s, gram, cutoff)) return weights_by_gram(work, s, gram);
-    }
-    return weights_of_wide(work, s);
+        return s->wide = weighted_copy(work, s), weights_of_wide(work, s);
+    if (IS_SINGLE) s->origins = sort_columns(work, s->matrix, s->row_weights, NULL);
+    Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
+    gram_matrix(*work, gram, s->matrix, s->row_weights);
+    return weights_by_gram(work, s, gram);
 }
 
 /* Turn two rows until they are orthogonal, with the heavier one first. Returns whether they were already. */
@@ -308,7 +250,7 @@ static bool find_weights(Work *work, Split *s, Route route, Size cap, double cut
     s->count = MIN(MIN(s->matrix.rows, s->matrix.columns), cap);
     s->weights = take_doubles(work, s->matrix.rows);
     if (route == BY_ROTATIONS || is_tiny(s, route)) return split_by_rotations(work, s);
-    return route == BY_GRAM ? weights_of_smaller_side(work, s, cutoff) : split_by_levels(work, s, cutoff);
+    return route == BY_GRAM ? weights_of_smaller_side(work, s) : split_by_levels(work, s, cutoff);
 }
 
 /* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
