@@ -50,6 +50,8 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's nodes | Each claims a drawn link, from 10 µs to 1 s and from 1 kB/s to 10 GB/s, or none. It is drawn apart from the world's chance, so a seed deals the faults that it did | [The balancer now plans from links](measured-links.md) | Not yet checked |
 | The simulator's nodes (`NodeProcess._tick`), and its fault "slow machine" | A task's CPU time adds up as it runs, where it was 0.01 s a tick and the rest at its end. The fault now starves the machine: its tasks take as long as before, but show that much less CPU time. Ticks say how long a sync takes on a slowed disk, and standings give the free room | Nodes now [measure these](stalls.md), and the old account made every long gate look starved. No draw, limit or duration changed | Not yet checked |
 | The campaign | Four new kinds of fault (a starved machine, a slow disk, workers cut off from each other, a nearly full leader), so a seed deals other faults than before. A fault's line names the workers that it was aimed at, for the new check `reasons_fit_the_faults`. Every fsync of a node looks for the trap "slow disk". The nemesis takes the number of nodes on a machine from the cluster, which is two as before | New faults, and a benchmark that uses them | Not yet checked |
+| The planted bug "a silent machine taken for an empty one" | The same fault, written for the new text of `Roster.has` | That line now names revoked machines too | Not yet checked |
+| The campaign | A new kind of fault, a flood of connections, so a seed deals other faults than before | [A new fault](tls.md) | Not yet checked |
 
 ## The old seeds
 

@@ -20,6 +20,7 @@ from tests.faults import namespaces
 from tests.faults.caller import UNSETTLED, Caller
 from tests.faults.check import LONG_CUT, SLOW_DISK, STARVED, WARNINGS, WORKERS_CUT
 from tests.faults.cluster import Cluster, wait_for
+from tests.faults.flood import flood
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
 from tests.faults.load import CLIMBERS
@@ -27,7 +28,7 @@ from tests.faults.namespaces import Network
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
 
-COORDINATOR_PORT, STORE_PORT, NODE_PORTS = 7400, 7402, (7500, 7501)
+COORDINATOR_PORT, STORE_PORT, GUARD_PORT, NODE_PORTS = 7400, 7402, 7404, (7500, 7501)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
 RECOVER_WITHIN_S = 120.0
 NAMED_WITHIN_S = 60.0  # A slow machine shows only once it has been given work.
@@ -102,6 +103,7 @@ class Nemesis:
             SLOW_DISK: lambda: self._slow_down_disk(worker()),
             WORKERS_CUT: self._cut_workers_apart,
             "a nearly full leader": lambda: self._nearly_fill(leader()),
+            "a flood of connections": lambda: self._flood(leader(), worker()),
             CONTROL: lambda: iter([None]),
         }
 
@@ -381,6 +383,19 @@ class Nemesis:
         tables = self._network.drop(self._others([machine]), [machine], only="numgen random mod 5 == 0")
         yield
         self._network.mend(tables)
+
+    def _flood(self, coordinator: str, worker: str) -> Harm:
+        """A stranger holds more connections than these processes may have files, and keeps renewing them."""
+        cluster = self._cluster
+        targets = [(coordinator, COORDINATOR_PORT), (coordinator, GUARD_PORT), (worker, NODE_PORTS[0])]
+        pids = [self._network.listener(*target) for target in targets]
+        addresses = [(cluster.hosts[machine], port) for machine, port in targets]
+        with flood(addresses, [psutil.Process(pid) for pid in set(pids) if pid]):
+            yield
+            time.sleep(cluster.config.grace_s)
+            self._wait_for_runs("in a flood of connections")
+            if [self._network.listener(*target) for target in targets] != pids:
+                cluster.record.add("trouble", what="a flood of connections ended a process")
 
     # Disks.
 

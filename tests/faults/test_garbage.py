@@ -18,6 +18,7 @@ from bondchain.runtime import keys, peers, stream, transfer
 from bondchain.runtime.frames import FrameWriter
 from bondchain.runtime.stream import Trust
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
+from tests.faults.flood import VICTIMS_FILES, flood
 from tests.faults.scene import Scene, scene
 from tests.trusts import impostor
 
@@ -192,6 +193,18 @@ def test_garbage_on_every_port_changes_nothing_and_crashes_nothing(tmp_path: Pat
         s.save_at(80)
         assert listeners(s.cluster) == before
         assert all(machine["state"] == "serving" for machine in s.settled(s.operator.machines))
+        assert s.finish()["counts"]["restarts"] == 0
+
+
+def test_a_flood_of_connections_stops_no_checkpoint_and_no_process(tmp_path: Path) -> None:
+    with scene(tmp_path) as s:
+        s.save_at(40)
+        before = listeners(s.cluster)
+        flooded = {address: pid for address, pid in before.items() if address[1] != API_PORT}
+        with flood(list(flooded), list(map(psutil.Process, set(flooded.values())))):
+            s.save_at(80)  # Each copy of a shard needs a new connection.
+            assert all(psutil.Process(pid).num_fds() < VICTIMS_FILES // 2 for pid in flooded.values())
+        assert listeners(s.cluster) == before
         assert s.finish()["counts"]["restarts"] == 0
 
 

@@ -258,7 +258,7 @@ def test_an_etcd_that_lists_no_members_yet(tmp_path: Path, monkeypatch: pytest.M
     member = EtcdMember(etcd_config(tmp_path), "c0")
     member._phase = Phase.RESUMING
     monkeypatch.setattr(EtcdClient, "get", lambda *_: None)
-    with member._port:
+    with closing(member._port):
         assert member._report().seats == {}
 
 

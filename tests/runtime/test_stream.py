@@ -112,7 +112,7 @@ def test_another_authoritys_certificate_is_refused_both_ways():
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
 def test_a_caller_with_no_certificate_earns_no_thread(version, monkeypatch):
     (address, _), served = listen(), threading.Event()
-    monkeypatch.setattr(Listener, "_serve", lambda *_: served.set())
+    monkeypatch.setattr(stream._Doorman, "_serve", lambda *_: served.set())
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode, tls.maximum_version = False, ssl.CERT_NONE, version
     with pytest.raises((ssl.SSLError, ConnectionError)), tls.wrap_socket(connect(address)) as link:

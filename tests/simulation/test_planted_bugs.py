@@ -103,7 +103,7 @@ BUGS = {
     "a silent machine taken for an empty one": (
         "nothing saved is lost",
         Roster.has,
-        'False if self.declared.get(machine) == "gone" else None',
+        'False if self.declared.get(machine) in ("gone", "revoked") else None',
         "False",
     ),
     "a checkpoint retired as soon as it is out of reach": (

@@ -29,6 +29,7 @@ class Limits(Struct, frozen=True, kw_only=True):
     time_s: float = 900.0
     memory_bytes: int = 12 * 2**30
     file_bytes: int | None = None  # The largest file that it may write.
+    folder: bytes | None = None  # If given, it can reach no files but those in it: see confinement.py.
 
 
 def partial_path(out: Path) -> Path:

@@ -14,6 +14,7 @@ import msgspec
 import psutil
 
 from bondchain.circuit.compiler import compile_circuit
+from bondchain.circuit.confinement import confine_to
 from bondchain.circuit.isolated import CIRCUIT, CheckState, Compile, Reply, Request
 from bondchain.errors import BadInput
 from bondchain.mps.memory import total_bytes
@@ -52,6 +53,8 @@ def _serve(caller: socket.socket) -> None:
     if request.limits.file_bytes is not None:
         _lower_limit(resource.RLIMIT_FSIZE, request.limits.file_bytes)
     try:
+        if request.limits.folder is not None:
+            confine_to(Path(os.fsdecode(request.limits.folder)))
         reply = _compile(request) if isinstance(request, Compile) else _check_state(request)
     except BadInput as error:
         reply = Reply(refusal=str(error))

@@ -49,6 +49,7 @@ SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
 ANSWER_WITHIN_S = 20.0
 PARALLEL_READS = 8
+DOORMEN = 4  # All nodes call at once when a coordinator starts.
 QUEUED_REPORTS = 4096
 LARGEST_REPORT_BYTES = 2**26  # A report lists sites and files a page at a time.
 
@@ -83,6 +84,8 @@ class CoordinatorProcess:
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False
+        service = partial(receive_messages, self._receive, most_bytes=LARGEST_REPORT_BYTES)
+        self._listener.start({SERVICE: service}, DOORMEN)
 
     @contextmanager
     def view(self) -> Iterator[Coordinator]:
@@ -128,9 +131,6 @@ class CoordinatorProcess:
 
     def run(self, notice: Notice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
-        self._listener.start(
-            {SERVICE: partial(receive_messages, self._receive, most_bytes=LARGEST_REPORT_BYTES)}
-        )
         threading.Thread(target=self._keep_lease, name="lease", daemon=True).start()
         if len(self.config.coordinators) > 1:
             for chore in (self._compare_standings, self._keep_standing_by):

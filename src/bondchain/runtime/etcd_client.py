@@ -32,11 +32,10 @@ def peer_url(member: Coordinator) -> str:
     return f"https://{host_port(member.host, member.etcd_peer_port)}"
 
 
-def tls_context(config: Config, *, server: bool = False) -> ssl.SSLContext:
+def tls_context(config: Config) -> ssl.SSLContext:
     """Shows the store's certificate, and accepts only peers that show one from the same authority."""
     files = keys.load_tls(config, "store")
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
-    context.verify_mode = ssl.CERT_REQUIRED
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     try:
         context.load_verify_locations(files.ca)
         context.load_cert_chain(files.certificate, files.key)

@@ -1,81 +1,56 @@
-"""How guards hear from each other and from the operator: one line of JSON each way, over mutual TLS."""
+"""How guards hear from each other and from the operator: a frame of JSON each way, with the store's keys."""
 
-import socket
-import socketserver
-import threading
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from typing import Any
 
 import msgspec
 
 from bondchain.errors import BadInput
 from bondchain.runtime.config import Config, Coordinator, host_port
-from bondchain.runtime.etcd_client import tls_context
 from bondchain.runtime.etcd_guard import Phase, Report
+from bondchain.runtime.keys import load_store_credentials
+from bondchain.runtime.stream import Listener, Stream, Trust, call
 
+SERVICE = b"guard"
 _CONNECT_TIMEOUT_S = 1.0
 _ANSWER_TIMEOUT_S = 5.0  # The answer may have to be read from a slow disk.
-_LINE_MAX_BYTES = 16384
-_CONNECTIONS_MAX = 128
 
 
 class Question(msgspec.Struct, forbid_unknown_fields=True):
     give_up: list[str] | None = None  # Set only by the operator's override.
 
 
-class GuardPort(socketserver.ThreadingTCPServer):
-    allow_reuse_address = True
-    request_queue_size = _CONNECTIONS_MAX
-
+class GuardPort:
     def __init__(self, config: Config, me: Coordinator, answer: Callable[[Question], Report]) -> None:
-        self._tls = tls_context(config, server=True)
-        self._answer = answer
-        self._free_slots = threading.Semaphore(_CONNECTIONS_MAX)
-        address = config.bind_address(me.host), me.etcd_guard_port
-        self.address_family = socket.AF_INET6 if ":" in address[0] else socket.AF_INET
-        try:
-            super().__init__(address, socketserver.BaseRequestHandler)
-        except OSError as error:
-            raise BadInput(
-                f"Coordinator {me.name} cannot listen on {host_port(*address)}: {error.strerror}.",
-                "check that it is not running already, and that this is its host.",
-            ) from None
+        trust, self._answer = Trust(load_store_credentials(config)), answer
+        self._listener = Listener(trust, config.bind_address(me.host), me.host, me.etcd_guard_port)
 
-    def verify_request(self, request: Any, client_address: Any) -> bool:
-        return self._free_slots.acquire(blocking=False)
+    def open(self) -> None:
+        self._listener.start({SERVICE: self._serve})
 
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        try:
-            request.settimeout(_CONNECT_TIMEOUT_S)  # For the whole handshake.
-            with (
-                suppress(OSError, ValueError, msgspec.DecodeError),
-                self._tls.wrap_socket(request, server_side=True) as link,
-                link.makefile("rb") as lines,
-            ):
-                question = msgspec.json.decode(lines.readline(_LINE_MAX_BYTES), type=Question)
-                link.sendall(msgspec.json.encode(self._answer(question)) + b"\n")
-        finally:
-            self._free_slots.release()
+    def close(self) -> None:
+        self._listener.close()
+
+    def _serve(self, stream: Stream) -> None:
+        stream.set_patience(_CONNECT_TIMEOUT_S)
+        with suppress(ValueError, msgspec.DecodeError):
+            question = msgspec.json.decode(stream.receive(), type=Question)
+            stream.send(msgspec.json.encode(self._answer(question)))
 
 
 def survey(config: Config, members: Iterable[Coordinator], give_up: list[str] | None = None) -> list[Report]:
     """The reports of those that answer."""
-    tls = tls_context(config)
+    trust = Trust(load_store_credentials(config))
 
     def ask(member: Coordinator) -> Report | None:
-        with (
-            suppress(OSError, msgspec.DecodeError),
-            socket.create_connection((member.host, member.etcd_guard_port), _CONNECT_TIMEOUT_S) as plain,
-            tls.wrap_socket(plain, server_hostname=member.host) as link,
-            link.makefile("rb") as lines,
-        ):
-            link.settimeout(_ANSWER_TIMEOUT_S)
-            link.sendall(msgspec.json.encode(Question(give_up)) + b"\n")
-            report = msgspec.json.decode(lines.readline(_LINE_MAX_BYTES), type=Report)
-            if report.name == member.name:
-                return report
+        with suppress(OSError, msgspec.DecodeError):
+            stream = call(trust, host_port(member.host, member.etcd_guard_port), SERVICE, _CONNECT_TIMEOUT_S)
+            with stream.socket:
+                stream.set_patience(_ANSWER_TIMEOUT_S)
+                stream.send(msgspec.json.encode(Question(give_up)))
+                if (report := msgspec.json.decode(stream.receive(), type=Report)).name == member.name:
+                    return report
         return None
 
     with ThreadPoolExecutor(len(config.coordinators)) as pool:

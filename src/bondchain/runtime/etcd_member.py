@@ -65,7 +65,7 @@ class EtcdMember:
         return self._phase is Phase.SERVING
 
     def run(self, stop: threading.Event) -> None:
-        threading.Thread(target=self._port.serve_forever, args=[_TICK_S], name="guard", daemon=True).start()
+        self._port.open()
         try:
             while not stop.is_set():
                 try:
@@ -79,8 +79,7 @@ class EtcdMember:
                 stop.wait(_SERVING_TICK_S if self.serving else _TICK_S)
         finally:
             self._stop("stopped")
-            self._port.shutdown()
-            self._port.server_close()
+            self._port.close()
             for client in (*self._clients.values(), self._others_client):
                 client.close()
 

@@ -105,6 +105,11 @@ def load_credentials(config: Config, machine: Machine, node: str = "") -> "Crede
     return credentials
 
 
+def load_store_credentials(config: Config) -> "Credentials":
+    files = load_tls(config, "store")
+    return _credentials_in(files.key, files.certificate, files.ca)
+
+
 def _holder(config: Config, machine: Machine, node: str = "") -> "Holder":
     from bondchain.runtime.certificates import Holder
 
@@ -113,10 +118,10 @@ def _holder(config: Config, machine: Machine, node: str = "") -> "Holder":
     return Holder(machine.name, "guest" if machine.guest else "node", node)
 
 
-def _credentials_in(path: Path) -> "Credentials":
+def _credentials_in(path: Path, *public_parts: Path) -> "Credentials":
     from bondchain.runtime.certificates import Credentials
 
-    pem = _private(path).read_bytes()
+    pem = b"".join(each.read_bytes() for each in (_private(path), *public_parts))
     try:
         credentials = Credentials.from_pem(pem)
     except (ValueError, TypeError):

@@ -37,6 +37,7 @@ MOST_STRANGERS = 1024  # Beyond, the one that came first is sent away.
 UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
 RECORD_BYTES = 2**14
 _LENGTH_BYTES = 8
+_NO_AUTO_CHAIN = 0x8  # OpenSSL's mode in which the authority's certificate is not sent: everybody has it.
 _TCP_ESTABLISHED = b"\x01"  # The first byte of Linux's TCP_INFO is the connection's state.
 
 
@@ -61,6 +62,7 @@ class Trust:
         self.context = context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_3_VERSION)
         context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")
+        context.set_mode(_NO_AUTO_CHAIN)
         context.use_certificate(credentials.certificate)
         context.use_privatekey(credentials.key)
         authorities = context.get_cert_store()
@@ -174,7 +176,7 @@ def frame(data: bytes) -> memoryview:
 
 def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
     host, _, port = address.rpartition(":")
-    connection = socket.create_connection((host.strip("[]"), int(port)), CONNECT_S)
+    connection = socket.create_connection((host.strip("[]"), int(port)), min(CONNECT_S, patience_s))
     try:
         _set_tcp_option(connection, "TCP_USER_TIMEOUT", UNACKNOWLEDGED_MS)
         stream = Stream(trust, connection, is_caller=True)
@@ -204,23 +206,40 @@ class Listener:
                 (bind_address, port), family=family, backlog=4096, dualstack_ipv6=bind_address == "::"
             )
         except OSError as error:
-            raise BadInput(f"cannot listen on {host_port(bind_address, port)}: {error.strerror}.") from None
+            raise BadInput(
+                f"cannot listen on {host_port(bind_address, port)}: {error.strerror}.",
+                "check that it is not running already, and that this is its host.",
+            ) from None
         self._socket.setblocking(False)
         self.address = host_port(host, self._socket.getsockname()[1])
-        self._trust, self._selector = trust, selectors.DefaultSelector()
+        self._trust = trust
+
+    def start(self, services: Mapping[bytes, Service], doormen: int = 1) -> None:
+        """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several doormen."""
+        for _ in range(doormen):
+            doorman = _Doorman(self._socket, self._trust, services, 1 / doormen)
+            threading.Thread(target=crash_on_error(doorman.admit), name="doorman", daemon=True).start()
+
+    def close(self) -> None:
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # This frees the port even while a doorman waits on it.
+        self._socket.close()
+
+
+class _Doorman:
+    """Takes strangers through their handshakes, and never waits for any one of them."""
+
+    def __init__(
+        self, door: socket.socket, trust: Trust, services: Mapping[bytes, Service], share: float
+    ) -> None:
+        self._socket, self._trust, self._services, self._share = door, trust, services, share
         self._strangers: dict[socket.socket, _Stranger] = {}  # Oldest first.
-        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for the disk and peers.
-        self._most_strangers = min(MOST_STRANGERS, most_files // 8)
-        self._services: Mapping[bytes, Service] = {}
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(door, selectors.EVENT_READ)
 
-    def start(self, services: Mapping[bytes, Service]) -> None:
-        self._services = services
-        self._selector.register(self._socket, selectors.EVENT_READ)
-        threading.Thread(target=crash_on_error(self._admit), name="doorman", daemon=True).start()
-
-    def _admit(self) -> None:
+    def admit(self) -> None:
         """Each round accepts one caller and hears all the others, so a flood cannot keep one unheard."""
-        while True:
+        while self._socket.fileno() >= 0:
             for key, _ in self._selector.select(GREETING_S / 4):
                 assert isinstance(key.fileobj, socket.socket)
                 if key.fileobj is self._socket:
@@ -232,14 +251,21 @@ class Listener:
                     self._send_away(key.fileobj)
             while self._strangers and self._must_make_room():
                 self._send_away(next(iter(self._strangers)))
+        for connection in self._strangers:
+            connection.close()
+        self._selector.close()
 
     def _must_make_room(self) -> bool:
+        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for the disk and peers.
+        most_strangers = self._share * min(MOST_STRANGERS, most_files // 8)
         oldest = next(iter(self._strangers.values()))
-        return len(self._strangers) > self._most_strangers or oldest.deadline_s < time.monotonic()
+        return len(self._strangers) > most_strangers or oldest.deadline_s < time.monotonic()
 
     def _accept(self) -> None:
         try:
             connection, _ = self._socket.accept()
+        except BlockingIOError:
+            return  # Another doorman was quicker.
         except OSError:
             time.sleep(0.01)  # Perhaps no file descriptor is free.
             return

@@ -148,6 +148,7 @@ class Intake:
             time_s=self._limits.compile_s,
             memory_bytes=self._limits.compile_bytes,
             file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
+            folder=bytes(upload.folder.absolute()),
         )
         header = self._compile(upload.only("circuit"), path, submission, limits)
         program = self._keep(path, folder, ".program")
