@@ -52,6 +52,7 @@ as strict as before. New faults and new tests need no entry.
 | The campaign | Four new kinds of fault (a starved machine, a slow disk, workers cut off from each other, a nearly full leader), so a seed deals other faults than before. A fault's line names the workers that it was aimed at, for the new check `reasons_fit_the_faults`. Every fsync of a node looks for the trap "slow disk". The nemesis takes the number of nodes on a machine from the cluster, which is two as before | New faults, and a benchmark that uses them | Not yet checked |
 | The planted bug "a silent machine taken for an empty one" | The same fault, written for the new text of `Roster.has` | That line now names revoked machines too | Not yet checked |
 | The campaign | A new kind of fault, a flood of connections, so a seed deals other faults than before | [A new fault](tls.md) | Not yet checked |
+| `test_stalls.py`, "nobody can fetch" and "waits for a disk" | The fault strikes as soon as the node has loaded, and not 0.5 s after the plan | The run became so quick that it was over before the fault, and the test waited in vain for a pause. The assertions and limits are the same | Not yet checked |
 
 ## The old seeds
 

@@ -35,6 +35,10 @@ def seconds_for_small_runs(cluster, owners, depth):
     return cluster.world.now_s - began_s
 
 
+def has_loaded(node):
+    return any(part.segment for part in node.core.parts.values())
+
+
 def test_a_finished_reading_is_copied_to_a_machine_that_can_reach_it():
     with scene(machine_count=10, grace_s=GRACE_S) as cluster:
         cut_the_workers_apart(cluster)
@@ -80,7 +84,7 @@ def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere(
     with scene(machine_count=4) as cluster:
         cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)
         [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
-        cluster.world.run_for(0.5)
+        cluster.until(lambda: has_loaded(cluster.processes[name]))
         del cluster.network.listeners[cluster.processes[name].core.identity.files_address]
         cluster.until(lambda: cluster.status().state == "paused")
         machine = cluster.machine_of[name].name
@@ -93,7 +97,7 @@ def test_a_reading_that_waits_for_a_disk_says_so():
     with scene(grace_s=GRACE_S) as cluster:
         cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)
         [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
-        cluster.world.run_for(0.5)
+        cluster.until(lambda: has_loaded(cluster.processes[name]))
         cluster.machine_of[name].volume.lasting = "hung"
         cluster.until(lambda: cluster.status().state == "paused")
         assert cluster.status().reason == f"a reading waits for the disk of {cluster.machine_of[name].name}"

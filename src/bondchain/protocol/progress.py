@@ -39,7 +39,8 @@ class Progress:
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
             self.bonds[list(shard.sites)] = max(1, int((size_of(shard.file) / len(shard.sites) / 32) ** 0.5))
         self.horizon = start_layer
-        self.layers_per_s = 0.0
+        self.layers_per_s = 0.0  # As measured.
+        self._hoped_layers_per_s = 0.0  # If the horizon were no obstacle.
         self._absorbed: dict[str, RunReport] = {}
         self._reading_done: dict[str, float] = {}  # By node, including those that have left.
         self._sample = now_s, start_layer
@@ -92,18 +93,20 @@ class Progress:
         if self.slowest >= self.horizon:
             # All sites wait for the horizon, and most of the time went on that. They could go much faster.
             lately = (self.slowest - then_layer) / max(now_s - then_s, RATE_WINDOW_S / 4)
-            self.layers_per_s = max(self.layers_per_s, 3 * lately)
+            self._hoped_layers_per_s = max(self._hoped_layers_per_s, 3 * lately)
         if now_s - then_s >= RATE_WINDOW_S:
             self._sample = now_s, self.slowest
-            self.layers_per_s = (self.layers_per_s + (self.slowest - then_layer) / (now_s - then_s)) / 2
+            latest = (self.slowest - then_layer) / (now_s - then_s)
+            self.layers_per_s = (self.layers_per_s + latest) / 2
+            self._hoped_layers_per_s = (self._hoped_layers_per_s + latest) / 2
 
     def advance_horizon(
         self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], node_count: int, most_layers: int
     ) -> None:
         """Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory."""
-        useful = int(np.clip(self.layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
+        useful = int(np.clip(self._hoped_layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
         ahead = run_ahead_layers or min(useful, most_layers)
-        ahead = max(ahead, int(self.layers_per_s * LEAST_RUN_AHEAD_S))
+        ahead = max(ahead, int(self._hoped_layers_per_s * LEAST_RUN_AHEAD_S))
         spare = min(64, 1 + READING_BYTES_PER_NODE * node_count // self.state_bytes)
         limit = unsaved_readings[min(spare, len(unsaved_readings) - 1)]
         wanted = min(self.slowest + ahead, limit)
