@@ -15,8 +15,8 @@ from bondchain.api.execution import Execution
 from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.progress import Display
+from bondchain.children import usable_cores
 from bondchain.mps.gate import Truncation
-from bondchain.runtime.local import usable_cores
 
 REPEATS = 3
 CASES = [  # Workload, qubits, layers, bond cap, runs.

@@ -52,6 +52,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
 | [small-runs.md](small-runs.md) | Small runs stay in the caller's process |
+| [quick-start.md](quick-start.md) | Start a job's processes side by side, before the command has finished importing |
 
 | Surviving | |
 |---|---|

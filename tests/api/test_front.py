@@ -191,7 +191,7 @@ def test_a_run_that_turns_out_long_moves_to_a_cluster_and_tells_no_point_twice(c
         expected = bondchain.run(circuit, 8, every_layers=2)
         for name in ("CLUSTER_START_S", "CLUSTER_RUN_S", "PACE_WINDOW_S"):
             patch.setattr(execution, name, 0.0)
-        patch.setattr(local, "usable_cores", lambda: 2)
+        patch.setattr("bondchain.api.host.usable_cores", lambda: 2)
         result = bondchain.run(circuit, 8, every_layers=2, on_series=lambda s: counts.append(len(s.layers)))
     assert len(clusters_started) == 1 and result.state_digest == expected.state_digest
     assert counts == sorted(set(counts)) and (counts[0], counts[-1]) == (1, 201)

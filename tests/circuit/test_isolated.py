@@ -90,7 +90,7 @@ def test_a_helper_that_died_is_replaced(compile_text):
 def test_the_compiler_dies_with_its_caller_who_never_imports_qiskit(tmp_path):
     (tmp_path / "slow.qasm").write_text(SLOW)
     script = (
-        "from bondchain.circuit.isolated import *; assert 'qiskit' not in sys.modules;"
+        "import sys; from bondchain.circuit.isolated import *; assert 'qiskit' not in sys.modules;"
         "compile_file(Path('slow.qasm'), Path('out'), Options())"
     )
     with psutil.Popen([sys.executable, "-c", script], cwd=tmp_path, stdout=subprocess.DEVNULL) as caller:

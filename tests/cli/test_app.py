@@ -6,7 +6,9 @@ import pytest
 from typer.main import get_command
 from typer.testing import CliRunner
 
-from bondchain.cli.app import app
+from bondchain.cli.app import app_for
+
+app = app_for("")
 
 
 def paths(command, *path):

@@ -87,7 +87,7 @@ def test_the_leader_dies_at_a_manifest_and_no_work_is_lost(
         s.save_at(40)
         s.traps.arm(moment, "kill", where=MANIFEST)
         s.save_at(80)
-        assert s.traps.sprung(moment)
+        s.traps.wait(moment)  # The history shows a commit a moment before the leader learns of it.
         assert s.finish()["counts"]["restarts"] == 0
 
 

@@ -237,3 +237,9 @@ def test_a_newcomer_compiles_at_once_and_a_freed_turn_goes_to_whoever_has_least(
     for event in leave.values():
         event.set()
     eventually(lambda: "a3" in inside)
+
+
+def test_a_researchers_word_that_a_program_is_freshly_compiled_counts_for_nothing(cluster, tmp_path):
+    (path := tmp_path / "program").write_bytes(program_of(2 * np.eye(4)))
+    with pytest.raises(BadInput, match="not unitary"):
+        cluster.user().client.submit(path, submission(freshly_compiled=True))

@@ -90,6 +90,7 @@ class Execution:
         self._points_told = [0] * len(jobs)
         self._points_due_s = [0.0] * len(jobs)
         self._cancelled = threading.Event()
+        self._has_own_cluster = False  # Which then runs the same release, and need not check our programs.
 
     def cancel(self) -> None:
         """From any thread."""
@@ -115,6 +116,7 @@ class Execution:
                         self._run_here(at, CLUSTER_RUN_S + CLUSTER_START_S / (len(self._jobs) - at))
                     return self._finished()
                 cluster = stack.enter_context(HostCluster(host, max_bond))
+            self._has_own_cluster = True
             cluster.wait_for_nodes()
             try:
                 self._run_on(cluster.client, "run", cluster.check_arithmetic, cluster.check_alive)
@@ -248,6 +250,7 @@ class Execution:
             self._tuning,
             keep_state=bool(job.save_state),
             ladder=job.ladder,
+            freshly_compiled=self._has_own_cluster,
         )
         self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
         return self._run_ids[at]

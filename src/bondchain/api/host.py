@@ -11,6 +11,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Self
 
+from bondchain.children import usable_cores
 from bondchain.client import Client
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.mps.fingerprint import fingerprint
@@ -58,7 +59,7 @@ class Host:
 class HostCluster:
     def __init__(self, host: Host, max_bond: int) -> None:
         self._host = host
-        self._node_count, self._threads = host.shape(local.usable_cores(), max_bond)
+        self._node_count, self._threads = host.shape(usable_cores(), max_bond)
 
     def __enter__(self) -> Self:
         host = self._host

@@ -8,8 +8,6 @@ This module imports no Qiskit, and may be called from several threads at once.
 import atexit
 import os
 import socket
-import subprocess
-import sys
 import threading
 from contextlib import suppress
 from pathlib import Path
@@ -17,6 +15,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
+from bondchain import children
 from bondchain.circuit.options import Limits, Options, partial_path
 from bondchain.errors import BadInput
 from bondchain.mps.program import MAGIC, Header, is_program
@@ -134,16 +133,16 @@ def _ask(request: Request, kind: bytes) -> Reply:
 class _Helper:
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._running: children.Child | None = None
 
     def fork(self, kind: bytes) -> socket.socket:
         """A socket to a fresh child. A helper that has died is replaced: that is not the file's fault."""
         for _ in range(3):
             ours, theirs = socket.socketpair()
             with self._lock, theirs:
-                self._running = self._running or self._start()
+                self._running = self._running or children.start(children.COMPILER)
                 try:
-                    socket.send_fds(self._running[1], [kind], [theirs.fileno()])
+                    socket.send_fds(self._running.control, [kind], [theirs.fileno()])
                     theirs.close()
                     ours.settimeout(START_S)
                     if ours.recv(1):
@@ -156,29 +155,12 @@ class _Helper:
 
     def stop(self) -> None:
         if self._running:
-            (process, control), self._running = self._running, None
-            control.close()
-            process.kill()
-            process.wait()
+            child, self._running = self._running, None
+            child.kill()
 
     def disown(self) -> None:
         """In a fork of this process, the helper is somebody else's."""
         self._lock, self._running = threading.Lock(), None
-
-    @staticmethod
-    def _start() -> tuple[subprocess.Popen[bytes], socket.socket]:
-        ours, theirs = socket.socketpair()
-        one_thread = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
-        with theirs:
-            process = subprocess.Popen(
-                [sys.executable, "-P", "-m", "bondchain.circuit.worker"],
-                stdin=theirs.fileno(),
-                stdout=subprocess.DEVNULL,
-                stderr=subprocess.DEVNULL,  # Rust prints its panics.
-                env=os.environ | one_thread,
-                start_new_session=True,  # Ctrl-C is for the caller to handle.
-            )
-        return process, ours
 
 
 _helper = _Helper()

@@ -1,17 +1,29 @@
 """The `bondchain` command. Progress goes to stderr, results to stdout, and bad input ends with exit 2."""
 
+import gc
 import os
 import signal
 import sys
 
+from bondchain import children
 from bondchain.errors import BadInput, RunFailed, Unreachable
+
+_LIKELY_CHILDREN = {"run": [children.SUPERVISOR, children.COMPILER], "reference": [children.COMPILER]}
 
 
 def main() -> None:
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # Before NumPy loads: gates never use BLAS's threads.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    from bondchain.cli.app import app
+    word = sys.argv[1] if len(sys.argv) > 1 else ""
+    if children.usable_cores() > 2:
+        for module in _LIKELY_CHILDREN.get(word, ()):
+            children.start_ahead(module)
+    gc.disable()  # Modules are never garbage. Looking through them would slow the start, and the exit too.
+    from bondchain.cli.app import app_for
 
+    app = app_for(word)
+    gc.freeze()
+    gc.enable()
     try:
         app(prog_name="bondchain")
     except (BadInput, RunFailed, Unreachable) as error:

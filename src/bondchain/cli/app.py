@@ -1,14 +1,23 @@
 """The list of commands."""
 
-from collections.abc import Callable
 from functools import partial
+from importlib import import_module
 from importlib.metadata import version
 from typing import Annotated, Any
 
 import typer
 from typer.core import TyperGroup
 
-from bondchain.cli import inspect, machines, operate, queue, report, run, slurm
+# By panel of the help, and by module. A command is what has its name there, or else the module's whole `app`.
+_COMMANDS = {
+    "On this host": {"run": "run reference"},
+    "Looking at a run": {"inspect": "status history verify trace", "report": "report"},
+    "On a shared cluster": {
+        "queue": "submit watch result runs queue prioritise suspend resume cancel delete"
+    },
+    "For operators": {"operate": "cluster token machine store", "slurm": "slurm"},
+    "On separate machines": {"machines": "keys arithmetic node coordinator"},
+}
 
 
 class _PlainHelp(TyperGroup):
@@ -36,35 +45,35 @@ def _print_version(wanted: bool) -> None:
         raise typer.Exit
 
 
-app = typer.Typer(
-    cls=_PlainHelp,
-    context_settings={"help_option_names": ["--help", "-h"]},
-    help="Run long quantum circuits as a matrix product state, on one host or on many.",
-    no_args_is_help=True,
-    add_completion=False,
-    pretty_exceptions_enable=False,
-)
-
-
-@app.callback()
 def _options(
     _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
 ) -> None:
     pass
 
 
-command: Callable[..., None]
-for command in (run.run, run.reference):
-    app.command(rich_help_panel="On this host")(command)
-for command in (inspect.status, inspect.history, inspect.verify, inspect.trace, report.report):
-    app.command(rich_help_panel="Looking at a run")(command)
-for command in (
-    *(queue.submit, queue.watch, queue.result, queue.runs, queue.queue),
-    *(queue.prioritise, queue.suspend, queue.resume, queue.cancel, queue.delete),
-):
-    app.command(rich_help_panel="On a shared cluster")(command)
-for name in ("cluster", "token", "machine", "store"):
-    app.add_typer(getattr(operate, name), name=name, rich_help_panel="For operators")
-app.add_typer(slurm.app, name="slurm", rich_help_panel="For operators")
-for command in (machines.keys, machines.arithmetic, machines.node, machines.coordinator):
-    app.command(rich_help_panel="On separate machines")(command)
+def app_for(first_word: str) -> typer.Typer:
+    """With only the command that the word names, if it names one: loading the others takes time."""
+    app = typer.Typer(
+        cls=_PlainHelp,
+        context_settings={"help_option_names": ["--help", "-h"]},
+        help="Run long quantum circuits as a matrix product state, on one host or on many.",
+        no_args_is_help=True,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+    )
+    app.callback()(_options)
+    commands = {
+        name: (panel, module)
+        for panel, modules in _COMMANDS.items()
+        for module, names in modules.items()
+        for name in names.split()
+    }
+    for name in [first_word] if first_word in commands else commands:
+        panel, module = commands[name]
+        loaded = import_module(f"bondchain.cli.{module}")
+        command = getattr(loaded, "app", None) or getattr(loaded, name)
+        if isinstance(command, typer.Typer):
+            app.add_typer(command, name=name, rich_help_panel=panel)
+        else:
+            app.command(rich_help_panel=panel)(command)
+    return app

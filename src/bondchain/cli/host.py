@@ -1,7 +1,8 @@
 """Which processes a host runs. As a program, all those of a one-host cluster."""
 
+import gc
+import importlib
 import os
-import sys
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -43,7 +44,7 @@ def node_children(
 
 def coordinator_child(config: Config, name: str, notice: Notice | None = None) -> Children:
     def be_coordinator() -> None:
-        from bondchain.service.server import run_coordinator  # Here, so that no node carries a web server.
+        from bondchain.service.server import run_coordinator  # Here, as most machines need no web server.
 
         private.close_to_others(config.coordinator(name).data_dir)
         run_coordinator(config, name, notice)
@@ -79,5 +80,9 @@ def run_everything(folder: Path, attached: bool) -> None:
 
 
 if __name__ == "__main__":
-    log_as_json()
-    run_everything(Path(sys.argv[1]), "--attached" in sys.argv)
+    # There is time to import the web server while the caller gets ready. Forks then share all that is loaded.
+    importlib.import_module("bondchain.service.server")
+    gc.freeze()
+    if wanted := local.wait_for_start():
+        log_as_json()
+        run_everything(*wanted)

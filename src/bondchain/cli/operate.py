@@ -8,6 +8,7 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
+from bondchain.children import usable_cores
 from bondchain.cli import machines
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.client import Client
@@ -43,11 +44,11 @@ def up(
     """Start a cluster in the background, and print its URL. Runs that the folder holds go on."""
     if math.isnan(grace):
         raise BadInput("times must be finite.", "give a number of seconds.")
-    nodes = nodes or max(machines, local.usable_cores() // threads)
+    nodes = nodes or max(machines, usable_cores() // threads)
     config, supervisor = local.start(folder, nodes, threads, machines, grace, attached=False, racks=racks)
     client, deadline_s = Client.as_operator(config, patience_s=0.5), time.monotonic() + UP_WITHIN_S
     while not _has_nodes(client, config):
-        if supervisor.poll() is not None or time.monotonic() > deadline_s:
+        if supervisor.process.poll() is not None or time.monotonic() > deadline_s:
             local.stop(folder)
             raise Unreachable(f"the cluster did not start. The end of its log:\n{local.last_words(folder)}")
         time.sleep(0.02)

@@ -12,7 +12,6 @@ import random
 import signal
 import socket
 import subprocess
-import sys
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -21,6 +20,7 @@ from typing import IO
 
 import msgspec
 
+from bondchain import children
 from bondchain.errors import BadInput, Unreachable
 from bondchain.protocol.status import Process
 from bondchain.runtime import keys, private, slow_link
@@ -43,10 +43,6 @@ _OUR_ENTRIES = (
 
 def config_path(folder: Path) -> Path:
     return folder / "cluster.toml"
-
-
-def usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
 def is_running(folder: Path) -> bool:
@@ -137,8 +133,8 @@ def lock(folder: Path, mode: int = 0o700) -> IO[str]:
 
 def start(
     folder: Path, nodes: int, threads: int, machines: int, grace_s: float, attached: bool, racks: int = 0
-) -> tuple[Config, subprocess.Popen[bytes]]:
-    """Start the cluster's supervisor. If it is `attached`, it ends when this process does."""
+) -> tuple[Config, children.Child]:
+    """Start the cluster's supervisor. If it is `attached`, it ends when its control socket is closed."""
     slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
     folder = folder.absolute()
     with lock(folder) as held, open(folder / "log", "ab", opener=private.opener) as log:
@@ -146,25 +142,25 @@ def start(
         config.save(config_path(folder))
         private.close_to_others(config_path(folder))
         keys.generate_token(config)  # The supervisor makes the rest, as it loads that library anyway.
-        command = [
-            sys.executable,
-            "-P",  # A module in the working folder must not stand in for one of ours.
-            "-m",
-            "bondchain.cli.host",
-            str(folder),
-            *["--attached"] * attached,
-        ]
-        supervisor = subprocess.Popen(
-            command,
-            stdin=subprocess.PIPE if attached else subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
-            pass_fds=[held.fileno()],
-            start_new_session=True,
-            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
-        )
-        print(supervisor.pid, file=held)
+        supervisor = children.start(children.SUPERVISOR)
+        print(supervisor.process.pid, file=held)
+        order = msgspec.msgpack.encode((bytes(folder), attached))
+        socket.send_fds(supervisor.control, [order], [held.fileno(), log.fileno()])
         return config, supervisor
+
+
+def wait_for_start() -> tuple[Path, bool] | None:
+    """The supervisor's side of `start`: its folder, and whether it is attached. None if it is not needed."""
+    with socket.socket(fileno=os.dup(0)) as control:
+        order, files, _, _ = socket.recv_fds(control, 2**16, 2)
+    if not files:
+        return None
+    _, log = files  # The lock stays open, here and in every child.
+    os.dup2(log, 1)
+    os.dup2(log, 2)
+    os.close(log)
+    folder, attached = msgspec.msgpack.decode(order)
+    return Path(os.fsdecode(folder)), attached
 
 
 @contextmanager
@@ -173,9 +169,10 @@ def running(
 ) -> Iterator[tuple[Config, subprocess.Popen[bytes]]]:
     config, supervisor = start(folder, nodes, threads, machines, grace_s, attached=True, racks=racks)
     try:
-        yield config, supervisor
+        yield config, supervisor.process
     finally:
-        supervisor.communicate()
+        supervisor.control.close()
+        supervisor.process.wait()
 
 
 def configure(

@@ -25,6 +25,8 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     tuning: Tuning = Tuning()
     keep_state: bool = False
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
+    # The circuit is a program that the sender has itself just compiled. Only an operator's word counts.
+    freshly_compiled: bool = False
 
     def __post_init__(self) -> None:
         force_setattr(self, "request", self.request.seeded(self.key))
