@@ -54,6 +54,7 @@ as strict as before. New faults and new tests need no entry.
 | The campaign | A new kind of fault, a flood of connections, so a seed deals other faults than before | [A new fault](tls.md) | Not yet checked |
 | `test_stalls.py`, "nobody can fetch" and "waits for a disk" | The fault strikes as soon as the node has loaded, and not 0.5 s after the plan | The run became so quick that it was over before the fault, and the test waited in vain for a pause. The assertions and limits are the same | Not yet checked |
 | `test_the_leader_dies_at_a_manifest_and_no_work_is_lost` | It waits for its trap to spring, where it asserted that the trap had sprung | It failed once. The history is read from the store, so it shows a manifest before the committing thread reaches the trap after the commit. With half a second put between the two, the old test failed and the new one passed, on one coordinator and on three. The run is held at that layer, so no later manifest can spring it | Not yet checked |
+| "garbage on every port", the claim of a later term | Its report has a full table of timings, where it had an empty one | An empty one is now dropped as malformed, so the claim would no longer be tried | Not yet checked |
 
 ## The old seeds
 

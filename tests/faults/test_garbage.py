@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from bondchain.protocol.messages import Chores, Identity, Message, Orders, Report
-from bondchain.protocol.speeds import Timings
+from bondchain.protocol.speeds import NO_TIMINGS
 from bondchain.runtime import keys, peers, stream, transfer
 from bondchain.runtime.frames import FrameWriter
 from bondchain.runtime.stream import Trust
@@ -96,7 +96,9 @@ def attempt_a_coup(address: Address, cluster: Cluster) -> None:
 def claim_a_later_term(address: Address, cluster: Cluster) -> None:
     """A leader that believed it would stop for good. The node may report, but the term is made up."""
     who = Identity("m0-9", 1, "m0", "127.0.0.1:9", "127.0.0.1:9", 0, 0, "", data_dir=str(cluster.files("m0")))
-    send(trust_of(cluster, "m0"), address, Report(who, 1, (2**40, 1), (), None, Timings(), 0.0, False, 0, ""))
+    send(
+        trust_of(cluster, "m0"), address, Report(who, 1, (2**40, 1), (), None, NO_TIMINGS, 0.0, False, 0, "")
+    )
 
 
 def nonsense(draw: random.Random) -> list[list[bytes]]:

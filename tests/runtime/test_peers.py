@@ -1,3 +1,4 @@
+import math
 import os
 import socket
 import threading
@@ -12,8 +13,17 @@ from msgspec.structs import replace
 
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.protocol.messages import Envelope, Identity, Orders, Packet, Probe, Report, Traveller
-from bondchain.protocol.speeds import Timings
+from bondchain.protocol.messages import (
+    Envelope,
+    Identity,
+    Inventory,
+    Orders,
+    Packet,
+    Probe,
+    Report,
+    Traveller,
+)
+from bondchain.protocol.speeds import NO_TIMINGS
 from bondchain.runtime.frames import FrameWriter
 from bondchain.runtime.peers import SERVICE, Peers, receive_messages
 from bondchain.runtime.stream import Listener, Stream, Trust, call, frame
@@ -21,6 +31,7 @@ from tests.trusts import trust_of
 
 HOST, SENDER, COORDINATOR = "127.0.0.1", trust_of("a"), trust_of("c", "coordinator")
 ORDERS = Orders((1, 1), "b-0", "127.0.0.1:9", 1.0, (), None)
+ENDLESS_NAME = Inventory((1, 1), 1, (f"r{'9' * 5000}/input/x",), (), True, True)  # Too long for int().
 
 
 def envelope(stamp: int, bond: int) -> Envelope:
@@ -38,7 +49,7 @@ def contents(message: Envelope) -> tuple:
 
 def report(node: str, machine: str, guest: bool = False) -> Report:
     identity = Identity(node, 1, machine, "127.0.0.1:9", "127.0.0.1:9", 1, 1, "", guest=guest)
-    return Report(identity, 1, (0, 0), (), None, Timings(), 0.0, False, 0, "")
+    return Report(identity, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, "")
 
 
 def listen(service, trust: Trust | None = None, port: int = 0) -> str:
@@ -105,6 +116,14 @@ def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**3
         ("a", "guest", envelope(1, 2), True),
         ("x", "node", envelope(1, 2), False),
         ("a", "node", report("a-0", "a"), True),
+        (
+            "a",
+            "node",
+            replace(report("a-0", "a"), busy_s=math.nan),
+            False,
+        ),  # No client could read the status.
+        ("a", "node", replace(report("a-0", "a"), timings=()), False),
+        ("a", "node", replace(report("a-0", "a"), inventory=ENDLESS_NAME), False),
         ("a", "node", report("b-0", "a"), False),
         ("a", "node", report("a-1-0", "a"), False),  # That is a node of the machine a-1.
         ("a", "node", report("a-0", "b"), False),

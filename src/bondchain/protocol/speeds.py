@@ -10,9 +10,10 @@ node that has run only a few gates lately is taken for nearly typical.
 
 import math
 from collections.abc import Sequence
+from typing import Annotated
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from bondchain.mps.site import Array
 from bondchain.protocol.crossing import LinkSpeed
@@ -28,8 +29,12 @@ FORGIVE_AFTER = 30  # Such memories. An unused node is slowly taken for typical 
 DOUBT_S, DOUBT_GATES = 0.03, 2  # Every node is credited with this much work at the typical speed.
 WARM_UP_S = 0.6  # And with more until each core has been watched this long: first gates are erratic.
 
+Finite = Annotated[float, Meta(ge=-1e18, le=1e18)]  # A report with any other number is dropped unread.
 # For each size class, three sums over a node's gates: modelled cost, wall time and CPU time.
-Timings = tuple[tuple[float, float, float], ...]
+Timings = Annotated[
+    tuple[tuple[Finite, Finite, Finite], ...],
+    Meta(min_length=len(CLASS_COSTS_S), max_length=len(CLASS_COSTS_S)),
+]
 NO_TIMINGS: Timings = ((0.0, 0.0, 0.0),) * len(CLASS_COSTS_S)
 
 
