@@ -41,7 +41,6 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
     warm_gates: float = 0.0  # How many gates started from the old basis.
     warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
-    last_discarded: float = 0.0
 
 
 def same_from_cap(tallies: Iterable[float]) -> int | None:

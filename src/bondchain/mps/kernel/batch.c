@@ -25,7 +25,7 @@ typedef struct {
     uint64_t clock, layer, history;
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
     double block_gates, last_block_layer, single_gates, single_misses, same_from_cap, blurred;
-    double warm_gates, warm_caution, last_discarded;
+    double warm_gates, warm_caution;
 } Record;
 
 /* A site, with its page of the program (program.Page). */
@@ -99,8 +99,6 @@ static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
     Record *bond = &right->record;
     Settings settings = b->settings;
     if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
-        Settings settings = b->settings;
-        settings.light = b->allows_single && bond->last_discarded > 1e-15 ? 3e4 * bond->last_discarded : 0;
         Outcome out = try_warm(left->tensor, right->tensor, matrix, settings, &bond->warm_caution);
         if (out.route != NO_ROUTE_PASSED) return out;
     }
@@ -124,7 +122,7 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
 /* A bond's tallies are kept by the site on its right. */
 static void tally_gate(Record *left, Record *right, const Outcome *out, Size cap, Times before, Times now) {
     double blur = out->right.is_single ? SINGLE_BLUR : 0;
-    right->discarded += right->last_discarded = out->discarded;
+    right->discarded += out->discarded;
     right->discarded_amplitude += sqrt(out->discarded) + blur, right->blurred += blur;
     right->log_fidelity += out->log_fidelity;
     right->wipeouts += out->is_wiped_out;

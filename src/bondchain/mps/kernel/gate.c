@@ -75,22 +75,14 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     Size width = MIN(MERGE_COLUMNS, plan->strips[column_strip(plan, 0, right_sector)].size - left);
     if (height <= 0 || width <= 0) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
-    const double *schmidt = g->left.schmidt + top;
-    for (Size l = 0; l < sector; l++) schmidt += plan->left->lists[l];
     bool is_there[4] = {false};
     for (Block *x = plan->left_blocks[sector]; g->matrix && x < plan->left_blocks[sector + 1]; x++)
         for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
             if (y->right != right_sector) continue;
             int st = 2 * x->qubit + y->qubit;
-            if (g->settings.light && !is_there[st])
-                multiply_graded(work, block(before, st * height, 0, height, width),
-                                view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down),
-                                view(g->right_reals, y->offset + left, y->rows, width, y->down), NULL,
-                                schmidt, sqrt(g->settings.light));
-            else
-                multiply(work, block(before, st * height, 0, height, width), is_there[st] ? ADD : SET,
-                         view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down),
-                         view(g->right_reals, y->offset + left, y->rows, width, y->down));
+            multiply(work, block(before, st * height, 0, height, width), is_there[st] ? ADD : SET,
+                     view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down),
+                     view(g->right_reals, y->offset + left, y->rows, width, y->down));
             is_there[st] = true;
         }
     for (int pq = 0; pq < 4; pq++) {
@@ -191,7 +183,6 @@ static bool weigh_component(Work *work, Gate *g, Size k) {
     Split *s = &g->parts[k].split;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     Size old_count = !IS_SINGLE && g->settings.is_warm ? guess_left(work, g, k, s) : 0;
-    s->light = g->settings.light;
     if (old_count) return split_warm(work, s, old_count), isfinite(s->rest);
     return find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
@@ -295,7 +286,7 @@ static double log_of_rest(double share) {
 /* The doubles that a component keeps or needs for a while, and what it needs besides as a task. */
 static Size doubles_for(Component c, Route route, bool is_task) {
     Size side = MAX(c.rows, c.columns) + 2 * LANES;
-    return side * side * (route == BY_GRAM ? 11 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
+    return side * side * (route == BY_GRAM ? 9 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
 }
 
 /* Returns the route in `g->out` if it has made the new sites. */
@@ -335,8 +326,7 @@ static Route run_route(Gate *g, Route route) {
     if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE)
         doubles += 2 * (g->left.entry_count + g->right.entry_count);
     Work work;
-    Size task_doubles = 512 * side + 65536 +
-                        MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
+    Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
     g->out.route = route, route = try_route(work, g);
     end_work();

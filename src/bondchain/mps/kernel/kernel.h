@@ -85,7 +85,6 @@ typedef struct {
     double cutoff;
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
-    double light;           /* A warm gate multiplies rows of less weight in single precision. */
     bool is_warm;           /* Components start from the old basis, where they can. That may fail. */
 } Settings;
 
@@ -108,11 +107,4 @@ typedef struct {
 
 Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix,
                              Settings settings); /* May fail. */
-typedef struct {
-    double *re, *im;
-    Size rows, columns, down, across;
-    double sign;
-} Doubles; /* A Matrix of product.c, as it is in double precision. */
-
-void multiply_in_single(Work work, Doubles c, Doubles a, Doubles b, const double *weights);
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share);

@@ -19,8 +19,7 @@ typedef struct {
     double *weights, rest; /* The leading squared singular values, descending, and the sum of the others. */
     Size count;
     Matrix vectors; /* conj(V). */
-    double light;
-    Matrix left; /* Only in a warm split: first a guess at matrix V, and then that product. */
+    Matrix left;    /* Only in a warm split: first a guess at matrix V, and then that product. */
 
     bool is_by_gram; /* Then the vectors are yet to be found, from what follows. */
     Reduction reduction;

@@ -14,32 +14,6 @@ INLINE Complex noise(uint64_t index) {
     return (Complex){(int8_t)(bits >> 56) / 128.0, (int8_t)(bits >> 48) / 128.0};
 }
 
-INLINE Doubles doubles(Matrix m) {
-    return (Doubles){(double *)m.first.re, (double *)m.first.im, m.rows, m.columns, m.down, m.across, m.sign};
-}
-
-/* c = a b, where runs of rows whose `sizes` are below `light` are multiplied in single precision. */
-static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const double *weights,
-                            const double *sizes, double light) {
-    if (IS_SINGLE || c.columns < 48 || !light) return run(work, c, SET, a, b, weights);
-    for (Size start = 0, stop; start < c.rows; start = stop) {
-        bool is_light = true;
-        for (stop = start; stop < c.rows; stop += 8) {
-            bool all = true;
-            for (Size i = stop; i < MIN(stop + 8, c.rows); i++) all &= sizes[i] < light;
-            if (stop > start && all != is_light) break;
-            is_light = all;
-        }
-        stop = MIN(stop, c.rows);
-        Matrix to = block(c, start, 0, stop - start, c.columns),
-               rows = block(a, start, 0, to.rows, a.columns);
-        if (is_light && to.rows >= 16)
-            multiply_in_single(work, doubles(to), doubles(rows), doubles(b), weights);
-        else
-            run(work, to, SET, rows, b, weights);
-    }
-}
-
 /* Gram-Schmidt in which nearly all is large products. One pass will do for rows that are nearly orthogonal.
  */
 static void orthonormalise_by_halves(Work work, Matrix rows) {
@@ -56,8 +30,7 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
  * hardly separates states of like weight, so the first `head` also get a sweep of Jacobi's rotations. */
 static void iterate(Work work, const Split *s, Matrix rows, Size head, Size old_count, Size count) {
     Matrix left = block(s->left, 0, 0, s->left.rows, rows.rows = count);
-    multiply_graded(work, rows, adjoint(left), s->matrix, s->row_weights, s->weights,
-                    count > HEAD_STATES ? s->light : 0);
+    run(work, rows, SET, adjoint(left), s->matrix, s->row_weights);
     double weights[HEAD_STATES];
     for (Size i = 0; i < head; i++) weights[i] = squared_norm(rows.columns, at(rows, i, 0));
     for (Size i = 0; i < head; i++)
@@ -65,7 +38,7 @@ static void iterate(Work work, const Split *s, Matrix rows, Size head, Size old_
             rotate_apart(rows.columns, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, 0, 1e-15);
     orthonormalise_by_halves(work, block(rows, 0, 0, old_count, rows.columns));
     if (count > old_count) orthonormalise(work, rows, NULL, 0, old_count, count);
-    multiply_graded(work, left, s->matrix, adjoint(rows), NULL, s->row_weights, s->light);
+    multiply(work, left, SET, s->matrix, adjoint(rows));
 }
 
 /* The first `old_count` columns of `s->left` hold the guess. The others are spare, for the bond to grow. */
@@ -76,7 +49,6 @@ static void split_warm(Work *room, Split *s, Size old_count) {
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
-    if (s->light) weigh_columns(s->weights, s->left, s->row_weights);
     Work work = *room;
     Matrix rows = take_matrix(&work, count, n);
     if (head) iterate(work, s, rows, 0, head, head);
