@@ -31,7 +31,7 @@ def play(script, folder):
     stage = _Stage(Disk(FileSystem(folder)))
     with (
         patch("bondchain.protocol.segment.advance", stage.one_gate),
-        patch.multiple("bondchain.protocol.batches", SHORTEST_BATCH_S=0, LONGEST_BATCH_S=0, SHARED_BELOW_S=0),
+        patch.multiple("bondchain.protocol.batches", SHORTEST_BATCH_S=0, LONGEST_BATCH_S=0),
     ):
         for line in script.split("\n"):
             if not line.strip().startswith("=>"):

@@ -66,8 +66,7 @@ class Segment:
         self._old_values_backlog: deque[OldValues] = deque()
         self._parked: set[int] = set()  # Resting sites whose next gate is beyond the horizon.
         self._ready: list[tuple[int, int, int, int]] = []  # Heap: (clock, distance to a cut, layer, bond).
-        self._has_shared_row = False  # One is under way, and other small gates are deferred until it ends.
-        self._deferred: list[tuple[int, int, int, int]] = []
+        self._deferred: list[tuple[int, int, int, int]] = []  # Those whose tiles would be slivers just now.
         self._front_clock = 0  # The highest clock at which a gate has begun here.
         self.readings = Readings(run, name, reader, plan, self.points, send, fail, self._end_task)
         self._layout, self._owned = plan.layout, range(0)
@@ -153,14 +152,10 @@ class Segment:
             self.running_tasks += 1
             return task
         while self._ready:
-            entry = clock, distance, layer, bond = heapq.heappop(self._ready)
+            entry = clock, _, layer, bond = heapq.heappop(self._ready)
             if self._waits_for(bond, layer, bond) and self._waits_for(bond + 1, layer, bond):
-                tensors = self._resting[bond].site.tensor, self._resting[bond + 1].site.tensor
-                is_shared = distance > 0 and batches.is_too_small_for_threads(*tensors, threads)
-                if not (is_shared and self._has_shared_row):
-                    return self._gate_task(
-                        layer, bond, threads, self._is_urgent(clock, bond, layer), is_shared
-                    )
+                if task := self._gate_task(layer, bond, threads, self._is_urgent(clock, bond, layer)):
+                    return task
                 self._deferred.append(entry)
         return None
 
@@ -271,15 +266,17 @@ class Segment:
             stops += [end for end in (suspect.start, suspect.stop) if end > layer]
         return min(stops)
 
-    def _gate_task(self, layer: int, bond: int, threads: int, is_urgent: bool, is_shared: bool) -> Task:
+    def _gate_task(self, layer: int, bond: int, threads: int, is_urgent: bool) -> Task | None:
         resting, until_layer = self._resting, self._next_stop(layer)
         left, right = resting[bond].site.tensor.shape[0], resting[bond + 1].site.tensor.shape[2]
         cost_s = pair_cost_s(resting[bond].site.tensor, resting[bond + 1].site.tensor)
-        batch = self._batch(layer, bond, cost_s, threads, is_shared)
+        batch = self._batch(layer, bond, cost_s, threads)
         largest = max(int(8 * left * right * resting[bond].site.tensor.fill), 512)
         first, last = self._row_around(layer, bond, batch, largest)
-        budget_s, stretch = batch.budget_s, batches.stretch_for(last - first, cost_s, threads) * is_shared
-        self._has_shared_row |= is_shared
+        is_hemmed_in = first - 1 in self._in_tasks or last + 1 in self._in_tasks
+        if is_hemmed_in and last - first + 1 < batch.width // 2:
+            return None
+        budget_s = batch.budget_s
         block = [resting.pop(index) for index in range(first, last + 1)]
         self._in_tasks.update(zip(range(first, last + 1), block, strict=True))
         sites = [traveller.site for traveller in block]
@@ -287,8 +284,7 @@ class Segment:
 
         def done(advanced: list[Site]) -> None:
             self._end_task()
-            if is_shared:
-                self._end_shared_row()
+            self._end_deferral()
             self.modelled_s += _cost_of_advance_s(sites, advanced)
             for traveller, site in zip(block, advanced, strict=True):
                 del self._in_tasks[site.index]
@@ -298,44 +294,37 @@ class Segment:
 
         # The batch ends when its time is up. Allow for a core that is several times as fast as the model.
         layer_count = int(8 * budget_s / cost_s / len(block))
-        new_bytes = sum(site.tensor.nbytes for site in sites) if stretch else 0
         self.running_tasks += 1
         return Task(
             "gates",
-            lambda _: advance(program, sites, until_layer, truncation, budget_s, threads, stretch),
+            lambda _: advance(program, sites, until_layer, truncation, budget_s, threads, 0),
             done,
             self._fail,
             cost_s,
             0.0 if is_urgent else max(cost_s, LEAST_SLACK_S),
-            memory_bytes=workspace_bytes(left, right, truncation.cutoff) + new_bytes,
+            memory_bytes=workspace_bytes(left, right, truncation.cutoff),
             spot=Spot(self._run, "gates", first, last, layer, min(layer + layer_count, until_layer - 1)),
         )
 
-    def _batch(self, layer: int, bond: int, cost_s: float, threads: int, is_shared: bool) -> batches.Batch:
+    def _batch(self, layer: int, bond: int, cost_s: float, threads: int) -> batches.Batch:
         is_alone, site_count = len(self._layout.ranges) == 1, len(self._owned)
         if layer in self._suspect_layers:
             return batches.ONE_GATE  # So that a failure here names it.
-        if is_shared:
-            return batches.shared_batch(site_count, threads, is_alone)
-        is_at_cut = self._distance_to_cut(bond, layer) == 0
-        return batches.own_batch(cost_s, site_count // threads, is_alone, is_at_cut)
+        swing = min(cut.swing for cut in self._layout.cuts) if not is_alone else 0
+        return batches.tile_for(cost_s, site_count // threads, is_alone, swing)
 
-    def _end_shared_row(self) -> None:
-        self._ready += self._deferred
-        heapq.heapify(self._ready)
-        self._has_shared_row, self._deferred = False, []
+    def _end_deferral(self) -> None:
+        while self._deferred:
+            heapq.heappush(self._ready, self._deferred.pop())
 
     def _row_around(self, layer: int, bond: int, batch: batches.Batch, largest: int) -> tuple[int, int]:
         """The ends of a row of resting sites that are about as cheap as this gate, and bound for its stop."""
         until_layer = self._next_stop(layer)
-        clock = max(self._resting[index].site.clock for index in (bond, bond + 1))
-        width, ahead_clock = batch.width, clock + batch.depth
+        width = batch.width
 
         def may_join(index: int) -> bool:
             other = self._resting.get(index)
             if other is None or other.layer >= until_layer or other.site.tensor.data.size > largest:
-                return False
-            if other.site.clock >= ahead_clock:
                 return False
             return other.layer >= layer or self._next_stop(other.layer) == until_layer
 
