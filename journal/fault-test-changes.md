@@ -55,6 +55,9 @@ as strict as before. New faults and new tests need no entry.
 | `test_stalls.py`, "nobody can fetch" and "waits for a disk" | The fault strikes as soon as the node has loaded, and not 0.5 s after the plan | The run became so quick that it was over before the fault, and the test waited in vain for a pause. The assertions and limits are the same | Not yet checked |
 | `test_the_leader_dies_at_a_manifest_and_no_work_is_lost` | It waits for its trap to spring, where it asserted that the trap had sprung | It failed once. The history is read from the store, so it shows a manifest before the committing thread reaches the trap after the commit. With half a second put between the two, the old test failed and the new one passed, on one coordinator and on three. The run is held at that layer, so no later manifest can spring it | Not yet checked |
 | "garbage on every port", the claim of a later term | Its report has a full table of timings, where it had an empty one | An empty one is now dropped as malformed, so the claim would no longer be tried | Not yet checked |
+| The simulator's gates (`substitutes`) | Where it drew a share of a batch's budget, it draws the length of a stay in the native loop, from one gate to about twenty. Once a seed has a harmful run, each task returns all the sites in its loop, so that the harm still strikes the task that ran the gate; without that, seed 8020 let the gate pass unseen. It also draws, apart from the world's chance, the sizes of tiles and the bond from which a gate has a task of its own. The seeds with a backlog set its limit in both modules that now use it. The planted bug "a gate applied twice" is written for the new code, and two bugs in tiles are new | [Tiles replace batches](tiles.md) | Not yet checked |
+| The traps "gate", "task" and "harmful gate" | They wrap each task of `Gates`, where they wrapped `advance`, and look at the sites that it returns as before. "gate" no longer springs for a task that returns no site that has moved. A task of the harmful job returns all the sites in its loop | The same. A task may now return no site at all | Not yet checked |
+| The campaign | The leader draws the swing of each cut, and the nodes the sizes of their tiles, so coordinators now load one trap too | New sizes to try | Not yet checked |
 
 ## The old seeds
 

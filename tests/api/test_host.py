@@ -6,7 +6,7 @@ from bondchain.api.host import Host
 @pytest.mark.parametrize(
     ("host", "cores", "shape"),
     [
-        (Host(), 32, (4, 8)),
+        (Host(), 32, (1, 32)),
         (Host(machines=2), 12, (2, 6)),
         (Host(), 2, (1, 2)),
         (Host(machines=3), 2, (3, 1)),
@@ -16,13 +16,4 @@ from bondchain.api.host import Host
     ],
 )
 def test_the_cores_are_filled_unless_a_shape_is_asked_for(host, cores, shape):
-    assert host.shape(cores, max_bond=1024) == shape
-
-
-def test_small_bonds_get_one_node():
-    assert Host().shape(32, max_bond=16) == (1, 32)
-
-
-def test_middling_bonds_get_a_node_for_each_core_unless_the_cores_are_few():
-    assert Host().shape(32, max_bond=64) == Host().shape(32, max_bond=256) == (32, 1)
-    assert Host().shape(8, max_bond=64) == (1, 8)
+    assert host.shape(cores) == shape

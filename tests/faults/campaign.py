@@ -30,8 +30,9 @@ FAULTS_TO_SEE_EVERY_ROUTE = 20  # A shorter campaign may end before each kind of
 def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> None:
     def launcher(machine: str) -> list[str]:
         """Real machines would not share cores, so the nodes give way to the coordinators."""
-        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,readout"]
-        return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else [])]
+        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,readout,drawn_tiles"]
+        for_coordinators = [*traps.launcher, "FAULT_TRAPS_ONLY=drawn_swings"]
+        return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else for_coordinators)]
 
     def tool(name: str, *arguments: object) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
@@ -39,6 +40,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
         )
 
     network, traps = namespaces.Network(MACHINES), Traps(folder / "traps")
+    traps.put("sizes")
     cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
     roots = {machine: cluster.files(machine) for machine in MACHINES}
     for machine in MACHINES:

@@ -127,8 +127,8 @@ def batches(seed: int) -> str:
     truncation = Truncation(rng.randint(1, 20), rng.choice([0, 1e-14, 1e-3]))
     program, sites = program_of(count, circuit), evolved(kind, count, [], truncation)
     while sum(site.clock for site in sites) < 2 * len(circuit):
-        budget_s, threads, stretch = rng.choice([0, 1e-4, 1]), rng.randint(1, 4), rng.choice([0, 4, 7, 50])
-        sites = advance(program, sites, depth, truncation, budget_s, threads, stretch)
+        budget_s, threads = rng.choice([0, 1e-4, 1]), rng.randint(1, 4)
+        sites = advance(program, sites, depth, truncation, budget_s, threads)
     assert bits(sites) == bits(evolved(kind, count, circuit, truncation))
     return COMPARED
 

@@ -1,6 +1,5 @@
 """The pool of cores in kernel/work.c. A test that hangs here has found a core that was never handed on."""
 
-import io
 import multiprocessing
 import random
 import threading
@@ -10,15 +9,10 @@ from functools import cache
 import numpy as np
 import pytest
 
-from bondchain.mps.gate import Truncation, advance, apply_gate
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import kernel
-from bondchain.mps.program import Program
-from bondchain.mps.reference import run_reference
-from bondchain.mps.request import Request
-from bondchain.mps.site import zero_site
 from tests.mps.pairs import bits, matmul, noise, random_gate
 from tests.mps.symmetries import charged_gate
-from tests.simulation.workloads import Workload
 
 GATES = [random_gate(200, 200, 200), charged_gate([20, 90, 110, 30]), random_gate(8, 8, 8)]
 
@@ -52,17 +46,6 @@ def test_bits_do_not_depend_on_how_finely_a_gate_is_cut_into_tasks(bond):
     gate = random_gate(bond, bond, bond, decay=0.1)
     found = [bits(apply_gate(*gate, 0, Truncation(bond, precision="double"), cores)) for cores in (1, 3, 32)]
     assert found[0] == found[1] == found[2]
-
-
-@pytest.mark.parametrize(("cores", "stretch", "budget_s"), [(1, 4, 1.0), (4, 5, 0.0), (8, 12, 0.003)])
-def test_a_row_shared_by_stretches_ends_as_the_reference_does(cores, stretch, budget_s):
-    work = Workload(70, [(layer, bond) for layer in range(40) for bond in range(layer % 2, 69, 2)], Request())
-    program, sites = Program(io.BytesIO(work.program_bytes)), [zero_site(index) for index in range(70)]
-    _, expected = run_reference(program, work.truncation)
-    while (clocks := [site.clock for site in sites]) != [site.clock for site in expected]:
-        sites = advance(program, sites, program.depth, work.truncation, budget_s, cores, stretch)
-        assert [site.clock for site in sites] != clocks
-    assert bits(sites) == bits(expected)
 
 
 def test_a_thread_gets_no_core_while_all_are_held():

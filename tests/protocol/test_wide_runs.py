@@ -5,7 +5,7 @@ import pytest
 
 from bondchain.mps.program import Program
 from bondchain.mps.request import Request
-from bondchain.protocol import segment, site_table
+from bondchain.protocol import gates, segment, site_table
 from bondchain.protocol.effects import Done, Job, Send, Task, Tick
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Inputs, Member, Plan
@@ -49,6 +49,7 @@ def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monke
 
 @pytest.mark.parametrize("seed", range(8_000, 8_040))
 def test_faults_change_only_the_speed_when_sites_wait_in_a_backlog(seed, monkeypatch):
+    monkeypatch.setattr(gates, "SITES_AT_ONCE", 2)
     monkeypatch.setattr(segment, "SITES_AT_ONCE", 2)  # Simulated chains are short.
     monkeypatch.setattr(site_table, "NARROW_SITES", 2)
     monkeypatch.setattr(site_table, "PAGE_SITES", 4)

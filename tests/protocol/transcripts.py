@@ -12,7 +12,6 @@ Lines that start with => say what the nodes do in answer. The circuit is a brick
 import io
 from unittest.mock import patch
 
-from bondchain.mps.gate import advance
 from bondchain.mps.request import Request
 from bondchain.mps.site import read_sites
 from bondchain.protocol.effects import Done, Job, Send, Task, Tick
@@ -29,10 +28,7 @@ DEPTH = 8
 def play(script, folder):
     """Run the script's commands, and return it with what really happened on its => lines."""
     stage = _Stage(Disk(FileSystem(folder)))
-    with (
-        patch("bondchain.protocol.segment.advance", stage.one_gate),
-        patch.multiple("bondchain.protocol.batches", SHORTEST_BATCH_S=0, LONGEST_BATCH_S=0),
-    ):
+    with patch("bondchain.protocol.gates.WIDEST_IN_TILES", 0):  # So each gate is a task of its own.
         for line in script.split("\n"):
             if not line.strip().startswith("=>"):
                 stage.lines.append(line)
@@ -86,9 +82,6 @@ class _Stage:
         for _ in range(2):
             self._now_s += 1
             self._feed(name, Tick(self._now_s))
-
-    def one_gate(self, program, sites, until_layer, truncation, *_):
-        return advance(program, sites, until_layer, truncation, 0.0)
 
     def _feed(self, name, event):
         for effect in self._nodes[name].handle(event):

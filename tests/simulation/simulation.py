@@ -1,5 +1,7 @@
 """One seed: draw a cluster, some runs and some faults; let them loose; heal; require the right answers."""
 
+import math
+import sys
 from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import pairwise
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import advance, single_threaded
 from bondchain.mps.steps import Purpose
+from bondchain.mps.tiles import Pace, TileLoop
 from bondchain.protocol.balancer import Balancer, Move
 from bondchain.protocol.files import folder_of
 from bondchain.protocol.layout import Layout, Range
@@ -123,17 +126,37 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
     """The only changes to the code under test: its chance and its timings come from the seed."""
     is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
 
-    def seeded_advance(program, sites, until_layer, truncation, budget_s, threads, stretch):
-        budget_s *= world.pick(0, 0, 0.01, 0.1)
+    apart = Random(f"tiles {world.seed}")  # Drawing from the world would change the faults of every seed.
+
+    def timed(site):
         took_s = world.now_s * is_timed
-        after = advance(program, sites, until_layer, truncation, budget_s, 1, stretch)
-        return [
-            new if new.clock == old.clock else replace(new, cpu_s=took_s, path_s=took_s)
-            for old, new in zip(sites, after, strict=True)
-        ]
+        return replace(site, cpu_s=took_s, path_s=took_s)
+
+    def seeded_advance(program, sites, until_layer, truncation, budget_s, threads):
+        return [timed(site) for site in advance(program, sites, until_layer, truncation, budget_s)]
+
+    class SeededLoop(TileLoop):
+        """A stay has one gate or some dozens, in tiles of any size. No real clock plays a part."""
+
+        def advance(self, pace, spent, most_sites):
+            budget_s = 6e-4 * world.pick(0, 0, 0.01, 0.1)
+            tiles_s = sorted(budget_s * apart.choice([0, 0.2, 0.5]) for _ in range(2))
+            sites = super().advance(
+                Pace(budget_s, *tiles_s, apart.choice([0, math.inf]), 0), spent, most_sites
+            )
+            spent.cpu_s = spent.modelled_s
+            if world.has_poison:  # It strikes the task that runs a certain gate, so no gate may stay unseen.
+                self.call_back(range(sys.maxsize))
+                sites += self.take(sys.maxsize)
+            return sites
+
+        def take(self, most_sites):
+            return [timed(site) if site.clock else site for site in super().take(most_sites)]
 
     changes = {f"protocol.{name}": value for name, value in (knobs or {}).items()} | {
-        "protocol.segment.advance": seeded_advance,
+        "protocol.gates.advance": seeded_advance,
+        "protocol.gates.TileLoop": SeededLoop,
+        "protocol.gates.WIDEST_IN_TILES": apart.choice([2, 3, 8, 384, 384]),
         "mps.readout.kernel.cpu_s": lambda: 0.0,
         "protocol.coordinator.STAGING_LIMIT_S": 60.0,
         "protocol.keeper.HUNG_AFTER_S": 15.0,

@@ -9,6 +9,7 @@ import pytest
 from bondchain.protocol import retirement, status
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.custody import Errands
+from bondchain.protocol.gates import Gates
 from bondchain.protocol.link import Link
 from bondchain.protocol.node import Node
 from bondchain.protocol.part import Part
@@ -25,9 +26,9 @@ MOST_SEEDS = 400
 BUGS = {
     "a gate applied twice, with clocks and histories that count it once": (
         "exactly once",
-        Segment._gate_task,
+        Gates._out_of_loop,
         "traveller.site = site",
-        "traveller.site = site if self.finished_tasks != 5 else "
+        "traveller.site = site if site.clock != 5 else "
         "__import__('msgspec').structs.replace(traveller.site, tensor=site.tensor, schmidt=site.schmidt)",
     ),
     "a packet that arrives twice is delivered twice": (
@@ -39,14 +40,14 @@ BUGS = {
     "a site dropped in a migration": (
         "one place",
         Segment.adopt,
-        "sorted(resting.values(),",
-        "sorted((each for each in resting.values() if each.bond != self._owned.stop),",
+        "sorted(resting,",
+        "sorted((each for each in resting if each.bond != self._owned.stop),",
     ),
     "a site doubled in a migration": (
         "one place",
         Segment.adopt,
         "for layer, sites in",
-        "self._resting |= resting\n    for layer, sites in",
+        "self._parked |= {each.site.index: each for each in resting}\n    for layer, sites in",
     ),
     "the sites of a convoy are lost, but for the first": (
         "one place",
@@ -56,10 +57,22 @@ BUGS = {
     ),
     "a site that a swinging cut lends out also stays where it was": (
         "one place",
-        Segment._place_all,
+        Segment._sort_out,
         "leaving[node].append(traveller)",
         "leaving[node].append(traveller); "
-        "node == self._layout.owner(traveller.bond) or self._rest(traveller)",
+        "node == self._layout.owner(traveller.bond) or going_on.append(traveller)",
+    ),
+    "a tile runs past the horizon and the layers that are to be read": (
+        "assertion",
+        Gates._put,
+        "left_stop = right_stop = stop",
+        "left_stop = right_stop = stop = stop + 2",
+    ),
+    "a site that comes out of a tile keeps the value that it went in with": (
+        "never stuck",
+        Gates._out_of_loop,
+        "traveller.site = site",
+        "traveller.site = site if site.index != 1 else traveller.site",
     ),
     "a node leaves before it has handed on its sites": (
         "one place",

@@ -104,18 +104,17 @@ class Execution:
 
     def on_this_host(self, host: Host) -> list[Record]:
         """Unless a cluster was asked for, jobs run in this process for as long as that looks quicker."""
-        max_bond = max((job.truncation.max_bond for job in self._jobs), default=1)
         is_certain = host != Host() or self._tuning != Tuning() or any(job.is_large for job in self._jobs)
         with ExitStack() as stack:
             # It starts as we compile.
-            cluster = stack.enter_context(HostCluster(host, max_bond)) if is_certain else None
+            cluster = stack.enter_context(HostCluster(host)) if is_certain else None
             stack.enter_context(self._programs(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
                     for at in range(len(self._jobs)):
                         self._run_here(at, CLUSTER_RUN_S + CLUSTER_START_S / (len(self._jobs) - at))
                     return self._finished()
-                cluster = stack.enter_context(HostCluster(host, max_bond))
+                cluster = stack.enter_context(HostCluster(host))
             self._has_own_cluster = True
             cluster.wait_for_nodes()
             try:

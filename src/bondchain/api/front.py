@@ -96,8 +96,8 @@ def run(
         start_bits: Start from this bit string, rather than from all zeros.
         start_state: Start from a folder that `save_state` wrote.
         save_state: Write the final state to this new folder.
-        nodes: Node processes on this host. By default enough for the cores, or none if the circuit is tiny.
-        threads: Worker threads in each of them. By default one if `nodes` is given, or else to suit the cap.
+        nodes: Node processes on this host. By default one, or none if the circuit is tiny.
+        threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
         dir: Keep the run in this folder on this host. The same call then resumes it.
         server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
             none of `nodes`, `threads` and `dir` is.

@@ -18,17 +18,15 @@ from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime import keys, local
 
 NODES_START_S = 10.0
-# The best shape depends on the bond cap: see journal/default-shape.md.
-SEVERAL_NODES_FROM_BOND = 48  # Below, one node's threads share long rows of gates inside the kernel.
-THREADS_ABOVE_BOND = 256  # Up to here, threads hardly shorten a gate, and queue for one interpreter.
-MOST_THREADS = 8  # So many get along on one interpreter.
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 
 
 @dataclass(frozen=True)
 class Host:
-    nodes: int | None = None  # None: as many as fill the cores.
-    threads: int | None = None  # None: one if `nodes` is given, or else as suits the bond cap.
+    nodes: int | None = (
+        None  # None: one for each machine, or as many as fill the cores if `threads` is given.
+    )
+    threads: int | None = None  # None: one if `nodes` is given, or else all of a machine's cores.
     machines: int = 1
     grace_s: float = 10.0
     folder: Path | None = None  # None: a temporary one.
@@ -40,26 +38,19 @@ class Host:
         if not math.isfinite(self.grace_s):
             raise BadInput("times must be finite.", "give a number of seconds.")
 
-    def shape(self, cores: int, max_bond: int) -> tuple[int, int]:
+    def shape(self, cores: int) -> tuple[int, int]:
         """How many nodes to start, and with how many threads each."""
         if self.nodes:
             return self.nodes, self.threads or 1
         if self.threads:
             return max(self.machines, cores // self.threads), self.threads
-        if max_bond < SEVERAL_NODES_FROM_BOND or cores <= MOST_THREADS:
-            nodes = 1
-        elif max_bond <= THREADS_ABOVE_BOND:
-            nodes = cores
-        else:
-            nodes = math.ceil(cores / MOST_THREADS)
-        nodes = max(nodes, self.machines)
-        return nodes, math.ceil(cores / nodes)
+        return self.machines, math.ceil(cores / self.machines)
 
 
 class HostCluster:
-    def __init__(self, host: Host, max_bond: int) -> None:
+    def __init__(self, host: Host) -> None:
         self._host = host
-        self._node_count, self._threads = host.shape(usable_cores(), max_bond)
+        self._node_count, self._threads = host.shape(usable_cores())
 
     def __enter__(self) -> Self:
         host = self._host

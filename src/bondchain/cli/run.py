@@ -28,13 +28,13 @@ def run(
     nodes: Annotated[
         int | None,
         options.speed(
-            min=1, max=1024, help="Node processes. Default: enough for the cores; none for a tiny circuit."
+            min=1, max=1024, help="Node processes. Default: one for each machine; none for a tiny circuit."
         ),
     ] = None,
     threads: Annotated[
         int | None,
         options.speed(
-            min=1, max=1024, help="In each node. Default: 1 with --nodes, or else to suit the cap."
+            min=1, max=1024, help="In each node. Default: 1 with --nodes, or else one for each core."
         ),
     ] = None,
     machines: Annotated[

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from bondchain.mps.cost import COST_TERMS_S
+from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Page, Program
 from bondchain.mps.site import TALLIES, Array, Site
@@ -63,17 +63,15 @@ def advance(
     truncation: Truncation,
     budget_s: float,
     threads: int = 1,
-    stretch: int = 0,
 ) -> list[Site]:
     """Run gates that lie within these neighbouring sites and below a layer, and return the sites.
 
     It stops when no such gate is ready, or when the gates' `gate_cost_s` add up to the budget, and may stop
     sooner; but it always runs a gate if one is ready. `threads` is the size of the process's pool of
-    cores (kernel/work.c): those that other calls leave idle help with a large gate. With a `stretch` of
-    4 or more they share the row instead, so many sites at a time, which suits thousands of small gates.
+    cores (kernel/work.c): those that other calls leave idle help with a large gate.
     """
     pages = [program.page(site.index, site.clock) for site in sites]
-    return _run(sites, pages, until_layer, truncation, budget_s, threads, stretch)
+    return _run(sites, pages, until_layer, truncation, budget_s, threads)
 
 
 def _run(
@@ -83,22 +81,33 @@ def _run(
     truncation: Truncation,
     budget_s: float,
     threads: int,
-    stretch: int = 0,
 ) -> list[Site]:
-    if truncation.max_bond < 1:
-        raise ValueError("gates need a positive cap")
-    shortcuts = truncation.precision == "auto", truncation.update == "auto"
-    settings = min(truncation.max_bond, 2**31), truncation.cutoff, threads, *shortcuts
-    row = [_for_kernel(site, page) for site, page in zip(sites, pages, strict=True)]
+    settings = settings_for_kernel(truncation, threads)
+    row = [site_for_kernel(site, page) for site, page in zip(sites, pages, strict=True)]
     with single_threaded():
-        changes, failure, bond = kernel.advance(row, until_layer, settings, budget_s, COST_TERMS_S, stretch)
+        changes, failure, bond = kernel.advance(row, until_layer, settings, budget_s)
+    raise_if_failed(failure, bond)
+    return [
+        site_from_kernel(site.index, *new) if new else site for site, new in zip(sites, changes, strict=True)
+    ]
+
+
+def raise_if_failed(failure: int, bond: int) -> None:
     if failure:
         error, message = _FAILURES[failure]
         raise error(message.format(bond))
-    return [_from_kernel(site.index, *new) if new else site for site, new in zip(sites, changes, strict=True)]
 
 
-def _for_kernel(site: Site, page: Page) -> tuple[object, ...]:
+def settings_for_kernel(truncation: Truncation, threads: int) -> tuple[object, ...]:
+    """As `read_settings` in kernel/module.c takes them."""
+    if truncation.max_bond < 1:
+        raise ValueError("gates need a positive cap")
+    shortcuts = truncation.precision == "auto", truncation.update == "auto"
+    costs = COST_TERMS_S, SINGLE_PRECISION_COST
+    return min(truncation.max_bond, 2**31), truncation.cutoff, threads, *shortcuts, *costs
+
+
+def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     """As `read_site` in kernel/module.c takes them."""
     step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:])
     return (
@@ -107,7 +116,7 @@ def _for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     )  # fmt: skip
 
 
-def _from_kernel(
+def site_from_kernel(
     index: int, shape: tuple[int, int, int], table: bytes, data: Array, schmidt: bytes, record: bytes
 ) -> Site:
     return Site(index, BlockTensor(shape, table, data), np.frombuffer(schmidt), *_RECORD.unpack(record))

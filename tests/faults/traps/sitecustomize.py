@@ -6,9 +6,11 @@ Tests steer it with files in the folder $FAULT_TRAPS:
                  found in "<process> <details>". The file <point>.sprung then tells who acted, and where.
     hold         {"layer": n}: the leader lets no gate at or above this layer run.
     shuffle      {}: the leader draws a random layout five times a second.
+    sizes        {}: the leader draws the swings of each layout, and the nodes the sizes of their tiles.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
 
-If $FAULT_TRAPS_ONLY is set, only the slow disk and the functions that it names, with commas, are put in.
+If $FAULT_TRAPS_ONLY is set, only the slow disk is put in, and the functions whose names begin with one of its
+words. Commas part those.
 
 A function that is renamed makes its import fail, so no trap is lost in silence.
 """
@@ -80,7 +82,7 @@ def wrap(module, name):
     """Once `module` is imported, calls of `name` go to the decorated function, which gets the original."""
 
     def register(wrapper):
-        if ONLY is None or wrapper.__name__ in ONLY.split(","):
+        if ONLY is None or wrapper.__name__.startswith(tuple(ONLY.split(","))):
             WRAPPERS[module].append((name, wrapper))
         return wrapper
 
@@ -109,23 +111,54 @@ def bind(wrapper, original):
     return wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs))
 
 
-@wrap("bondchain.protocol.segment", "advance")
-def gate(advance, program, sites, *args, **kwargs):
+@wrap("bondchain.protocol.gates", "Gates.next_task")
+def gate(next_task, gates, *args):
     """The gates are computed, and their sites not yet handed on."""
-    advanced = advance(program, sites, *args, **kwargs)
-    moved = [new.index for old, new in zip(sites, advanced, strict=True) if new.clock > old.clock]
-    reach("gate", " ".join(f"site={index}," for index in moved))
-    return advanced
+
+    def has_moved(site):
+        return site.clock > (gates._in_loop.get(site.index) or gates._in_tasks[site.index]).site.clock
+
+    def work(original, files):
+        advanced = original(files)
+        if moved := list(filter(has_moved, advanced)):
+            reach("gate", " ".join(f"site={site.index}," for site in moved))
+        return advanced
+
+    if task := next_task(gates, *args):
+        task.work = partial(work, task.work)
+    return task
 
 
-@wrap("bondchain.protocol.segment", "advance")
-def harm(advance, program, sites, *args, **kwargs):
+@wrap("bondchain.protocol.gates", "Gates.next_task")
+def harm(next_task, gates, *args):
     """Any task at all; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
-    reach("task")
-    advanced = advance(program, sites, *args, **kwargs)
-    if program.site_count == 13 and any(site.index == 6 and site.clock >= 30 for site in advanced):
-        reach("harmful gate")
-    return advanced
+
+    def work(original, files):
+        reach("task")
+        advanced = original(files)
+        if gates._program.site_count == 13 and any(site.index == 6 and site.clock >= 30 for site in advanced):
+            reach("harmful gate")
+        return advanced
+
+    if task := next_task(gates, *args):
+        task.work = partial(work, task.work)
+    return task
+
+
+@wrap("bondchain.protocol.gates", "TileLoop.advance")
+def harm_is_seen(advance, loop, pace, spent, most_sites):
+    """A task of jobs.HARMFUL_JOB returns all its sites, so that the trap sees each gate that it has run."""
+    sites = advance(loop, pace, spent, most_sites)
+    if loop._program.site_count == 13:
+        loop.call_back(range(13))
+        sites += loop.take(13)
+    return sites
+
+
+@wrap("bondchain.protocol.gates", "Gates.take")
+def harm_is_not_hidden(take, gates):
+    """Nor does another thread take those sites out first."""
+    return [] if gates._program.site_count == 13 and gates._threads_in_loop else take(gates)
 
 
 @wrap("bondchain.protocol.segment", "Segment.adopt")
@@ -227,6 +260,27 @@ def shuffle(propose, balancer, now_s, chain, workers, current):
 
 
 os.fsync = bind(slow_fsync, os.fsync)
+
+
+@wrap("bondchain.protocol.conductor", "Balancer.propose")
+def drawn_swings(propose, *args):
+    from msgspec.structs import replace
+
+    if (move := propose(*args)) is None or setting("sizes") is None:
+        return move
+    swings = tuple(random.choice([0, 2, 3, 8, 32]) for _ in move.layout.ranges[1:])
+    return replace(move, layout=replace(move.layout, swings=swings))
+
+
+@wrap("bondchain.protocol.gates", "Gates._pace")
+def drawn_tiles(pace_of, gates, may_wait):
+    pace = pace_of(gates, may_wait)
+    if setting("sizes") is not None:
+        pace.shortest_tile_s, pace.longest_tile_s = sorted(random.choices([0, 1e-5, 1e-4, 0.01], k=2))
+        pace.gather_s = random.choice([0, 1e-4, 0.01])
+    return pace
+
+
 if not ONLY:
     os.fsync = bind(fsync, os.fsync)
 sys.meta_path.insert(0, Finder)

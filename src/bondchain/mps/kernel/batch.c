@@ -7,17 +7,15 @@
  */
 #include "gate.c"
 
-#define SINGLE_BLUR 4e-7       /* The amplitude by which one gate in single precision moves the state. */
-#define DISCARDED_PER_BLUR 10  /* A bond must have discarded so many times the sum of its blurs. */
-#define SINGLE_FROM 32         /* Narrower blocks fill too few registers to gain. */
-#define CLEAR_WEIGHT 1e-10     /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
-#define STRONG_WEIGHT 2e-4     /* Divided by the cap. If such weights overflow, a gate discards enough. */
-#define CLOCKS_PER_MISS 32     /* A vain try in single precision costs about a third of a gate. */
-#define WARM_BOND_FROM 12      /* Below, an eigenproblem costs no more than a warm split. */
-#define WEAKEST 1e-5           /* Gates count as at least so strong, */
-#define STRONGEST_WARM 0.04    /* and no stronger ones than this are tried warm. */
-#define LONGEST_STRETCH_S 0.01 /* Beyond, bonds have grown, and gates are better shared one by one. */
-#define ROUNDS_AT_ONCE 8       /* Of stretches. Then all wait, to see if any gate was still ready. */
+#define SINGLE_BLUR 4e-7      /* The amplitude by which one gate in single precision moves the state. */
+#define DISCARDED_PER_BLUR 10 /* A bond must have discarded so many times the sum of its blurs. */
+#define SINGLE_FROM 32        /* Narrower blocks fill too few registers to gain. */
+#define CLEAR_WEIGHT 1e-10    /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
+#define STRONG_WEIGHT 2e-4    /* Divided by the cap. If such weights overflow, a gate discards enough. */
+#define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
+#define WARM_BOND_FROM 12     /* Below, an eigenproblem costs no more than a warm split. */
+#define WEAKEST 1e-5          /* Gates count as at least so strong, */
+#define STRONGEST_WARM 0.04   /* and no stronger ones than this are tried warm. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -28,6 +26,8 @@ typedef struct {
     double warm_gates, warm_caution;
 } Record;
 
+typedef enum { ABSENT, WAITING, CLAIMED, LEAVING } State; /* Of a site in the loop of tiles.c. */
+
 /* A site, with its page of the program (program.Page). */
 typedef struct {
     Tensor tensor; /* Borrowed from Python, until a gate replaces it. */
@@ -35,18 +35,24 @@ typedef struct {
     Size index, step, step_count, matrix_count;
     const uint32_t *layers, *bonds, *slots;
     const double (*matrices)[32];
+    _Atomic Size stops[2]; /* No gate runs from these layers on: on its left bond, and on its right. */
+    Size widest, rank;     /* Nor does one if it has a wider bond. Among equal clocks, low ranks go first. */
+    State state;
     bool is_new;
 } Site;
 
 typedef struct {
     Site *row;
-    Size count, until_layer, stretch, stretch_count;
+    Size count;
     Settings settings;
     int allows_single, allows_warm;
-    double budget_s, cost_s[3];
-    _Atomic Size spent_ns, failure, failed_bond; /* A failure is a Route, and 0 is none. */
-    _Atomic Size *rounds_done, last_round;       /* The first is for each stretch. */
+    double cost_s[4];
 } Batch;
+
+typedef struct {
+    double modelled_s, cpu_s, waited_s;
+    Size gate_count, failure, failed_bond; /* A failure is a Route, and 0 is none. */
+} Spent;
 
 EXPORT _Atomic Size fallback_counts[2];
 EXPORT int spoiled_routes;
@@ -138,72 +144,49 @@ static void tally_gate(Record *left, Record *right, const Outcome *out, Size cap
 
 INLINE double fill(Tensor t) { return t.entry_count / (2.0 * t.left * t.right); }
 
-/* As cost.gate_cost_s. */
-static double cost_s(const double terms[3], Tensor left, Tensor right) {
+/* As cost.pair_cost_s. */
+static double cost_s(const double terms[4], Tensor left, Tensor right) {
     double a = left.left, b = right.right, f = (fill(left) + fill(right)) / 2;
-    return terms[0] + a * b * (terms[1] * sqrt(f) + terms[2] * MIN(a, b) * f * f);
+    double double_s = terms[0] + a * b * (terms[1] * sqrt(f) + terms[2] * MIN(a, b) * f * f);
+    return right.is_single ? terms[3] * double_s : double_s;
 }
 
-INLINE bool is_next_on(const Site *s, Size bond) {
-    return s->step < s->step_count && s->bonds[s->step] == bond;
+INLINE bool may_go_on(const Site *s) {
+    return s->step < s->step_count && s->layers[s->step] < s->stops[s->bonds[s->step] == s->index];
+}
+INLINE bool is_too_wide(const Site *s) { return MAX(s->tensor.left, s->tensor.right) > s->widest; }
+
+/* Is the gate between these two the next for both? */
+static bool meet(const Site *left, const Site *right) {
+    return may_go_on(left) && may_go_on(right) && left->bonds[left->step] == left->index &&
+           right->bonds[right->step] == left->index && left->layers[left->step] == right->layers[right->step];
 }
 
-/* Sweep over some sites until no gate is ready, one fails, or the budget is spent. Returns what it spent. */
-static double run_gates(Batch *b, Site *first, Site *end, double budget_s) {
-    double spent_s = 0;
+/* Sweep over some sites until no gate is ready, one fails, or the budget is spent. */
+static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, Spent *spent) {
     Times now = thread_times();
     for (bool moved = true; moved;) {
         moved = false;
         for (Site *left = first, *right = first + 1; right < end; left++, right++) {
-            if (!is_next_on(left, left->index) || !is_next_on(right, left->index)) continue;
+            if (!meet(left, right) || is_too_wide(left) || is_too_wide(right)) continue;
             Size layer = left->layers[left->step];
-            if (right->layers[right->step] != layer || layer >= b->until_layer) continue;
             Site *next = MIN(right + 1, end - 1); /* Fetching its matrix would show in a tiny gate. */
             for (int i = 0; i <= 32 && next->step < next->step_count; i += 8)
                 __builtin_prefetch(next->matrices[next->slots[next->step]] + i);
 
             Outcome out = apply_next_gate(b, left, right);
             if (out.route >= NO_ROUTE_PASSED) {
-                b->failed_bond = left->index;
-                b->failure = out.route;
-                return spent_s;
+                spent->failure = out.route, spent->failed_bond = left->index;
+                return;
             }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
             take_step(left, out.left, layer, left->index), take_step(right, out.right, layer, left->index);
             Times before = now;
             tally_gate(&left->record, &right->record, &out, b->settings.max_bond, before,
                        now = thread_times());
-            spent_s += cost_s(b->cost_s, out.left, out.right);
-            if (spent_s >= budget_s) return spent_s;
+            spent->gate_count++, spent->cpu_s += now.cpu_s - before.cpu_s;
+            if ((spent->modelled_s += cost_s(b->cost_s, out.left, out.right)) >= budget_s) return;
             moved = true;
         }
-    }
-    return spent_s;
-}
-
-/* Tasks start in order, so those of the round before that this one waits for are already running. */
-static void stretch_task(Work work, void *job, Size task) {
-    Batch *b = job;
-    Size round = task / b->stretch_count, index = task % b->stretch_count;
-    for (Size near = MAX(0, index - 1); near < MIN(index + 2, b->stretch_count); near++)
-        await(&b->rounds_done[near], round);
-    Size start = index * b->stretch - round % 2 * (b->stretch / 2), stop = MIN(b->count, start + b->stretch);
-    if (round <= b->last_round && start < stop) {
-        double spent_s = run_gates(b, b->row + MAX(0, start), b->row + stop, LONGEST_STRETCH_S);
-        bool is_spent = (b->spent_ns += (Size)(1e9 * spent_s)) > 1e9 * b->budget_s;
-        if (is_spent || spent_s >= LONGEST_STRETCH_S || b->failure) b->last_round = MIN(b->last_round, round);
-    }
-    b->rounds_done[index]++;
-}
-
-/* Cores share a long row of small gates by stretches, each of which runs until its ends need their other
- * neighbours. The next round's stretches lie across those ends, and each waits only for those it overlaps. */
-static void run_by_stretches(Batch *b) {
-    Work work = {.may_share = b->settings.threads > 1};
-    _Atomic Size rounds_done[b->stretch_count = DIVIDE_UP(b->count + b->stretch / 2, b->stretch)];
-    b->rounds_done = rounds_done, b->last_round = ROUNDS_AT_ONCE, b->settings.threads = 1;
-    for (Size before_ns = -1; b->spent_ns > before_ns && b->last_round == ROUNDS_AT_ONCE;) {
-        before_ns = b->spent_ns, memset(rounds_done, 0, sizeof rounds_done);
-        share(work, ROUNDS_AT_ONCE * b->stretch_count, stretch_task, b);
     }
 }

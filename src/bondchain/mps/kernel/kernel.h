@@ -34,6 +34,7 @@ void await(_Atomic Size *progress, Size least);       /* Of an earlier task, whi
 EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
 EXPORT void drop_core(void), set_slack(double slack_s);
 EXPORT Times thread_times(void);
+double monotonic_s(void);
 
 INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;

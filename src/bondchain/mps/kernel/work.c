@@ -72,6 +72,7 @@ static double seconds(clockid_t clock) {
     return now.tv_sec + 1e-9 * now.tv_nsec;
 }
 
+double monotonic_s(void) { return seconds(CLOCK_MONOTONIC); }
 static double useful_s(void) { return seconds(CLOCK_THREAD_CPUTIME_ID) - self.spun_s; }
 
 Times thread_times(void) {
@@ -152,9 +153,9 @@ static void pass_core_on(void) {
 static void wait_for_core(void) {
     pass_core_on();
     if (self.has_core) return;
-    double began_s = useful_s(), until_s = seconds(CLOCK_MONOTONIC) + (pool.busy < pool.cores ? SPIN_S : 0);
+    double began_s = useful_s(), until_s = monotonic_s() + (pool.busy < pool.cores ? SPIN_S : 0);
     pthread_mutex_unlock(&pool.lock);
-    while (!self.has_core && seconds(CLOCK_MONOTONIC) < until_s) sched_yield();
+    while (!self.has_core && monotonic_s() < until_s) sched_yield();
     pthread_mutex_lock(&pool.lock);
     while (!self.has_core) pthread_cond_wait(&self.wake, &pool.lock);
     self.spun_s += useful_s() - began_s;
@@ -233,7 +234,7 @@ void await(_Atomic Size *progress, Size least) {
     self.spun_s += useful_s() - began_s;
 }
 
-void set_slack(double slack_s) { self.due_s = seconds(CLOCK_MONOTONIC) + slack_s, self.is_urgent = !slack_s; }
+void set_slack(double slack_s) { self.due_s = monotonic_s() + slack_s, self.is_urgent = !slack_s; }
 
 bool take_core(int cores) {
     bool had_none = !self.has_core;

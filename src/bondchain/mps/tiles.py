@@ -1,0 +1,107 @@
+"""The native loop that runs a node's small gates (kernel/tiles.c).
+
+A small gate takes less time than a visit to Python, and all threads of a node share one interpreter. So
+Python puts a site into the loop with the layers at which it wants to see it again. Any number of threads then
+run whichever gates are ready among the sites inside, and a site comes out when it can have no more.
+
+The loop decides only the order of gates, on which no bit depends. It knows nothing of nodes, checkpoints or
+memory. With one thread and no waiting it is deterministic, so the fault simulator runs it as it is.
+"""
+
+import ctypes
+import weakref
+
+from bondchain.mps import gate
+from bondchain.mps.gate import Truncation
+from bondchain.mps.native import kernel
+from bondchain.mps.program import Program
+from bondchain.mps.site import Array, Site
+
+LAST_RANK = 255
+
+
+class Pace(ctypes.Structure):
+    """How one thread works in the loop. The first three are in the seconds of cost.py, the rest real ones."""
+
+    _fields_ = (
+        ("budget_s", ctypes.c_double),  # It returns once it has run gates worth this much.
+        ("shortest_tile_s", ctypes.c_double),
+        ("longest_tile_s", ctypes.c_double),  # For when there are gates enough for all threads.
+        ("gather_s", ctypes.c_double),  # If it has gates to run, a site waits this long to be taken out.
+        ("wait_s", ctypes.c_double),  # If it has none but others do, it waits until so long after it began.
+    )
+
+
+class Spent(ctypes.Structure):
+    """What one thread has done."""
+
+    _fields_ = (
+        ("modelled_s", ctypes.c_double),  # What its gates should have cost.
+        ("cpu_s", ctypes.c_double),  # What they did cost, on all the cores that helped.
+        ("waited_s", ctypes.c_double),
+        ("gate_count", ctypes.c_ssize_t),
+        ("failure", ctypes.c_ssize_t),
+        ("failed_bond", ctypes.c_ssize_t),
+    )
+
+
+class Counts(ctypes.Structure):
+    """Of the gates that are ready, the tiles under way, and the sites that wait to be taken out."""
+
+    _fields_ = (("ready", ctypes.c_ssize_t), ("tiles", ctypes.c_ssize_t), ("leaving", ctypes.c_ssize_t))
+
+
+class TileLoop:
+    """Any thread may call any method."""
+
+    def __init__(self, program: Program, truncation: Truncation, threads: int) -> None:
+        """`threads` is the size of the process's pool of cores."""
+        self._program = program
+        self._memory = kernel.new_loop(program.site_count, gate.settings_for_kernel(truncation, threads))
+        self._address = self._memory.ctypes.data
+        self._borrowed: dict[int, tuple[Site, list[object]]] = {}  # The kernel points into their arrays.
+        self.counts = Counts.from_buffer(self._memory)
+        weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
+
+    def put(self, site: Site, left_stop: int, right_stop: int, widest: int, rank: int) -> None:
+        """The site may have the gates below one layer on its left bond, and below another on its right.
+
+        It also comes out at the end of its page of the program. If it has a bond above `widest`, its next
+        gate is not run: both of that gate's sites come out once they are ready for it.
+        Among gates whose sites have equal clocks, the lowest `rank` goes first.
+        """
+        index, arrays = site.index, list[object]()
+        assert index not in self._borrowed, f"site {index} is in the loop twice"
+        fields = gate.site_for_kernel(site, self._program.page(index, site.clock))
+        self._borrowed[index] = site, arrays
+        kernel.put_site(self._address, fields, arrays, left_stop, right_stop, widest, min(rank, LAST_RANK))
+
+    def advance(self, pace: Pace, spent: Spent, most_sites: int) -> list[Site]:
+        """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
+        with gate.single_threaded():
+            kernel.run_tiles(self._address, ctypes.byref(pace), ctypes.byref(spent))
+        gate.raise_if_failed(spent.failure, spent.failed_bond)
+        return self.take(most_sites)
+
+    def take(self, most_sites: int) -> list[Site]:
+        """The sites that have come out."""
+        sites: list[Site] = []
+        while len(sites) < most_sites and (taken := kernel.take_site(self._address)):
+            index, new = taken
+            old, _ = self._borrowed.pop(index)
+            sites.append(gate.site_from_kernel(index, *new) if new else old)
+        return sites
+
+    def call_back(self, sites: range = range(0), thread_count: int = 0) -> None:
+        """Make these sites come out, and so many threads return, once their present gates are done.
+
+        Any thread that has waited beyond its `wait_s` returns too.
+        """
+        kernel.call_back(self._address, sites.start, min(sites.stop, self._program.site_count), thread_count)
+
+
+def _empty(memory: Array, site_count: int, borrowed: object) -> None:
+    """A loop's new tensors are freed only by taking them out. Until then, it points into `borrowed`."""
+    kernel.call_back(address := memory.ctypes.data, 0, site_count, 0)
+    while kernel.take_site(address):
+        pass

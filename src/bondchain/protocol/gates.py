@@ -1,0 +1,241 @@
+"""The sites that wait for a gate on one node, and the tasks that run those gates.
+
+Most gates run in the native loop (mps/tiles.py). Each site goes in with the layers at which it must be seen
+again: the next checkpoint, reading or horizon, and the layers at which its bonds pass to another node. A task
+is then one thread's stay in the loop, and its result is the sites that have come out meanwhile.
+
+Two kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory, and may
+borrow cores. A gate in the layers where the run has just failed runs alone, so that another failure names it.
+
+Python knows a site in the loop only as it was when it went in. So that reports stay fresh, each tick calls
+some of the sites back, and they go in again.
+"""
+
+import heapq
+from collections.abc import Callable, Iterator
+
+from bondchain.mps.cost import pair_cost_s, workspace_bytes
+from bondchain.mps.gate import Truncation, advance
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site
+from bondchain.mps.tiles import LAST_RANK, Pace, Spent, TileLoop
+from bondchain.protocol.effects import Task
+from bondchain.protocol.failures import Spot
+from bondchain.protocol.layout import NEVER, Cut, Layout
+from bondchain.protocol.ledger import Plan
+from bondchain.protocol.messages import Traveller
+
+SITES_AT_ONCE = 1024  # In one event. Each may need a page of the program, which takes up to 0.1 ms.
+WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by blocks, and takes over 70 MB.
+STAY_S = 0.02  # Of a thread in the loop: far longer than the Python between two stays.
+SHORTEST_TILE_S = 100e-6  # Long beside claiming its sites.
+LONGEST_TILE_S = 0.005  # Its sites stay in one core's cache for several layers.
+LONGEST_GATHER_S = 0.005  # How long a site that comes out may wait for others to come with it.
+THREADS_PER_GATE = 4  # For each gate that is ready or under way, as one gate soon makes others ready.
+TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back, and how many in one tick.
+
+CRITICAL_LAG = 16  # A gate that is this many steps behind the node's foremost site holds up the run.
+LEAST_SLACK_S = 0.05
+
+
+class Gates:
+    def __init__(
+        self,
+        run: str,
+        name: str,
+        program: Program,
+        truncation: Truncation,
+        plan: Plan,
+        threads: int,
+        end_task: Callable[[list[Traveller], Spent], None],
+        fail: Callable[[Exception], None],
+    ) -> None:
+        self._run, self._name, self._program, self._truncation = run, name, program, truncation
+        self._threads, self._end_task, self._fail = threads, end_task, fail
+        self._suspect_layers = range(*plan.suspect_layers)
+        self._loop = TileLoop(program, truncation, threads)
+        # By index, and each site in one of the three.
+        self._in_loop: dict[int, Traveller] = {}
+        self._in_pairs: dict[int, Traveller] = {}  # Both sites of a gate that waits for a task of its own.
+        self._in_tasks: dict[int, Traveller] = {}
+        self._pairs: list[tuple[int, int, int]] = []  # A heap of clocks, ranks and bonds.
+        self._threads_in_loop = 0
+        self._is_loop_moving = False  # The last thread that came out of it had run a gate.
+        self._widest = 0  # The loop's tasks ask for the memory of a gate on bonds of this size.
+        self._lowest_layer, self._highest_stop = NEVER, 0  # All gates in the loop lie between these.
+        self._front_clock = 0
+        self._gate_s = 0.0  # What a gate in the loop has lately taken.
+        self._next_called_back = 0
+        self._follow(plan.layout)
+
+    def __iter__(self) -> Iterator[Traveller]:
+        for travellers in self._in_loop, self._in_pairs, self._in_tasks:
+            yield from travellers.values()
+
+    def __len__(self) -> int:
+        return len(self._in_loop) + len(self._in_pairs) + len(self._in_tasks)
+
+    def __contains__(self, index: int) -> bool:
+        return index in self._in_loop or index in self._in_pairs or index in self._in_tasks
+
+    @property
+    def pair_count(self) -> int:
+        """How many gates wait for a task of their own."""
+        return len(self._pairs)
+
+    @property
+    def ready_count(self) -> int:
+        """How many more tasks could start now."""
+        counts = self._loop.counts
+        gate_count = counts.ready + counts.tiles * self._is_loop_moving
+        wanted = THREADS_PER_GATE * gate_count or min(1, counts.leaving)
+        return len(self._pairs) + max(0, int(wanted) - self._threads_in_loop)
+
+    def add(self, travellers: list[Traveller], next_stop: Callable[[int], int]) -> None:
+        """Take sites whose next gates run here. `next_stop` gives, for a layer, the next at which to stop."""
+        others = {traveller.site.index: traveller for traveller in travellers}
+        alone = {index for index, traveller in others.items() if self._needs_own_task(traveller)}
+        for bond in sorted({others[index].bond for index in alone}):
+            left, right = others.get(bond), others.get(bond + 1)
+            if left and right and (left.layer, left.bond) == (right.layer, right.bond):
+                self._in_pairs |= {bond: others.pop(bond), bond + 1: others.pop(bond + 1)}
+                heapq.heappush(self._pairs, (max(left.site.clock, right.site.clock), self._rank(bond), bond))
+        if not self._in_loop:
+            self._lowest_layer, self._highest_stop = NEVER, 0
+        stops = {layer: next_stop(layer) for layer in {traveller.layer for traveller in others.values()}}
+        for index, traveller in others.items():
+            self._put(traveller, stops[traveller.layer], index in alone)
+
+    def take(self) -> list[Traveller]:
+        """The sites that have come out of the loop, and that no task has taken."""
+        return self._out_of_loop(self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
+
+    def adopt(self, layout: Layout) -> list[Traveller]:
+        """Give up all sites, since their stops may be wrong now. Those that are not returned come later."""
+        self._loop.call_back(self._sites)
+        self._follow(layout)
+        waiting, self._in_pairs, self._pairs = self._in_pairs, {}, []
+        return [*waiting.values(), *self.take()]
+
+    def tick(self) -> None:
+        if not (self._in_loop or self._threads_in_loop):
+            return
+        sites = self._sites
+        if self._next_called_back not in sites:
+            self._next_called_back = sites.start
+            self._lowest_layer = min((traveller.layer for traveller in self._in_loop.values()), default=NEVER)
+        start = self._next_called_back
+        self._next_called_back += min(len(sites) // TICKS_PER_ROUND + 1, MOST_CALLED_BACK)
+        self._loop.call_back(range(start, self._next_called_back))
+
+    def free_threads(self, count: int) -> None:
+        """Other tasks are waiting, so up to so many threads should end their stay in the loop."""
+        if self._threads_in_loop:
+            self._loop.call_back(thread_count=min(count, self._threads_in_loop))
+
+    def next_task(self, may_wait: bool) -> Task | None:
+        """With `may_wait`, a thread that finds no gate ready stays for those that others will make ready."""
+        if self._pairs:
+            return self._pair_task(heapq.heappop(self._pairs)[-1])
+        return self._loop_task(may_wait) if self.ready_count else None
+
+    def _follow(self, layout: Layout) -> None:
+        self._layout = layout
+        left, right = layout.cuts_around.get(self._name, (Cut(0, 0), Cut(0, 0)))
+        self._sites = range(
+            left.lowest, min(right.highest + 1, self._program.site_count)
+        )  # That can be here.
+        self._inner_sites = range(left.highest + 1, right.lowest)  # Both of their bonds are always ours.
+        self._cuts = [cut for cut in (left, right) if 0 < cut.home < self._program.site_count]
+
+    def _needs_own_task(self, traveller: Traveller) -> bool:
+        return max(traveller.site.tensor.shape) > WIDEST_IN_TILES or traveller.layer in self._suspect_layers
+
+    def _rank(self, index: int) -> int:
+        """The distance to a cut. A neighbour may be waiting for the gates that are near one."""
+        return min([abs(2 * (index - cut.home) + 1) // 2 for cut in self._cuts], default=LAST_RANK)
+
+    def _put(self, traveller: Traveller, stop: int, needs_own_task: bool) -> None:
+        site, layer = traveller.site, traveller.layer
+        index = site.index
+        left_stop = right_stop = stop
+        if index not in self._inner_sites:
+            # A site has one gate in a layer, so its other bond matters only from the next layer on.
+            left_stop, right_stop = (
+                min(stop, self._layout.runs_until(self._name, bond, layer + (bond != traveller.bond)))
+                for bond in (index - 1, index)
+            )
+        if not needs_own_task:  # Leave room for its bonds to double before it has to come out.
+            self._widest = max(self._widest, min(2 * max(*site.tensor.shape, 16), WIDEST_IN_TILES))
+        self._front_clock = max(self._front_clock, site.clock)
+        self._lowest_layer, self._highest_stop = min(self._lowest_layer, layer), max(self._highest_stop, stop)
+        self._in_loop[index] = traveller
+        self._loop.put(site, left_stop, right_stop, 0 if needs_own_task else self._widest, self._rank(index))
+
+    def _out_of_loop(self, sites: list[Site]) -> list[Traveller]:
+        travellers = [self._in_loop.pop(site.index) for site in sites]
+        for traveller, site in zip(travellers, sites, strict=True):
+            traveller.site = site
+        return travellers
+
+    def _pace(self, may_wait: bool) -> Pace:
+        """A neighbour gets a site only after its tile and the gathering, so both take part of a swing."""
+        layer_s = self._gate_s * len(self._sites) / 2 / self._threads
+        spare_s = min((layer_s * cut.swing / 4 for cut in self._cuts), default=LONGEST_TILE_S)
+        longest_tile_s, gather_s = min(spare_s / 2, LONGEST_TILE_S), min(spare_s, LONGEST_GATHER_S)
+        return Pace(STAY_S, SHORTEST_TILE_S, longest_tile_s, gather_s, STAY_S * may_wait)
+
+    def _loop_task(self, may_wait: bool) -> Task:
+        loop, pace, spent = self._loop, self._pace(may_wait), Spent()
+
+        def done(sites: list[Site]) -> None:
+            self._threads_in_loop -= 1
+            self._is_loop_moving = spent.gate_count > 0
+            if spent.gate_count:
+                self._gate_s += (spent.cpu_s / spent.gate_count - self._gate_s) / 8
+            self._end_task(self._out_of_loop(sites), spent)
+
+        self._threads_in_loop += 1
+        widest, last_layer = min(self._widest, self._truncation.max_bond), max(0, self._highest_stop - 1)
+        layers = min(self._lowest_layer, last_layer), last_layer
+        return Task(
+            "gates",
+            lambda _: loop.advance(pace, spent, SITES_AT_ONCE),
+            done,
+            self._fail,
+            STAY_S,
+            LEAST_SLACK_S,
+            memory_bytes=workspace_bytes(widest, widest, self._truncation.cutoff),
+            spot=Spot(self._run, "gates", self._sites.start, self._sites.stop - 1, *layers),
+        )
+
+    def _pair_task(self, bond: int) -> Task:
+        pair = [self._in_pairs.pop(index) for index in (bond, bond + 1)]
+        self._in_tasks |= {bond: pair[0], bond + 1: pair[1]}
+        program, truncation, threads, layer = self._program, self._truncation, self._threads, pair[0].layer
+        left, right = sites = [traveller.site for traveller in pair]
+        cost_s = pair_cost_s(left.tensor, right.tensor)
+
+        def done(advanced: list[Site]) -> None:
+            for traveller, site in zip(pair, advanced, strict=True):
+                del self._in_tasks[site.index]
+                traveller.site = site
+            modelled_s = pair_cost_s(advanced[0].tensor, advanced[1].tensor)
+            self._end_task(pair, Spent(modelled_s, max(0.0, advanced[1].cpu_s - right.cpu_s), gate_count=1))
+
+        return Task(
+            "gates",
+            lambda _: advance(program, sites, layer + 1, truncation, 0.0, threads),
+            done,
+            self._fail,
+            cost_s,
+            0.0 if self._is_urgent(bond, layer, left.clock) else max(cost_s, LEAST_SLACK_S),
+            memory_bytes=workspace_bytes(left.tensor.shape[0], right.tensor.shape[2], truncation.cutoff),
+            spot=Spot(self._run, "gates", bond, bond + 1, layer, layer),
+        )
+
+    def _is_urgent(self, bond: int, layer: int, clock: int) -> bool:
+        """Whether other tasks should lend it their cores: a neighbour waits for it, or the whole run does."""
+        next_bonds = range(max(0, bond - 1), min(bond + 2, self._program.site_count))
+        is_at_cut = any(each not in self._layout.bonds(self._name, layer + 1) for each in next_bonds)
+        return is_at_cut or self._front_clock - clock >= CRITICAL_LAG
