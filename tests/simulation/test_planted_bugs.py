@@ -3,6 +3,7 @@
 import inspect
 import sys
 import textwrap
+from functools import partial
 
 import pytest
 
@@ -16,8 +17,10 @@ from bondchain.protocol.part import Part
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.segment import Segment
 from bondchain.runtime.disk import Disk
+from tests.simulation.scripted import scene
 from tests.simulation.simulation import node_count_of, simulate
 from tests.simulation.store import Store
+from tests.simulation.test_saving import holders_without_the_leader, switch_off
 from tests.simulation.world import Breach
 
 MOST_SEEDS = 400
@@ -142,15 +145,28 @@ def plant(monkeypatch, function, old, new):
     monkeypatch.setattr(function, "__code__", made[function.__name__].__code__)
 
 
+def lose_both_copies_for_a_while():
+    """Only about one seed in some hundreds puts a checkpoint out of reach while the rest can go on."""
+    with scene(machine_count=4) as cluster:
+        cluster.submit()
+        switch_off(cluster, cluster.until(lambda: holders_without_the_leader(cluster)))
+        cluster.world.run_for(8)
+
+
+def test_the_scripted_story_breaks_no_promise_by_itself():
+    lose_both_copies_for_a_while()
+
+
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)
-    for seed in (seed for seed in range(MOST_SEEDS) if not node_count_of(seed)):
+    seeds = [partial(simulate, seed) for seed in range(MOST_SEEDS) if not node_count_of(seed)]
+    for story in (lose_both_copies_for_a_while, *seeds):
         try:
-            simulate(seed)
+            story()
         except Breach as breach:
-            print(f"seed {seed}: {breach}")
+            print(f"{story}: {breach}")
             if breach.promise == promise:
                 return
         except AssertionError:
