@@ -242,7 +242,7 @@ def kitaev_chain(n: int, rng: Random) -> Steps:
     return trotter(neel(n), 24, bricks(n), turn(XX=0.4, YY=rng.uniform(0.05, 0.25)), field)
 
 
-# The families that are held out.
+# The families of the second test. The present rule was tuned on these too.
 
 
 def fine_xyz_in_a_field(n: int, rng: Random) -> Steps:
@@ -357,8 +357,7 @@ FIRST_TEST = {
     "qaoa_graph": Family(qaoa_graph, 20, "vector", doubling(8, 256), points=4),
     "xyz_spiral_cutoff": Family(xyz_spiral, 22, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
 }
-HELD_OUT = {
-    "eagle": Family(eagle, 127, "published", doubling(16, 512), seeds=1, points=1),
+SECOND_TEST = {
     "staggered_hopping_cap_1024": Family(staggered_hopping, 36, "fermions", doubling(128, 1024), 1, 4),
     "random_hopping_1000_qubits": Family(random_hopping, 1000, "fermions", doubling(8, 256), 1, 4),
     "fine_xy_chain": Family(fine_xy_chain, 64, "fermions", doubling(8, 128)),

@@ -155,7 +155,7 @@ def deep_weak_matchgates(n: int, rng: Random) -> Steps:
     return random_bricks(n, [], 2000, lambda: gates[rng.integers(len(gates))])
 
 
-# Held out.
+# The families of the third test. The present rule was tuned on these too.
 
 
 def quantum_dot(n: int, rng: Random) -> Steps:
@@ -261,7 +261,7 @@ TUNING = {
     "kitaev_junction": Family(kitaev_junction, 70, "fermions", doubling(8, 128), seeds=2),
     "deep_weak_matchgates": Family(deep_weak_matchgates, 40, "fermions", doubling(8, 64), seeds=2),
 }
-HELD_OUT = {
+THIRD_TEST = {
     "quantum_dot": Family(quantum_dot, 220, "fermions", doubling(8, 256), seeds=2),
     "driven_impurity": Family(driven_impurity, 160, "fermions", doubling(8, 128), seeds=2),
     "ising_defect": Family(ising_defect, 140, "fermions", doubling(8, 128), seeds=2),
