@@ -21,7 +21,7 @@ import numpy as np
 from qiskit import QuantumCircuit
 
 from benchmarks.calibration.exact import ORACLES, add_gates
-from benchmarks.calibration.families import HELD_OUT, TUNING, Family
+from benchmarks.calibration.families import SECOND_TEST, TUNING, Family
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
 from bondchain.mps.gate import Truncation
@@ -36,7 +36,7 @@ ROUNDS = 3  # Of trials on each circuit, whose exact values are costly.
 PLAIN_CAPS = sorted({round(2 ** (step / 4)) for step in range(4, 41)})
 FAMILIES = {
     name: family
-    for name, family in (TUNING | HELD_OUT).items()
+    for name, family in (TUNING | SECOND_TEST).items()
     if family.oracle in ORACLES and family.qubits <= 80 and family.cutoff == 1e-14 and min(family.caps) < 64
 }
 

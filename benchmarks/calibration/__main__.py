@@ -26,6 +26,7 @@ from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
 from benchmarks.calibration.plot import plot
+from bondchain.mps.ladder import NEAR_ENOUGH
 
 EARLIER_TESTS = families.FIRST_TEST | families.SECOND_TEST | hard_families.THIRD_TEST
 SETS = {"tuning": families.TUNING | hard_families.TUNING | EARLIER_TESTS, "held-out": fresh_families.HELD_OUT}
@@ -96,7 +97,7 @@ def main() -> None:
         elif options.command == "score":
             score(by_family, options)
         else:
-            cases = by_family(partial(scoring.cases_of, most_ratio=4))
+            cases = by_family(partial(scoring.cases_of, most_ratio=1 / NEAR_ENOUGH))
             print(fit({name: scoring.Cases.join(parts) for name, parts in cases.items()}))
 
 

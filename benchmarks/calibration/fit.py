@@ -8,14 +8,13 @@ from scipy.special import expit
 
 from benchmarks.calibration.scoring import GROSS_ERROR, Cases
 from bondchain.mps.error_bars import LOST_SHARE, Constants, widths
-from bondchain.mps.ladder import NEAR_ENOUGH
 
 QUANTILE = 0.97  # Of all families together.
 SAMPLES = {"local": 420, "string": 110, "table": 110, "sum": 80}  # From each family.
 OTHER_RATIOS = 0.25  # How much ladders count whose caps do not double.
 FAR_OFF_SAMPLES = 700  # From each family, of the values whose error is gross. None may be off by two bars.
 MOST_MISSES = 0.035  # In any one family.
-FAR_OFF_PENALTY, FAMILY_PENALTY = 40.0, 30.0
+FAR_OFF_PENALTY, FAMILY_PENALTY = 60.0, 150.0
 SET_BY_HAND = {"blocked", "edge", "cutoff", "cutoff_exponent"}  # See journal/error-bars.md.
 
 
@@ -59,5 +58,5 @@ def _sample(cases: Cases, rng: np.random.Generator) -> Cases:
 
 
 def _far_off(cases: Cases, rng: np.random.Generator) -> Cases:
-    pool = np.flatnonzero((cases.error > GROSS_ERROR) & (cases.smaller_cap >= NEAR_ENOUGH * cases.cap))
+    pool = np.flatnonzero(cases.error > GROSS_ERROR)
     return cases.where(rng.permutation(pool)[:FAR_OFF_SAMPLES])

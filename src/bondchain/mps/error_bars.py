@@ -25,7 +25,7 @@ from bondchain.mps.request import PauliSum, Quantities, Request, parse_observabl
 from bondchain.mps.result import Bar, Result
 from bondchain.mps.site import Array
 
-LOST_WEIGHT = 0.3  # Cutting one Bell pair discards 0.5, and can turn a 1 into a 0 at both caps alike.
+LOST_WEIGHT = 0.33  # Cutting one Bell pair discards 0.5, and can turn a 1 into a 0 at both caps alike.
 LOST_SHARE = 0.1  # Of a sum's coefficients. If more are on terms near such a loss, the sum gets no bar.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 MOST_FRACTION = 0.9  # Of the smaller cap's error that the larger is taken to have. It keeps bars finite.
@@ -39,18 +39,19 @@ AnyResult = TypeVar("AnyResult", bound=Result)
 
 @dataclass(frozen=True)
 class Constants:
-    """From `benchmarks.calibration fit`, rounded. The last four were fitted apart from the rest."""
+    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last four were set by hand."""
 
-    step: float = 0.66
-    probe: float = 0.45
+    step: float = 0.52
+    probe: float = 0.31
     probe_limit: float = 28.0
-    local_exponent: float = 0.27
+    exponent: float = 0.38
+    local_exponent: float = 0.31
     saturation: float = 2.3
-    saturated_from: float = 0.0042
-    fading: float = 2.7
-    missed: float = 0.003
+    saturated_from: float = 0.005
+    fading: float = 2.5
+    missed: float = 0.0021
     missed_exponent: float = 0.7
-    blocked: float = 0.6
+    blocked: float = 0.7
     edge: float = 1.6
     cutoff: float = 0.1
     cutoff_exponent: float = 0.43
@@ -66,12 +67,14 @@ class Evidence:
     locality: Array  # 1 over the number of qubits that it spans.
     weight: Array  # What the larger cap discarded nearby,
     ratio: Array  # as a share of what the smaller did.
-    carried_amplitude: Array  # This and the next include losses that have travelled here: see losses.py.
+    carried_weight: Array  # This and the next two include losses that have travelled here: see losses.py.
+    carried_amplitude: Array
     carried_ratio: Array
     cutoff_weight: Array  # How much of `weight` may be due to the cutoff.
     cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
     least_weight: Array  # The smallest weight that the cap has kept on a bond nearby.
-    reweighting: Array  # See probes.py.
+    reweighting: Array  # At the larger cap,
+    smaller_reweighting: Array  # and at the smaller: see probes.py.
     scale: Array  # The sum of its coefficients' sizes: 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that more than LOST_WEIGHT has reached.
 
@@ -86,9 +89,10 @@ def _steps_to_come(seen: Evidence, constants: Constants) -> Array:
     # A value that is close to 0 at both caps is held there by a symmetry, or by a light cone.
     probe = np.minimum(seen.probe, constants.probe_limit * seen.size)
     step = np.hypot(constants.step * seen.step, constants.probe * probe)
-    # Truncation spoils long strings first: their error goes as the root of the discarded weight.
-    # One qubit feels it only later, and more nearly as the weight itself.
-    fraction = np.minimum(seen.ratio ** (0.5 + constants.local_exponent * seen.locality), MOST_FRACTION)
+    # Truncation spoils long strings first: their error goes as the root of the discarded weight, or more
+    # slowly still. One qubit feels it only later, and more nearly as the weight itself.
+    exponent = constants.exponent + constants.local_exponent * seen.locality
+    fraction = np.minimum(seen.ratio**exponent, MOST_FRACTION)
     # If each further step is that fraction of the last, what is left is a geometric series.
     rest = step * fraction / (1 - fraction)
     # Values are bounded, so steps level off once errors are large, and then understate what is left.
@@ -98,15 +102,16 @@ def _steps_to_come(seen: Evidence, constants: Constants) -> Array:
 
 def _errors_without_a_step(seen: Evidence, constants: Constants) -> list[Array]:
     # Both caps lose a share of the value itself.
-    fading = constants.fading * seen.weight * seen.size
+    fading = constants.fading * seen.carried_weight * seen.size
     # Both may have missed a small correlation altogether, and the longer the string, the more likely.
     missed = constants.missed * seen.weight ** (0.25 + constants.missed_exponent * seen.locality)
     # A full bond blocks whatever would cross it. The sign of that is a larger cap that discards nearly as
     # much as the smaller. The same part is then cut off again and again, so amplitudes add, and not weights.
-    blocked = constants.blocked * seen.carried_amplitude**1.5 * seen.carried_ratio**2
+    blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
     # Weight that has moved without being discarded nearby has gone from one branch of the state to another.
-    # A Pauli string differs by at most 2 between them.
-    branches = 2 * np.maximum(seen.reweighting - seen.weight, 0)
+    # A Pauli string differs by at most 2 between them. If the smaller cap moved far more, the step shows it.
+    alike = np.minimum(seen.reweighting / (seen.smaller_reweighting + ROUNDING**2), 1)
+    branches = 2 * np.maximum(seen.reweighting - seen.weight, 0) * np.sqrt(alike)
     # What was discarded interferes with the weakest states that were kept. At the first cuts, those can be
     # far heavier than it, and this error is then far larger than the discarded weight.
     edge = constants.edge * np.sqrt(seen.weight * seen.least_weight)
@@ -290,7 +295,7 @@ class _Chain:
         for side, reading in enumerate((smaller, larger)):
             probed[side, bonds] = unpack(reading.probes.probed).reshape(len(bonds), len(PAIR_LETTERS) + 1)
         self.pair_steps = (probed[1] - probed[0])[:, :-1]
-        self.reweightings = spread(probed[1, :, -1], PROBE_REACH)
+        self.smaller_reweightings, self.reweightings = (spread(each[:, -1], PROBE_REACH) for each in probed)
         self.least_weights = spread(least_weights, 2 * PROBE_REACH)
         self.qubit_steps = self._largest_mean_step(self.pair_steps)
 
@@ -353,12 +358,14 @@ class _Terms:
             locality=self._mean(1 / (last - first + 1)),
             weight=weight,
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
+            carried_weight=mean(losses.weight),
             carried_amplitude=self._mean(losses.amplitude(first, last)),
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
             cutoff_weight=np.minimum(weight, chain.most_by_cutoff),
             cut_count=mean(losses.squared_amplitude) / (weight + ROUNDING**2),  # n cuts of ε: n²ε over nε.
             least_weight=self._at_ends(chain.least_weights),
             reweighting=self._at_ends(chain.reweightings),
+            smaller_reweighting=self._at_ends(chain.smaller_reweightings),
             scale=self.scale,
             lost=self.lost(losses.weight),
         )
