@@ -58,7 +58,7 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's gates (`substitutes`) | Where it drew a share of a batch's budget, it draws the length of a stay in the native loop, from one gate to about twenty. Once a seed has a harmful run, each task returns all the sites in its loop, so that the harm still strikes the task that ran the gate; without that, seed 8020 let the gate pass unseen. It also draws, apart from the world's chance, the sizes of tiles and the bond from which a gate has a task of its own. The seeds with a backlog set its limit in both modules that now use it. The planted bug "a gate applied twice" is written for the new code, and two bugs in tiles are new | [Tiles replace batches](tiles.md) | Not yet checked |
 | The traps "gate", "task" and "harmful gate" | They wrap each task of `Gates`, where they wrapped `advance`, and look at the sites that it returns as before. "gate" no longer springs for a task that returns no site that has moved. A task of the harmful job returns all the sites in its loop | The same. A task may now return no site at all | Not yet checked |
 | The campaign | The leader draws the swing of each cut, and the nodes the sizes of their tiles, so coordinators now load one trap too | New sizes to try | Not yet checked |
-| `test_a_planted_bug_is_caught` | Before the same 400 seeds, it plays one scripted story, in which both copies of a shard are switched off. The observer must still name the broken promise | It failed. With tiles every seed tells another story, and none reached "a checkpoint retired as soon as it is out of reach" or "a silent machine taken for an empty one". Before, the first seed to reach the former was 124. Seeds 0 to 299 are as hard as they were: 422 restarts and 11 retirements, against 374 and 11 | Not yet checked |
+| `test_a_planted_bug_is_caught` | Before the same 400 seeds, it plays one scripted story, in which both copies of a shard are switched off. The observer must still name the broken promise | It failed. With tiles every seed tells another story, and none reached "a checkpoint retired as soon as it is out of reach". Before, the first seed to reach it was 124. Seeds 0 to 299 are as hard as they were: 422 restarts and 11 retirements, against 374 and 11 | Not yet checked |
 
 ## The old seeds
 
