@@ -16,9 +16,10 @@ from qiskit.quantum_info import Operator
 
 from bondchain.circuit.from_qiskit import load_qasm
 from bondchain.errors import BadInput
-from bondchain.mps.gate import Truncation, advance, apply_gate
+from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.program import Program
 from bondchain.mps.reference import run_reference
+from bondchain.mps.tiles import Pace, run_to_end
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, texts
 from tests.mps.oracles import dense, program_of
@@ -119,16 +120,15 @@ def blocks(seed: int) -> str:
     return COMPARED
 
 
-def batches(seed: int) -> str:
-    """A row of sites in batches of any size, which the pool may share, against one gate at a time."""
+def tiles(seed: int) -> str:
+    """Tiles of any size against one gate at a time."""
     rng = Random(seed)
     kind, count, depth = rng.choice(list(KINDS)), rng.randint(3, 40), rng.randint(1, 12)
     circuit = symmetric_brickwork(kind, count, depth, seed)
     truncation = Truncation(rng.randint(1, 20), rng.choice([0, 1e-14, 1e-3]))
     program, sites = program_of(count, circuit), evolved(kind, count, [], truncation)
-    while sum(site.clock for site in sites) < 2 * len(circuit):
-        budget_s, threads = rng.choice([0, 1e-4, 1]), rng.randint(1, 4)
-        sites = advance(program, sites, depth, truncation, budget_s, threads)
+    budget_s, *tiles_s = rng.choices([0, 1e-4, 1], k=3)
+    sites = run_to_end(program, sites, truncation, Pace(budget_s, *sorted(tiles_s), 0, 0))
     assert bits(sites) == bits(evolved(kind, count, circuit, truncation))
     return COMPARED
 
@@ -143,7 +143,7 @@ def products(seed: int) -> str:
 
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs
-TARGETS = {target.__name__: target for target in (*FRONT_END, gates, blocks, batches, products)}
+TARGETS = {target.__name__: target for target in (*FRONT_END, gates, blocks, tiles, products)}
 
 
 def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:

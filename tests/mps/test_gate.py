@@ -9,11 +9,11 @@ from msgspec.structs import replace
 from scipy.stats import unitary_group
 from threadpoolctl import threadpool_info, threadpool_limits
 
-from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.native import kernel
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.tiles import Pace, run_to_end
 from tests.mps.oracles import brickwork, dense, program_of
 from tests.mps.pairs import bits, matmul, noise, random_gate, sites_of, with_spectrum
 
@@ -129,25 +129,21 @@ def test_with_no_cutoff_the_state_is_exact():
     assert np.linalg.norm(dense(run_plainly(gates, 12, Truncation(64, 0))).ravel() - state.ravel()) < 1e-11
 
 
-@pytest.mark.parametrize("budget_s", [0, 1e-4, 1e9])
-def test_batches_give_the_bits_of_a_plain_loop(budget_s):
-    gates, truncation, rng = brickwork(9, 300), Truncation(6), np.random.default_rng(0)
-    program, sites = program_of(9, gates), list(map(zero_site, range(9)))
-    for until_layer in (131, 300):
-        while any(program.next_step(site)[0] < until_layer for site in sites):
-            start = rng.integers(8)
-            row = slice(start, start + rng.integers(2, 9))
-            sites[row] = advance(program, sites[row], until_layer, truncation, budget_s)
-        assert all(program.is_at(site, until_layer) for site in sites)
+@pytest.mark.parametrize("tile_s", [0, 1e-4, 1e9])
+def test_tiles_give_the_bits_of_a_plain_loop(tile_s):
+    gates, truncation = brickwork(9, 300), Truncation(6)
+    program, start = program_of(9, gates), list(map(zero_site, range(9)))
+    sites = run_to_end(program, start, truncation, Pace(1e-3, tile_s, tile_s, 0, 0))
+    assert all(program.is_at(site, 300) for site in sites)
     assert bits(sites) == bits(run_plainly(gates, 9, truncation))
     assert 0 < max(site.path_s for site in sites) < sum(site.cpu_s for site in sites)
 
 
-def test_a_batch_stops_when_its_budget_is_spent():
-    program, start = program_of(8, brickwork(8, 9)), list(map(zero_site, range(8)))
-    for budget_s, gate_count in ((0, 1), (2.5 * gate_cost_s(1.0, 1.0), 3)):
-        sites = advance(program, start, 9, Truncation(4), budget_s)
-        assert sum(site.clock for site in sites) == 2 * gate_count
+def test_two_sites_have_their_next_gate_and_no_more():
+    program = program_of(8, brickwork(8, 9))
+    assert [site.clock for site in advance(program, zero_site(0), zero_site(1), Truncation(4))] == [1, 1]
+    with pytest.raises(ValueError, match="no gate in common"):
+        advance(program, zero_site(1), zero_site(2), Truncation(4))
 
 
 @pytest.mark.parametrize(("bond", "cutoff"), [(1, 0), (3, 0), (16, 1e-14), (130, 1e-14), (130, 0)])

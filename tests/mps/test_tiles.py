@@ -36,7 +36,7 @@ def test_threads_that_share_tiles_of_any_size_end_as_the_reference_does(shape, t
                 finished[site.index] = site
             else:
                 loop.put(
-                    site, layer + rng.randint(1, 30), layer + rng.randint(1, 30), ALL, rng.randrange(300)
+                    site, layer + rng.randint(1, 30), layer + rng.randint(1, 30), ALL, rng.randrange(256)
                 )
 
     def help_out(seed):

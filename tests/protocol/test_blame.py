@@ -1,9 +1,9 @@
 """When a run that is out of memory gets another try. The simulator tests the other failures."""
 
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.blame import Blame, Loss, Reach
+from bondchain.protocol.blame import Blame, Loss, Reach, suspect_layers
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.failures import Failure
+from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
 from bondchain.protocol.ledger import Draft, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.roster import Roster
@@ -47,3 +47,14 @@ def test_a_large_task_is_tried_on_larger_nodes_but_not_on_more():
 
 def test_bad_input_needs_no_second_try():
     assert Case(1, 1).fail(Failure("bad input", "no"), "n0") == "failed"
+
+
+def test_many_gates_are_run_one_at_a_time_after_a_crash_or_a_second_kill_but_not_after_one_kill():
+    def after(*kinds, last_layer=999):
+        spots = (Spot("r1", "gates", 0, 99, 10, last_layer),)
+        strikes = tuple(Strike(Failure(kind, "", spots), "n0", "m0", 1.0) for kind in kinds)
+        return suspect_layers(Suspicion(strikes=strikes))
+
+    assert after("killed") == (0, 0)
+    assert after("crash") == after("killed", "killed") == (10, 1000)
+    assert after("killed", last_layer=19) == (10, 20)

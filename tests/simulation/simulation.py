@@ -132,8 +132,8 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
         took_s = world.now_s * is_timed
         return replace(site, cpu_s=took_s, path_s=took_s)
 
-    def seeded_advance(program, sites, until_layer, truncation, budget_s, threads):
-        return [timed(site) for site in advance(program, sites, until_layer, truncation, budget_s)]
+    def seeded_advance(program, left, right, truncation, threads):
+        return [timed(site) for site in advance(program, left, right, truncation)]
 
     class SeededLoop(TileLoop):
         """A stay has one gate or some dozens, in tiles of any size. No real clock plays a part."""

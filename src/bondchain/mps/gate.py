@@ -5,7 +5,6 @@ arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how
 """
 
 import struct
-from collections.abc import Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -52,44 +51,30 @@ def apply_gate(
     numbers = np.array((layer, left.index, 0), np.uint32)
     step = numbers[:1], numbers[1:2], numbers[2:], matrix[None]
     pages = Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
-    left, right = _run((left, right), pages, layer + 1, truncation, 0.0, threads)
-    return left, right
+    return _run(left, right, *pages, truncation, threads)
 
 
 def advance(
-    program: Program,
-    sites: Sequence[Site],
-    until_layer: int,
-    truncation: Truncation,
-    budget_s: float,
-    threads: int = 1,
-) -> list[Site]:
-    """Run gates that lie within these neighbouring sites and below a layer, and return the sites.
+    program: Program, left: Site, right: Site, truncation: Truncation, threads: int = 1
+) -> tuple[Site, Site]:
+    """Apply the gate that is next in the program for both sites. Small gates are better run by tiles.py.
 
-    It stops when no such gate is ready, or when the gates' `gate_cost_s` add up to the budget, and may stop
-    sooner; but it always runs a gate if one is ready. `threads` is the size of the process's pool of
-    cores (kernel/work.c): those that other calls leave idle help with a large gate.
+    `threads` is the size of the process's pool of cores (kernel/work.c). Those that are idle help.
     """
-    pages = [program.page(site.index, site.clock) for site in sites]
-    return _run(sites, pages, until_layer, truncation, budget_s, threads)
+    pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
+    return _run(left, right, *pages, truncation, threads)
 
 
 def _run(
-    sites: Sequence[Site],
-    pages: Sequence[Page],
-    until_layer: int,
-    truncation: Truncation,
-    budget_s: float,
-    threads: int,
-) -> list[Site]:
-    settings = settings_for_kernel(truncation, threads)
-    row = [site_for_kernel(site, page) for site, page in zip(sites, pages, strict=True)]
+    left: Site, right: Site, left_page: Page, right_page: Page, truncation: Truncation, threads: int
+) -> tuple[Site, Site]:
+    pair = site_for_kernel(left, left_page), site_for_kernel(right, right_page)
     with single_threaded():
-        changes, failure, bond = kernel.advance(row, until_layer, settings, budget_s)
-    raise_if_failed(failure, bond)
-    return [
-        site_from_kernel(site.index, *new) if new else site for site, new in zip(sites, changes, strict=True)
-    ]
+        new_left, new_right, failure = kernel.advance(*pair, [], settings_for_kernel(truncation, threads))
+    raise_if_failed(failure, left.index)
+    if new_left is None:
+        raise ValueError(f"sites {left.index} and {right.index} have no gate in common next")
+    return site_from_kernel(left.index, *new_left), site_from_kernel(right.index, *new_right)
 
 
 def raise_if_failed(failure: int, bond: int) -> None:

@@ -9,7 +9,9 @@ memory. With one thread and no waiting it is deterministic, so the fault simulat
 """
 
 import ctypes
+import sys
 import weakref
+from collections.abc import Sequence
 
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation
@@ -68,13 +70,13 @@ class TileLoop:
 
         It also comes out at the end of its page of the program. If it has a bond above `widest`, its next
         gate is not run: both of that gate's sites come out once they are ready for it.
-        Among gates whose sites have equal clocks, the lowest `rank` goes first.
+        Among gates whose sites have equal clocks, the lowest `rank` goes first. It is at most LAST_RANK.
         """
         index, arrays = site.index, list[object]()
         assert index not in self._borrowed, f"site {index} is in the loop twice"
         fields = gate.site_for_kernel(site, self._program.page(index, site.clock))
         self._borrowed[index] = site, arrays
-        kernel.put_site(self._address, fields, arrays, left_stop, right_stop, widest, min(rank, LAST_RANK))
+        kernel.put_site(self._address, fields, arrays, left_stop, right_stop, widest, rank)
 
     def advance(self, pace: Pace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
@@ -98,6 +100,19 @@ class TileLoop:
         Any thread that has waited beyond its `wait_s` returns too.
         """
         kernel.call_back(self._address, sites.start, min(sites.stop, self._program.site_count), thread_count)
+
+
+def run_to_end(program: Program, sites: Sequence[Site], truncation: Truncation, pace: Pace) -> list[Site]:
+    """All the gates that these sites have left, on this thread alone."""
+    loop, finished, never = TileLoop(program, truncation, 1), list[Site](), sys.maxsize
+    while len(finished) < program.site_count:
+        for site in sites:
+            if site.clock == program.step_counts[site.index]:
+                finished.append(site)
+            else:
+                loop.put(site, never, never, never, 0)
+        sites = loop.advance(pace, Spent(), never)
+    return sorted(finished, key=lambda site: site.index)
 
 
 def _empty(memory: Array, site_count: int, borrowed: object) -> None:

@@ -32,6 +32,8 @@ from bondchain.protocol.roster import KnownNode, Roster
 from bondchain.protocol.scheduler import Isolation
 
 STRIKES_KEPT = 8
+# One kill is too common to be worth running more than this one gate at a time, which takes about a second.
+MOST_GATES_AFTER_ONE_KILL = 10_000
 MACHINES_TO_CONVICT = 3  # Or all that there are. Two sick machines are not unheard of.
 REPEATS_TO_CONVICT = 3
 # Anybody can kill a process, a lone machine may be sick, and an exception may have a cause that passes.
@@ -249,6 +251,10 @@ def suspect_layers(suspicion: Suspicion) -> tuple[int, int]:
         spot for strike in suspicion.strikes[-1:] for spot in strike.failure.spots if spot.work != "load"
     ]
     if not spots:
+        return 0, 0
+    *earlier, last = suspicion.strikes
+    is_lone_kill = last.failure.kind == "killed" and not any(_share_a_spot(last, each) for each in earlier)
+    if is_lone_kill and max(spot.most_gates for spot in spots) > MOST_GATES_AFTER_ONE_KILL:
         return 0, 0
     return min(spot.first_layer for spot in spots), max(spot.last_layer for spot in spots) + 1
 

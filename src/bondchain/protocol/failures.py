@@ -42,6 +42,10 @@ class Spot(Struct, frozen=True, array_like=True, gc=False):
         is_one_gate = self.last_site - self.first_site == 1 and self.first_layer == self.last_layer
         return self.work == "gates" and not is_one_gate
 
+    @property
+    def most_gates(self) -> int:
+        return (self.last_site - self.first_site + 1) // 2 * (self.last_layer - self.first_layer + 1)
+
     def overlaps(self, other: "Spot") -> bool:
         """Tasks are cut differently in each attempt, so the same gate is found by overlap, not equality."""
         shares_site = self.first_site <= other.last_site and other.first_site <= self.last_site

@@ -100,11 +100,20 @@ class Gates:
             if left and right and (left.layer, left.bond) == (right.layer, right.bond):
                 self._in_pairs |= {bond: others.pop(bond), bond + 1: others.pop(bond + 1)}
                 heapq.heappush(self._pairs, (max(left.site.clock, right.site.clock), self._rank(bond), bond))
+        if not others:
+            return
         if not self._in_loop:
             self._lowest_layer, self._highest_stop = NEVER, 0
         stops = {layer: next_stop(layer) for layer in {traveller.layer for traveller in others.values()}}
+        self._lowest_layer = min(self._lowest_layer, *stops)
+        self._highest_stop = max(self._highest_stop, *stops.values())
+        self._front_clock = max(self._front_clock, *(each.site.clock for each in travellers))
+        bonds = [max(each.site.tensor.shape) for index, each in others.items() if index not in alone]
+        # Leave room for the bonds to double before their sites have to come out.
+        self._widest = max(self._widest, min(2 * max([16, *bonds]), WIDEST_IN_TILES))
+        self._in_loop |= others
         for index, traveller in others.items():
-            self._put(traveller, stops[traveller.layer], index in alone)
+            self._put(traveller, stops[traveller.layer], 0 if index in alone else self._widest)
 
     def take(self) -> list[Traveller]:
         """The sites that have come out of the loop, and that no task has taken."""
@@ -147,15 +156,19 @@ class Gates:
         )  # That can be here.
         self._inner_sites = range(left.highest + 1, right.lowest)  # Both of their bonds are always ours.
         self._cuts = [cut for cut in (left, right) if 0 < cut.home < self._program.site_count]
+        distances = reversed(range(min(LAST_RANK, len(self._sites))))
+        self._ranks = {
+            at: d for d in distances for cut in self._cuts for at in (cut.home - 1 - d, cut.home + d)
+        }
 
     def _needs_own_task(self, traveller: Traveller) -> bool:
         return max(traveller.site.tensor.shape) > WIDEST_IN_TILES or traveller.layer in self._suspect_layers
 
     def _rank(self, index: int) -> int:
         """The distance to a cut. A neighbour may be waiting for the gates that are near one."""
-        return min([abs(2 * (index - cut.home) + 1) // 2 for cut in self._cuts], default=LAST_RANK)
+        return self._ranks.get(index, LAST_RANK)
 
-    def _put(self, traveller: Traveller, stop: int, needs_own_task: bool) -> None:
+    def _put(self, traveller: Traveller, stop: int, widest: int) -> None:
         site, layer = traveller.site, traveller.layer
         index = site.index
         left_stop = right_stop = stop
@@ -165,12 +178,7 @@ class Gates:
                 min(stop, self._layout.runs_until(self._name, bond, layer + (bond != traveller.bond)))
                 for bond in (index - 1, index)
             )
-        if not needs_own_task:  # Leave room for its bonds to double before it has to come out.
-            self._widest = max(self._widest, min(2 * max(*site.tensor.shape, 16), WIDEST_IN_TILES))
-        self._front_clock = max(self._front_clock, site.clock)
-        self._lowest_layer, self._highest_stop = min(self._lowest_layer, layer), max(self._highest_stop, stop)
-        self._in_loop[index] = traveller
-        self._loop.put(site, left_stop, right_stop, 0 if needs_own_task else self._widest, self._rank(index))
+        self._loop.put(site, left_stop, right_stop, widest, self._rank(index))
 
     def _out_of_loop(self, sites: list[Site]) -> list[Traveller]:
         travellers = [self._in_loop.pop(site.index) for site in sites]
@@ -213,10 +221,10 @@ class Gates:
         pair = [self._in_pairs.pop(index) for index in (bond, bond + 1)]
         self._in_tasks |= {bond: pair[0], bond + 1: pair[1]}
         program, truncation, threads, layer = self._program, self._truncation, self._threads, pair[0].layer
-        left, right = sites = [traveller.site for traveller in pair]
+        left, right = (traveller.site for traveller in pair)
         cost_s = pair_cost_s(left.tensor, right.tensor)
 
-        def done(advanced: list[Site]) -> None:
+        def done(advanced: tuple[Site, Site]) -> None:
             for traveller, site in zip(pair, advanced, strict=True):
                 del self._in_tasks[site.index]
                 traveller.site = site
@@ -225,7 +233,7 @@ class Gates:
 
         return Task(
             "gates",
-            lambda _: advance(program, sites, layer + 1, truncation, 0.0, threads),
+            lambda _: advance(program, left, right, truncation, threads),
             done,
             self._fail,
             cost_s,

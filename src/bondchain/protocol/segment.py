@@ -8,6 +8,7 @@ While the node handles an event it answers nobody. So an event that concerns ver
 or a new plan, deals with the first few, and leaves the rest in a *backlog* that the following ticks work off.
 """
 
+import math
 from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
@@ -27,6 +28,7 @@ from bondchain.protocol.readings import Readings
 from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.snapshots import Points, Snapshot
 
+READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpreter.
 CONVOY_BYTES = 2**18  # Beyond, a message costs little beside its bytes, and its first site would only wait.
 
 
@@ -52,13 +54,13 @@ class Segment:
         self.snapshot: Snapshot | None = None
         self.retained = RetainedSites()
         self.points = Points(run, host)
-        self.finished_tasks = self.running_tasks = 0
+        self.finished_tasks = self.running_tasks = self._reading_tasks = 0
         self.spent: Spent | None = None  # By the task that has just ended, if it ran gates.
         self._parked: dict[int, Traveller] = {}  # By index: sites whose next gate is beyond the horizon.
         self._backlog: deque[Traveller] = deque()
         self._old_values_backlog: deque[OldValues] = deque()
         self.gates = Gates(run, name, program, truncation, plan, threads, self._end_gates, fail)
-        self.readings = Readings(run, name, reader, plan, self.points, send, fail, self._end_task)
+        self.readings = Readings(run, name, reader, plan, self.points, send, fail, self._end_reading)
         self._layout, self._owned = plan.layout, range(0)
         self.adopt(plan)
 
@@ -142,9 +144,23 @@ class Segment:
 
     def next_task(self, threads: int, may_wait: bool) -> Task | None:
         """Take the most urgent work that is ready. Any of the node's `threads` may come to help with it."""
-        task = self.readings.next_task(threads) or self.gates.next_task(may_wait)
+        readings_first = self._free_threads_for_readings(threads) or not self.gates.ready_count
+        if readings_first and (task := self.readings.next_task(threads)):
+            self._reading_tasks += 1
+        else:
+            task = self.gates.next_task(may_wait)
         self.running_tasks += task is not None
         return task
+
+    def call_back_threads(self, threads: int) -> None:
+        """All threads are taken. Small gates can use any number at any time, so they give way to the rest."""
+        reading_count = min(self.readings.ready_count, self._free_threads_for_readings(threads))
+        if waiting_count := reading_count + self.gates.pair_count:
+            self.gates.free_threads(waiting_count)
+
+    def _free_threads_for_readings(self, threads: int) -> int:
+        """While gates are ready. If readings fall behind, the horizon stops the gates, and they get all."""
+        return max(0, math.ceil(READINGS_SHARE * threads) - self._reading_tasks)
 
     def _place_all(self, travellers: list[Traveller]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
@@ -243,7 +259,8 @@ class Segment:
             self.spent = spent
         self._place_all(travellers)
 
-    def _end_task(self) -> None:
+    def _end_reading(self) -> None:
+        self._reading_tasks -= 1
         self.running_tasks -= 1
         self.finished_tasks += 1
 

@@ -61,7 +61,7 @@ class SiteTable:
             self._undescribed = []
             return describe(list(segment.travellers()))
         # It may have run into the horizon, which the leader will not raise before it knows.
-        has_just_stopped = not segment.is_busy and segment.finished_tasks != self._finished_tasks
+        has_just_stopped = not segment.gates and segment.finished_tasks != self._finished_tasks
         if now_s >= self._due_s or has_just_stopped:
             waiting = self._undescribed or list(segment.travellers())
             self._page, self._undescribed = describe(waiting[:PAGE_SITES]), waiting[PAGE_SITES:]
