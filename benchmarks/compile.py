@@ -1,14 +1,18 @@
 #!/usr/bin/env python3
 """How long compiling takes, beside Qiskit's loader alone, and what reading the program costs afterwards.
 
-    compile.py [--scale 1] [--seed 0]
+    compile.py [--scale 1] [--seed 0] [--transpiled SETS]
 
 At scale 1 each circuit has 1,500 qubits and 3 million two-qubit gates, and 2 GB of disk are needed.
 Exits with 1 if `lab` takes more than twice the time of qiskit.qasm2.load, or more than 3 GB.
+
+--transpiled compiles XXZ chains instead, for so many sets of angles and at each of Qiskit's levels, and exits
+with 1 unless every gate keeps its blocks. Ten steps are transpiled, and a loop repeats them.
 """
 
 import argparse
 import multiprocessing
+import random
 import resource
 import statistics
 import sys
@@ -51,6 +55,34 @@ def read_pages(path: Path) -> None:
             clock += len(program.page(site, clock).layers)
 
 
+def transpiled_xxz(set_count: int, layers: int, seed: int) -> bool:
+    from qiskit import QuantumCircuit, transpile
+
+    rng, qubits, all_by_blocks = random.Random(seed), 1500, True
+    for _ in range(set_count):
+        angle, anisotropy = 10 ** rng.uniform(-2, 0), rng.uniform(0, 2)
+        basis = [rng.choice(["cz", "cx", "ecr"]), "rz", "sx", "x"]
+        steps = QuantumCircuit(qubits)
+        for left in [*range(0, qubits - 1, 2), *range(1, qubits - 1, 2)] * 10:
+            for gate, factor in (steps.rxx, 1), (steps.ryy, 1), (steps.rzz, anisotropy):
+                gate(factor * angle, left, left + 1)
+        for level in range(4):
+            circuit = QuantumCircuit(qubits)
+            circuit.x(range(1, qubits, 2))
+            body = transpile(steps, basis_gates=basis, optimization_level=level, seed_transpiler=seed)
+            circuit.for_loop(range(-(-layers // 20)), None, body, circuit.qubits, [])
+            with tempfile.TemporaryDirectory() as folder:
+                header = compile_circuit(circuit, Path(folder, "program"), Options())
+            found = header.symmetry
+            all_by_blocks &= found.gate_count == header.gate_count
+            print(
+                f"angle {angle:.4f}, anisotropy {anisotropy:.3f}, {basis[0]}, level {level}: {found.name} in "
+                f"{found.gate_count:,} of {header.gate_count:,} gates, {found.cleared:.0e} cleared on a qubit",
+                flush=True,
+            )
+    return all_by_blocks
+
+
 def timed(work: Callable[..., object], *arguments: object) -> tuple[float, float]:
     """Seconds, and the most megabytes that this process has held."""
     began_s = time.perf_counter()
@@ -67,8 +99,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--transpiled", type=int, metavar="SETS")
     args = parser.parse_args()
     layers = int(4002 * args.scale)
+    if args.transpiled:
+        sys.exit(not transpiled_xxz(args.transpiled, layers, args.seed))
     with tempfile.TemporaryDirectory() as folder:
         source, program, copy = (Path(folder, name) for name in ("in.qasm", "program", "copy"))
         workloads.write(source, "lab", 1500, layers, args.seed)

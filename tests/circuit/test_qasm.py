@@ -2,7 +2,7 @@ import gzip
 
 import pytest
 
-from tests.circuit.programs import QASM2, QASM3, compiled, refusal, state_of
+from tests.circuit.programs import QASM2, QASM3, compiled, compiled_bytes, refusal, state_of
 
 
 def doubling(parameter):
@@ -141,3 +141,12 @@ def test_a_comment_that_tools_end_at_different_places_is_refused():
     assert state_of(compiled(QASM3 + "// Flip.\rx q[0];\n"))[0b1000] == 1
     assert refusal(QASM2 + "// Flip.\rx q[0];\n").startswith("job:4: this comment ends with a lone")
     assert state_of(compiled(QASM2 + "// Flip.\r\r\nx q[0];\r"))[0b1000] == 1
+
+
+def test_a_loop_that_does_not_use_its_variable_is_read_in_bulk(monkeypatch):
+    monkeypatch.setattr("bondchain.circuit.qasm._read_with_qiskit", None)
+    step = "rx(0.3) q; // for\n cx q[0], q[1];\n"
+    looped = f"for int i in [1:3] {{ h q[2]; for uint j in [0:1] {{ {step} }} cz q[1], q[2]; }}\n"
+    written_out = f"h q[2]; {step * 2} cz q[1], q[2];" * 3
+    assert compiled_bytes(QASM3 + looped) == compiled_bytes(QASM3 + written_out)
+    assert "job:7" in refusal(QASM3 + looped + "c[0] = measure q[0]; x q[0];")

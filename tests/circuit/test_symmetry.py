@@ -1,12 +1,19 @@
 """The compiler finds a conserved charge in any basis, and never changes an answer by doing so."""
 
+import re
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, transpile
+from qiskit.circuit.library import PauliEvolutionGate, XXPlusYYGate
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
+from qiskit.synthesis import LieTrotter, SuzukiTrotter
+from qiskit.transpiler import CouplingMap
 
 import bondchain
 from bondchain.circuit import symmetry
+from bondchain.errors import BadInput
+from bondchain.mps.charges import Charge
 from bondchain.mps.gate import Truncation
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
@@ -39,10 +46,10 @@ def xxz(before_layer=lambda circuit, layer: None):
     return brickwork(exchange, neel, before_layer)
 
 
-def transverse_ising():
+def transverse_ising(start=lambda circuit: circuit.h(range(QUBITS))):
     return brickwork(
         lambda circuit, a, b: (circuit.cx(a, b), circuit.rz(0.87, b), circuit.cx(a, b)),
-        lambda circuit: circuit.h(range(QUBITS)),
+        start,
         lambda circuit, _: circuit.rx(0.65, range(QUBITS)),
     )
 
@@ -63,8 +70,57 @@ def in_random_bases():
     return brickwork(add_gate, neel)
 
 
-def transpiled(circuit):
-    return transpile(circuit, basis_gates=["rz", "sx", "cz"], optimization_level=3, seed_transpiler=1)
+def transpiled(circuit, level=3, entangler="cz"):
+    line = [[qubit, qubit + 1] for qubit in range(QUBITS - 1)]
+    settings = {"initial_layout": list(range(QUBITS)), "optimization_level": level, "seed_transpiler": 1}
+    return transpile(
+        circuit,
+        basis_gates=["rz", "sx", entangler],
+        coupling_map=CouplingMap(line + [pair[::-1] for pair in line]),
+        **settings,
+    )
+
+
+def singlets(circuit):
+    circuit.x(range(QUBITS))
+    for left in range(0, QUBITS, 2):
+        circuit.h(left), circuit.cx(left, left + 1)
+
+
+def ghz(circuit):
+    circuit.h(0)
+    for left in range(QUBITS - 1):
+        circuit.cx(left, left + 1)
+
+
+def cat(circuit):
+    """Two branches with different numbers of ones."""
+    ghz(circuit), circuit.x([1, 4])
+
+
+def w_state(circuit):
+    circuit.x(0)
+    for left in range(QUBITS - 1):
+        circuit.cry(2 * np.arccos((QUBITS - left) ** -0.5), left, left + 1), circuit.cx(left + 1, left)
+
+
+def evolved(terms, ones=(0, 3, 4, 7), order=1, time=1.5):
+    circuit = QuantumCircuit(QUBITS)
+    circuit.x(ones)
+    synthesis = LieTrotter(reps=3) if order == 1 else SuzukiTrotter(reps=3)
+    operator = SparsePauliOp.from_sparse_list(terms, QUBITS)
+    circuit.append(PauliEvolutionGate(operator, time, synthesis=synthesis), circuit.qubits)
+    return circuit.decompose()
+
+
+def hubbard(reach=2, **settings):
+    """By Jordan and Wigner, with the orbitals of one site side by side. The hops come last."""
+    terms = [("ZZ", [left, left + 1], 1) for left in range(0, QUBITS, 2)]
+    for first in range(reach + 2):
+        for left in range(first, QUBITS - reach, reach + 2):
+            qubits = list(range(left, left + reach + 1))
+            terms += [(end + "Z" * (reach - 1) + end, qubits, -0.5 - left / 9) for end in "XY"]
+    return evolved(terms, **settings)
 
 
 CIRCUITS = {
@@ -77,8 +133,18 @@ CIRCUITS = {
     "pairing": (lambda: brickwork(lambda *where: exchange(*where, pairing=1e-7), neel), "Z2"),
     "transverse": (transverse_ising, "Z2"),
     "random bases": (in_random_bases, "U(1)"),
-    "transpiled xxz": (lambda: transpiled(xxz()), "U(1)"),
-    "transpiled transverse": (lambda: transpiled(transverse_ising()), "Z2"),
+    "from singlets": (lambda: brickwork(exchange, singlets), "U(1)"),
+    "from a cat": (lambda: brickwork(exchange, cat), "U(1)"),
+    "from a W state": (lambda: brickwork(exchange, w_state), "U(1)"),
+    "transverse from GHZ": (lambda: transverse_ising(ghz), "Z2"),
+    "hubbard": (hubbard, "U(1)xU(1)"),
+    "hubbard, small steps": (lambda: hubbard(time=0.003), "U(1)xU(1)"),
+    "hubbard, second order": (lambda: hubbard(order=2), "U(1)xU(1)"),
+}
+CIRCUITS |= {
+    f"transpiled {name}": (lambda make=make: transpiled(make()), expected)
+    for name, (make, expected) in CIRCUITS.items()
+    if name not in ("pairing", "random bases", "hubbard, small steps", "hubbard, second order")
 }
 PAULIS = {f"{pauli}{qubit}": (pauli, [qubit]) for pauli in "XYZ" for qubit in range(QUBITS)}
 PAULIS["X1 Y2 Z5"] = "XYZ", [1, 2, 5]
@@ -169,3 +235,76 @@ def test_a_cluster_reads_and_saves_in_the_users_basis(tmp_path):
     np.testing.assert_allclose(result.values, exact_values(circuit), atol=1e-10)
     saved = state_vector(load_state(tmp_path / "state"))
     np.testing.assert_allclose(saved, Statevector(circuit).data, atol=1e-10)
+
+
+def test_the_rounding_of_a_transpiler_never_ends_a_symmetry():
+    """Qiskit leaves about 1e-12 in each of these gates, which is 4e-8 over all of them."""
+    step = transpiled(brickwork(lambda c, a, b: (c.rxx(0.0117, a, b), c.ryy(0.0117, a, b)), lambda _: None))
+    circuit = QuantumCircuit(QUBITS)
+    neel(circuit)
+    with circuit.for_loop(range(2000)):
+        circuit.compose(step, inplace=True)
+        circuit.rz(1e-12, 0), circuit.sx(1), circuit.rz(1e-12, 1), circuit.sx(1), circuit.x(1)
+    found = compiled(circuit).header
+    assert (found.symmetry.name, found.symmetry.gate_count) == ("U(1)", found.gate_count)
+    assert 1e-9 < found.symmetry.cleared < 1e-6
+
+
+@pytest.mark.parametrize("level", [0, 1])
+def test_a_weak_field_is_physics_in_a_transpiled_circuit_too(level):
+    circuit = transpiled(xxz(lambda circuit, layer: circuit.rx(1e-9 * (layer == 6), 3)), level)
+    assert compiled(circuit).header.symmetry.broken_at is not None
+
+
+def test_the_result_names_each_charge_and_its_qubits():
+    spins = Charge("U(1)", (0, 2, 4, 6)), Charge("U(1)", (1, 3, 5, 7))
+    assert compiled(hubbard()).header.symmetry.charges == spins
+
+    def two_halves(circuit, a, b):
+        circuit.cz(a, b) if a == 3 else exchange(circuit, a, b, pairing=0.1 * (a > 3))
+
+    found = compiled(brickwork(two_halves, neel)).header.symmetry
+    assert found.charges == (Charge("U(1)", (0, 1, 2, 3)), Charge("Z2", (4, 5, 6, 7)))
+
+
+def test_gates_that_each_keep_a_count_but_not_the_same_one_keep_only_a_parity():
+    circuit = brickwork(
+        lambda circuit, a, b: circuit.append(XXPlusYYGate(0.6), [a, b]),
+        neel,
+        lambda circuit, layer: layer % 2 and circuit.x(2),
+    )
+    assert compiled(circuit).header.symmetry.name == "Z2"
+
+
+def warnings_of(circuit):
+    return " ".join(run_reference(compiled(circuit), Truncation(16))[0].warnings)
+
+
+def test_the_result_says_what_was_lost_and_what_that_cost(monkeypatch):
+    monkeypatch.setattr("bondchain.mps.charges.LEAST_BOND", 2)
+    assert warnings_of(xxz()) == warnings_of(transverse_ising()) == warnings_of(hubbard()) == ""
+    flawed = xxz(lambda circuit, layer: circuit.ry(0.5 * (layer == 6), 3))
+    assert re.search(r"U.1. symmetry was lost in layer \d.* times as long", warnings_of(flawed))
+    assert "fermionic swaps" in warnings_of(hubbard(reach=3))
+
+
+@pytest.mark.parametrize("where", [{}, {"nodes": 2}], ids=["here", "on a cluster"])
+def test_a_saved_state_keeps_its_blocks(where, tmp_path):
+    """The two halves meet in a basis that is different on every qubit."""
+    first, second = transverse_ising(), QuantumCircuit(QUBITS)
+    for qubit in range(QUBITS):
+        first.u(qubit, 1, 2, qubit), second.u(-qubit, -2, -1, qubit)
+    second.compose(transverse_ising(lambda _: None), inplace=True)
+    settings = {"max_bond": 64, "cutoff": 0.0, "observables": list(PAULIS), "progress": False, **where}
+    bondchain.run(first, **settings, save_state=tmp_path / "state")
+    result = bondchain.run(second, **settings, start_state=tmp_path / "state")
+    assert result.record.counts.block_gates == result.record.gate_count
+    np.testing.assert_allclose(result.values, exact_values(first.compose(second)), atol=1e-10)
+
+
+def test_a_program_that_expects_a_saved_state_is_not_run_without_one(tmp_path):
+    program = compiled_bytes(transverse_ising(lambda _: None), start_axes=((1.0, 0.0, 0.0),) * QUBITS)
+    assert compiled_bytes(program) == program
+    (tmp_path / "program").write_bytes(program)
+    with pytest.raises(BadInput, match="saved state"):
+        bondchain.run(tmp_path / "program", 16)

@@ -16,7 +16,7 @@ from bondchain.mps.ladder import Ladder
 from bondchain.mps.program import Header, Program
 from bondchain.mps.readout import Reader
 from bondchain.mps.request import Request, check_truncation
-from bondchain.mps.state import check_destination, stream_state
+from bondchain.mps.state import check_destination, check_needs_no_state, start_axes, stream_state
 from bondchain.service.submission import check_can_keep_state
 
 if TYPE_CHECKING:
@@ -86,6 +86,7 @@ def _compile(job: Job, path: Path) -> Compiled:
         keep_barriers=job.request.at_barriers,
         every_layers=job.request.every_layers,
         may_stop=job.request.stop_below_fidelity is not None,
+        start_axes=start_axes(job.start_state.glob("*.npz")) if job.start_state else (),
         keep_layout=job.warn_of_layout,
     )
     if isinstance(job.circuit, Path):
@@ -103,4 +104,6 @@ def _compile(job: Job, path: Path) -> Compiled:
     if job.start_state:
         for _ in stream_state(job.start_state, header):
             pass
+    else:
+        check_needs_no_state(header)
     return Compiled(path, header, compile_s)

@@ -9,15 +9,15 @@ from typing import IO, TYPE_CHECKING
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.circuit import loops
+from bondchain.circuit import library
 from bondchain.circuit.cuts import place_barriers
-from bondchain.circuit.operations import NONE, Operations, first_equal, fuse, join
+from bondchain.circuit.operations import NONE, Gates, Operations, fuse, join
 from bondchain.circuit.options import Options, partial_path
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.routing import route
-from bondchain.circuit.symmetry import Gates, expose_symmetry
+from bondchain.circuit.symmetry import expose_symmetry
 from bondchain.errors import BadInput
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
 
@@ -52,11 +52,11 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
         from bondchain.circuit.from_qiskit import load_qpy, read_circuit
 
         circuit = source if data is None else load_qpy(data)
-        qubit_count, pieces, wiring = read_circuit(circuit, options)
+        qubit_count, pieces, wiring, standard_names = read_circuit(circuit, options)
         if not options.keep_layout:
             wiring = replace(wiring, final_layout=())
     else:
-        qubit_count, pieces, wiring = read_qasm(
+        qubit_count, pieces, wiring, standard_names = read_qasm(
             data, source.parent if options.allow_includes else None, options
         )
     if qubit_count == 0:
@@ -72,15 +72,12 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     operations, swap_count = route(operations, site_count)
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
-    rows = operations.rows
-    layers = loops.earliest_layers(rows, site_count)
-    is_gate = rows[:, 0] != NONE
-    bonds, numbers = rows[:, 0][is_gate], first_equal(operations.matrices)[rows[:, 2][is_gate]]
-    barrier_layers = tuple(layers[~is_gate].tolist())
-    gates = Gates(layers[is_gate], bonds, numbers, operations.matrices)
+    gates = Gates.of(operations)
     del operations
-    gates, frames, symmetry = expose_symmetry(gates, site_count)
-    arrays = gates.layers, gates.bonds, gates.numbers, gates.matrices
+    is_transpiled = standard_names <= library.HARDWARE_GATES
+    gates, frames, symmetry = expose_symmetry(gates, site_count, is_transpiled, options.start_axes)
+    layers, barrier_layers = gates.layers(site_count)
+    arrays = layers, gates.bonds, gates.numbers, gates.matrices
     facts = swap_count, barrier_layers, wiring, every_layers
     return write_program(
         file,

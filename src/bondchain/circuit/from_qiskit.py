@@ -158,9 +158,10 @@ def legacy_gate(name: str, options: Options) -> Gate:
 def read_circuit(circuit: QuantumCircuit, options: Options, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    walk = _Walk(_Gates(options, is_one_file), circuit.num_qubits)
+    gates = _Gates(options, is_one_file)
+    walk = _Walk(gates, circuit.num_qubits)
     walk.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
-    return circuit.num_qubits, walk.finish(), _wiring(circuit, walk.qubit_of_bit)
+    return circuit.num_qubits, walk.finish(), _wiring(circuit, walk.qubit_of_bit), gates.standard_names
 
 
 def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int]) -> Wiring:
@@ -203,6 +204,7 @@ class _Walk:
             if self._measured and not self._measured.isdisjoint(qubits):
                 raise refusals.measured_early(name, min(self._measured.intersection(qubits)))
             if gate is not None:
+                self._gates.standard_names.add(name)
                 self._call(gate, _angles(name, item.params), qubits)
             else:
                 self._call(self._gates.of(item.operation), [], qubits)
@@ -252,6 +254,13 @@ class _Walk:
     def _add_loop(self, loop: ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
         values, variable, body = loop.params
         count = _guarded(lambda: len(values), "loop over a fixed range.")
+        is_one_gate = bool(qubits) and not bits and variable not in body.parameters
+        if count > 1 and is_one_gate and self._measured.isdisjoint(qubits):  # It is unfolded only once.
+            refusals.check_gate_count(repeats * count * len(qubits))
+            gate = self._gates.of_body(body, "for")
+            for _ in range(count):
+                self._call(gate, [], qubits)
+            return
         for value in values:
             bound = body if variable is None else body.assign_parameters({variable: value}, strict=False)
             self.add(bound, qubits, bits, repeats * count)
@@ -281,6 +290,7 @@ class _Gates:
 
     def __init__(self, options: Options, is_one_file: bool = False) -> None:
         self.options, self._is_one_file = options, is_one_file
+        self.standard_names: set[str] = set()  # Of the gates that had a matrix of their own.
         # Qiskit calls a user's subclass of a standard gate standard too, though it may have another matrix.
         self._subclassed = {name for kind, name in _STANDARD_NAMES.items() if _has_foreign_subclass(kind)}
         self._known: dict[Hashable, tuple[Gate, object]] = {}  # The operation is kept so that its id is too.
@@ -315,12 +325,17 @@ class _Gates:
         qubit_count = operation.num_qubits
         _check_bound(operation.name, getattr(operation, "params", []))
         if (matrix := _small_matrix(operation)) is not None:
+            self.standard_names.add(operation.name)
             order = [0, 2, 1, 3] if qubit_count == 2 else [0, 1]  # Qiskit's first qubit is least significant.
             return matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
+        return self.of_body(_definition(operation), operation.name)
+
+    def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
+        qubit_count = circuit.num_qubits
         walk = _Walk(self, qubit_count)
-        walk.add(_definition(operation), range(qubit_count))
+        walk.add(circuit, range(qubit_count))
         if walk.size > refusals.MAX_GATES:
-            raise refusals.oversized_definition(operation.name)
+            raise refusals.oversized_definition(name)
         body = join(walk.finish())
         return composite_gate(
             0, qubit_count, lambda _: Operations(body.rows[None], body.matrices), walk.size or 1, self.options

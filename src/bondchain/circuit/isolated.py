@@ -18,6 +18,7 @@ from msgspec import Struct
 from bondchain import children
 from bondchain.circuit.options import Limits, Options, partial_path
 from bondchain.errors import BadInput
+from bondchain.mps.frames import Axis
 from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.mps.request import Request as Readout
 
@@ -36,7 +37,7 @@ class Compile(Struct, tag=True):
 
 class CheckState(Struct, tag=True):
     paths: list[bytes]
-    header: Header
+    header: Header | None  # None asks only for the state's axes.
     limits: Limits
 
 
@@ -48,6 +49,7 @@ class Reply(Struct):
 
     header: Header | None = None
     shard_sites: list[tuple[int, ...]] = []
+    start_axes: tuple[Axis, ...] = ()
     refusal: str = ""
     os_error: tuple[int | None, str | None] | None = None
     traceback: str = ""
@@ -89,6 +91,16 @@ def check_state(paths: list[Path], header: Header, limits: Limits) -> list[tuple
     if reply.shard_sites:
         return reply.shard_sites
     raise _failure(reply, "the saved state", paths[0].parent, limits)
+
+
+def find_start_axes(circuit: Path, paths: list[Path], limits: Limits) -> tuple[Axis, ...]:
+    """As state.start_axes, but in a child. A circuit that is a program already has no use for them."""
+    with suppress(TimeoutError):
+        if paths and _kind_of(circuit) == CIRCUIT:
+            return _ask(
+                CheckState([bytes(path.absolute()) for path in paths], None, limits), NO_QISKIT
+            ).start_axes
+    return ()
 
 
 def _failure(reply: Reply, name: str, out: Path, limits: Limits) -> Exception:

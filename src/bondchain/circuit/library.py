@@ -36,14 +36,14 @@ def turn(angles: Array) -> Array:
     return result
 
 
-def _times(a: Array, b: Array) -> Array:
+def times(a: Array, b: Array) -> Array:
     """A complex product from real ones."""
     return np.asarray(a.real * b + 1j * (a.imag * b))
 
 
 def _u(theta: Array, phi: Array, lam: Array) -> Array:
     half, row, column = turn(np.stack([theta / 2, phi, lam]))
-    both = _times(row, column)  # With turn(phi + lam), huge angles would give a matrix that is not unitary.
+    both = times(row, column)  # With turn(phi + lam), huge angles would give a matrix that is not unitary.
     return np.stack([half.real, -half.imag * column, half.imag * row, half.real * both], 1).reshape(-1, 2, 2)
 
 
@@ -102,7 +102,7 @@ _DOUBLES: dict[str, tuple[int, Build]] = {
         f"c{name}": (_SINGLES[name][0], _controlled(_SINGLES[name][1]))
         for name in ("x", "y", "z", "h", "sx", "p", "rx", "ry", "rz", "u3")
     },
-    "cu": (4, _controlled(lambda *angles: _times(turn(angles[3])[:, None, None], _u(*angles[:3])))),
+    "cu": (4, _controlled(lambda *angles: times(turn(angles[3])[:, None, None], _u(*angles[:3])))),
     "swap": (0, _fixed(SWAP)),
     "rxx": (1, _rotation(np.kron(_X, _X))),
     "ryy": (1, _rotation(np.kron(_Y, _Y))),
@@ -118,3 +118,23 @@ GATES: dict[str, Gate] = {
 }
 GATES |= {alias: GATES[name] for alias, name in _ALIASES.items()}
 GLOBAL_PHASE = matrix_gate(1, 1, lambda angle: np.eye(2) * turn(angle)[:, None, None])  # On any qubit.
+
+# A circuit that uses no other standard gates is taken to come from a transpiler.
+HARDWARE_GATES = {
+    "rz",
+    "sx",
+    "x",
+    "s",
+    "id",
+    "u",
+    "U",
+    "u1",
+    "u2",
+    "u3",
+    "p",
+    "r",
+    "cx",
+    "cz",
+    "ecr",
+    "gphase",
+}

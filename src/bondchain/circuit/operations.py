@@ -26,7 +26,55 @@ class Operations(Struct, frozen=True):
     matrices: Array  # complex128[:, 4, 4], the first qubit most significant. One qubit: the top left corner.
 
 
-Parsed = tuple[int, list[Operations], Wiring]  # The number of qubits, and the circuit in fused pieces.
+# The number of qubits, the circuit in fused pieces, its wiring, and the names of the standard gates in it.
+Parsed = tuple[int, list[Operations], Wiring, set[str]]
+
+
+class Gates(Struct, frozen=True):
+    """A fused and routed circuit. Gate k is matrices[numbers[k]] on bonds[k], in circuit order."""
+
+    bonds: Array
+    numbers: Array
+    matrices: Array
+    barriers: Array  # For each barrier, the number of gates before it.
+
+    @classmethod
+    def of(cls, operations: Operations) -> "Gates":
+        rows, is_gate = operations.rows, operations.rows[:, 0] != NONE
+        barriers = np.flatnonzero(~is_gate) - np.arange(np.sum(~is_gate))
+        numbers = first_equal(operations.matrices)[rows[:, 2][is_gate]]
+        return cls(rows[:, 0][is_gate], numbers, operations.matrices, barriers)
+
+    def first(self, count: int) -> "Gates":
+        barriers = self.barriers[self.barriers <= count]
+        return Gates(self.bonds[:count], self.numbers[:count], self.matrices, barriers)
+
+    def with_used_matrices(self) -> "Gates":
+        """With a copy of the matrices, less those that no gate uses."""
+        is_used = np.zeros(len(self.matrices), bool)
+        is_used[self.numbers] = True
+        numbers = (np.cumsum(is_used, dtype=np.int32) - 1)[self.numbers]
+        return Gates(self.bonds, numbers, self.matrices[is_used], self.barriers)
+
+    def layers(self, site_count: int) -> tuple[Array, tuple[int, ...]]:
+        """The lowest possible layer of each gate, and the first layer after each barrier."""
+        rows = np.stack([self.bonds, self.bonds + 1, self.numbers], axis=1)
+        if len(self.barriers) == 0:
+            return loops.earliest_layers(rows, site_count), ()
+        rows = np.insert(rows, self.barriers, NONE, axis=0)
+        layers, is_gate = loops.earliest_layers(rows, site_count), rows[:, 0] != NONE
+        return layers[is_gate], tuple(layers[~is_gate].tolist())
+
+    def fresh_sides(self, site_count: int) -> Array:
+        """For each gate and each of its two qubits: is it that qubit's first gate?"""
+        count = len(self.bonds)
+        first_on_bond = np.full(site_count + 1, count)  # With a bond that has no gates beyond each end.
+        np.minimum.at(first_on_bond, self.bonds + 1, np.arange(count))
+        first_on_site = np.minimum(first_on_bond[:-1], first_on_bond[1:])
+        (sites,) = np.nonzero(first_on_site < count)
+        is_fresh = np.zeros((count, 2), bool)
+        is_fresh[first_on_site[sites], sites - self.bonds[first_on_site[sites]]] = True
+        return is_fresh
 
 
 class Gate(Struct, frozen=True, eq=False):
@@ -87,7 +135,7 @@ def composite_gate(
 
 def place(gate: Gate, angles: Array, qubits: Array) -> Operations:
     """Unfold calls with angles[call, :] on qubits[call, :] into rows[call, step, 3]."""
-    kept, which = _distinct(angles)
+    kept, which = distinct(angles)
     steps = gate.unfold(angles[kept])
     check_gate_count(len(angles) * steps.rows.shape[1])
     return Operations(_relabel(steps.rows[which], qubits), steps.matrices)
@@ -132,7 +180,7 @@ def tidy(operations: Operations) -> Operations:
     used = np.zeros(len(operations.matrices), bool)
     used[operations.rows[:, 2]] = True
     matrices = operations.matrices[used]
-    kept, which = _distinct(matrices)
+    kept, which = distinct(matrices)
     rows = operations.rows.copy()
     rows[:, 2] = which[np.cumsum(used) - 1][rows[:, 2]] if len(rows) else 0
     return Operations(rows, matrices if len(kept) == len(matrices) else matrices[kept])
@@ -198,7 +246,7 @@ def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
     return True
 
 
-def _distinct(records: Array) -> tuple[Array, Array]:
+def distinct(records: Array) -> tuple[Array, Array]:
     """Which records to keep, and which of those each record equals."""
     if len(records) == 1 or records.size == 0:
         return np.arange(min(1, len(records))), np.zeros(len(records), np.intp)

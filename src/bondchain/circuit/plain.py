@@ -87,12 +87,13 @@ def read_plain(text: bytes, version: int, options: Options) -> Parsed:
         batch = reader.read(shapes, statements, numbers)
         pieces.append(shrink(batch, reader.qubit_count, options))
         refusals.check_gate_count(row_count := row_count + len(batch.rows))
-    return reader.qubit_count, pieces, reader.wiring()
+    return reader.qubit_count, pieces, reader.wiring(), reader.standard_names
 
 
 class _Reader:
     def __init__(self, text: bytes, version: int, options: Options) -> None:
         self.qubit_count = 0
+        self.standard_names: set[str] = set()
         self._text, self._version, self._options = text, version, options
         self._gates: dict[str, Gate] = {}  # Those defined, and the standard ones that were used.
         self._delays: set[str] = set()  # The names that have been taken for delays.
@@ -240,6 +241,7 @@ class _Reader:
     def _standard_gate(self, name: str) -> Gate:
         if name == "barrier":
             return BARRIER
+        self.standard_names.add(name)
         if name == "gphase":  # PennyLane writes it in OpenQASM 2 as well.
             return library.GLOBAL_PHASE
         if self._version == 3 and not self._has_include and name not in self._registers:

@@ -20,7 +20,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.memory import total_bytes
 from bondchain.mps.program import Program
 from bondchain.mps.readout import Reader
-from bondchain.mps.state import rewrite_shards
+from bondchain.mps.state import rewrite_shards, start_axes
 
 
 def main() -> None:
@@ -79,6 +79,8 @@ def _compile(request: Compile) -> Reply:
 
 def _check_state(request: CheckState) -> Reply:
     paths = [Path(os.fsdecode(path)) for path in request.paths]
+    if request.header is None:
+        return Reply(start_axes=start_axes(paths))
     return Reply(shard_sites=rewrite_shards(paths, request.header))
 
 

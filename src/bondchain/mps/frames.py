@@ -3,11 +3,14 @@
 A *frame* is named by its axis on the Bloch sphere. The stored site's |0> is the user's state that points
 along that axis, so the user's own basis has the axis +Z. The compiler chooses the frames, in
 circuit/symmetry.py, and writes the gates in them. Whatever reads or saves a site turns it back.
+
+A saved site is in the user's basis, but its blocks still show the frame that it had: the two blocks between
+one pair of sectors are multiples of one matrix. So a run that starts from it turns it into that frame again.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -18,28 +21,15 @@ from bondchain.mps.tensor import Block, BlockTensor
 
 Axis = tuple[float, float, float]
 USERS_AXIS: Axis = 0.0, 0.0, 1.0
+ROUNDING = 1e-14  # A block that is so much smaller than its twin is zero.
 
 
 class Frames(Struct, frozen=True):
-    """The frames of a whole program. Every site starts in the user's basis."""
+    """The frames of a whole program."""
 
-    axes: Array  # float64[:, 3]. The first is USERS_AXIS.
+    start_axes: Array  # float64[site, 3]. They are USERS_AXIS unless the run starts from a saved state.
+    axes: Array  # float64[:, 3]
     after_gates: Array  # [gate, 2]: the numbers of the axes that the gate leaves its left and right site in.
-
-
-class Symmetry(Struct, frozen=True):
-    """What the compiler found. It describes the gates: a start state without the charge gains nothing."""
-
-    # U(1) if each conserving gate keeps a count, and Z2 if some keep only its parity.
-    name: Literal["U(1)", "Z2", "none"] = "none"
-    gate_count: int = 0  # How many gates conserve it.
-    broken_at: tuple[int, int] | None = None  # The layer and the bond of the first gate that does not.
-
-    def describe(self) -> str:
-        if self.name == "none" or self.broken_at is None:
-            return self.name
-        layer, bond = self.broken_at
-        return f"{self.name}, first broken in layer {layer:,} between sites {bond} and {bond + 1}"
 
 
 def are_axes(axes: Array) -> bool:
@@ -87,3 +77,34 @@ def in_users_basis(site: Site, frame: Array | None) -> Site:
     left_sizes, right_sizes, _ = site.tensor.pattern
     blocks = [Block(*place, matrix.astype(site.tensor.data.dtype)) for place, matrix in sums.items()]
     return replace(site, tensor=BlockTensor.from_blocks(left_sizes, right_sizes, blocks))
+
+
+def axis_of(site: Site) -> Axis | None:
+    """The frame in which one block joins each pair of sectors, if any, judged by the blocks' first rows."""
+    rows: dict[tuple[int, int], Array] = {}
+    for left, qubit, right, matrix in site.tensor.blocks():
+        rows.setdefault((left, right), np.zeros((2, matrix.shape[1]), complex))[qubit] = matrix[0]
+    amplitudes = np.hstack(list(rows.values()))  # Each column points along the axis, or against it.
+    (a, b), (c, d) = amplitudes.real, amplitudes.imag
+    weights = a * a + c * c + b * b + d * d
+    arrows = np.stack([2 * (a * b + c * d), 2 * (a * d - c * b), a * a + c * c - b * b - d * d], axis=1)
+    longest = arrows[weights.argmax()]
+    if not weights.max() > 0 or abs(np.cross(arrows, longest)).max() > ROUNDING * weights.max() ** 2:
+        return None
+    x, y, z = np.where(abs(longest) > ROUNDING * weights.max(), longest, 0).tolist()
+    length = math.copysign(math.sqrt(x * x + y * y + z * z), 0.2 * x + 0.13 * y + z)  # Away from the pole.
+    return x / length + 0.0, y / length + 0.0, z / length + 0.0
+
+
+def in_frame(site: Site, axis: Axis) -> Site:
+    """The reverse of `in_users_basis`, without the blocks that then hold only rounding."""
+    if (frame := frame_matrix(axis)) is None:
+        return site
+    turned = in_users_basis(site, frame.conj().T).tensor
+    sizes = {block[:3]: abs(block.matrix.view(block.matrix.real.dtype)).max() for block in turned.blocks()}
+    blocks = [
+        block
+        for block in turned.blocks()
+        if sizes[block[:3]] >= ROUNDING * sizes[block.left, 1 - block.qubit, block.right]
+    ]
+    return replace(site, tensor=BlockTensor.from_blocks(*turned.pattern[:2], blocks))

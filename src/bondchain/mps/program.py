@@ -22,7 +22,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
-from bondchain.mps.frames import USERS_AXIS, Axis, Frames, Symmetry, are_axes, frame_matrix
+from bondchain.mps.charges import Symmetry
+from bondchain.mps.frames import USERS_AXIS, Axis, Frames, are_axes, frame_matrix
 from bondchain.mps.site import Array, Site
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
 from bondchain.mps.wiring import Wiring
@@ -82,6 +83,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     is_compiled: bool = False  # Otherwise it was written gate by gate, and is its own circuit.
     # How fast errors travel: see travel.py.
     speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
+    start_axes: tuple[Axis, ...] = ()  # The frames that a start state must be turned into, if there are any.
 
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
@@ -137,6 +139,7 @@ class Program:
             and self.step_counts.max() <= self.depth == len(self.layer_starts) - 1
             and len(self._page_offsets) == self._first_pages[-1] + 1
             and len(self.header.final_axes) in (0, self.site_count)
+            and len(self.header.start_axes) in (0, len(self.header.final_axes))
             and self.header.wiring.fits(self.header.qubit_count)
         ):
             raise Corrupt("the program's index contradicts itself")
@@ -266,7 +269,7 @@ class Program:
     def _check_axes(self, site: int, raw_pages: list[bytes]) -> None:
         if not self.header.final_axes:
             return
-        axis = USERS_AXIS
+        axis = self.header.start_axes[site] if self.header.start_axes else USERS_AXIS
         for number, raw in enumerate(raw_pages):
             _, axes = self._split_off_axes(site, number, raw)
             if not are_axes(axes) or tuple(axes[0]) != axis:
@@ -421,7 +424,7 @@ def write_program(
         axes = np.empty((0, 3))
         if frames:  # On its right bond, a site is the gate's left one.
             after_steps = frames.after_gates[by_bond[start:stop][order], 1 - (own & 1)]
-            axes = frames.axes[np.append(0, after_steps)]
+            axes = np.concatenate([frames.start_axes[site, None], frames.axes[after_steps]])
             final_axes.append(tuple(axes[-1].tolist()))
         for first in range(0, len(own) + 1, page_steps):
             page = own[first : first + page_steps]
@@ -433,8 +436,13 @@ def write_program(
             history = _history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
     counts = qubit_count, site_count, len(bonds), depth, swap_count
+    start_axes: tuple[Axis, ...] = ()
+    if frames and np.any(frames.start_axes != USERS_AXIS):
+        start_axes = tuple(map(tuple, frames.start_axes.tolist()))
     facts = wiring or Wiring(), every_layers, symmetry or Symmetry(), tuple(final_axes)
-    header = Header(*counts, barrier_layers, digest.hexdigest(), *facts, every_barriers, is_compiled, speeds)
+    header = Header(
+        *counts, barrier_layers, digest.hexdigest(), *facts, every_barriers, is_compiled, speeds, start_axes
+    )
     _write_index(file, header, page_steps, edges[2:] - edges[:-2], offsets, layers, bonds)
     return header
 

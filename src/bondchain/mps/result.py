@@ -6,8 +6,9 @@ from collections.abc import Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
+from bondchain.mps.charges import Symmetry, symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
-from bondchain.mps.frames import Axis, Symmetry
+from bondchain.mps.frames import Axis
 from bondchain.mps.gate import Truncation
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
@@ -214,6 +215,8 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
     estimate, pessimistic = last.log_fidelity_estimate, last.log_fidelity_pessimistic
     pessimistic = estimate if pessimistic is None else pessimistic
     warnings = [WIPED_OUT_WARNING if last.wiped_out else fidelity_warning(estimate, pessimistic)]
+    bond = max(last.bond_dimensions, default=1)
+    warnings += symmetry_warnings(header.symmetry, sum(last.block_gates), last.gate_index, bond)
     threshold = request.stop_below_fidelity
     ended_early = last.final and last.gate_index < header.gate_count
     if threshold and ended_early and pessimistic < math.log(threshold):

@@ -9,6 +9,7 @@ import tempfile
 import tokenize
 import zipfile
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -16,6 +17,7 @@ import numpy as np
 
 from bondchain.errors import BadInput
 from bondchain.mps.canonical import CANONICAL_FIX, FormCheck
+from bondchain.mps.frames import USERS_AXIS, Axis, axis_of, in_frame
 from bondchain.mps.memory import ensure_room
 from bondchain.mps.program import Header
 from bondchain.mps.site import (
@@ -73,7 +75,34 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:
     """The whole state in order, ready to start the program with this header."""
-    return sorted((site for shard in stream_state(folder, header) for site in shard), key=lambda s: s.index)
+    sites = (site for shard in stream_state(folder, header) for site in _in_start_frames(shard, header))
+    return sorted(sites, key=lambda site: site.index)
+
+
+def start_axes(paths: Iterable[Path]) -> tuple[Axis, ...]:
+    """The frames in which these shards have their blocks. Empty for the user's basis, or for a dense state.
+
+    This is only a hint to the compiler, so a state that is not sound is left for the later checks to refuse.
+    """
+    axes: dict[int, Axis] = {}
+    with suppress(BadInput, OSError):
+        for path in paths:
+            with path.open("rb") as file:
+                for site in read_start_shard(file, ""):
+                    if (axis := axis_of(site)) is None:
+                        return ()
+                    axes[site.index] = axis
+    return tuple(axes[index] for index in sorted(axes)) if set(axes.values()) - {USERS_AXIS} else ()
+
+
+def check_needs_no_state(header: Header) -> None:
+    if header.start_axes:
+        raise BadInput("this program was compiled to start from a saved state.", "give the circuit itself.")
+
+
+def _in_start_frames(sites: list[Site], header: Header | None) -> list[Site]:
+    axes = header.start_axes if header else ()
+    return [in_frame(site, axes[site.index]) if site.index < len(axes) else site for site in sites]
 
 
 def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Site]]:
@@ -102,7 +131,7 @@ def rewrite_shards(paths: Iterable[Path], header: Header) -> list[tuple[int, ...
         sites.sort(key=lambda site: site.index)
         chain.add(sites)
         with path.open("wb") as file:
-            write_sites(file, sites)
+            write_sites(file, _in_start_frames(sites, header))
         shard_sites.append(tuple(site.index for site in sites))
     chain.finish()
     return shard_sites

@@ -19,10 +19,11 @@ from msgspec.structs import replace
 from starlette.requests import Request
 
 from bondchain.circuit import options
-from bondchain.circuit.isolated import check_state, compile_file, warm_up
+from bondchain.circuit.isolated import check_state, compile_file, find_start_axes, warm_up
 from bondchain.errors import BadInput
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import MAX_TEXT, check_truncation
+from bondchain.mps.state import check_needs_no_state
 from bondchain.protocol.commands import NotLeader, Refused, Submit
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S
 from bondchain.protocol.files import content_of, size_of
@@ -154,7 +155,7 @@ class Intake:
             with upload.only("circuit").rename(path).open("rb") as file:
                 header = Program(file).header
         else:
-            header = self._compile(upload.only("circuit"), path, submission, limits)
+            header = self._compile(upload, path, submission, limits)
         program = self._keep(path, folder, ".program")
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         raw = msgspec.msgpack.encode(submission.request)
@@ -192,12 +193,14 @@ class Intake:
                 "  To fix: fetch the results that you need, then `bondchain delete` some runs."
             )
 
-    def _compile(self, circuit: Path, out: Path, submission: Submission, limits: options.Limits) -> Header:
+    def _compile(self, upload: Upload, out: Path, submission: Submission, limits: options.Limits) -> Header:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
+        circuit = upload.only("circuit")
         chosen = options.Options(
             keep_barriers=submission.request.at_barriers,
             every_layers=submission.request.every_layers,
             may_stop=submission.request.stop_below_fidelity is not None,
+            start_axes=find_start_axes(circuit, upload.parts.get("state", []), limits),
             name=submission.name,
             allow_includes=False,
         )
@@ -209,6 +212,7 @@ class Intake:
     ) -> tuple[Shard, ...]:
         """Nodes only ever see what we wrote ourselves, from sites that passed the checks."""
         if not paths:
+            check_needs_no_state(header)
             return ()
         shards = [
             Shard(content_of(self._keep(path, folder, ".npz")), sites)
