@@ -77,7 +77,7 @@ def transpiled_xxz(set_count: int, layers: int, seed: int) -> bool:
             all_by_blocks &= found.gate_count == header.gate_count
             print(
                 f"angle {angle:.4f}, anisotropy {anisotropy:.3f}, {basis[0]}, level {level}: {found.name} in "
-                f"{found.gate_count:,} of {header.gate_count:,} gates, {found.cleared:.0e} cleared on a qubit",
+                f"{found.gate_count:,} of {header.gate_count:,} gates, {found.cleared:.0e} cleared",
                 flush=True,
             )
     return all_by_blocks

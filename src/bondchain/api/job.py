@@ -71,9 +71,11 @@ class Compiled:
 
 
 def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
-    """One program for each job. Jobs that differ only in their truncation share theirs."""
+    """One program for each job. Jobs that differ only in their cutoff or precision share theirs."""
     known: dict[object, Compiled] = {}
-    keys = [(id(job.circuit), job.request, job.start_state, bool(job.ladder)) for job in jobs]
+    keys = [
+        (id(job.circuit), job.request, job.start_state, job.ladder, job.truncation.max_bond) for job in jobs
+    ]
     for key, job in zip(keys, jobs, strict=True):
         if key not in known:
             known[key] = _compile(job, scratch / f"{len(known)}.program")
@@ -87,6 +89,7 @@ def _compile(job: Job, path: Path) -> Compiled:
         every_layers=job.request.every_layers,
         may_stop=job.request.stop_below_fidelity is not None,
         start_axes=start_axes(job.start_state.glob("*.npz")) if job.start_state else (),
+        max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
     )
     if isinstance(job.circuit, Path):

@@ -6,7 +6,6 @@
  */
 #define _GNU_SOURCE
 #include <locale.h>
-#include <math.h>
 #include <stdbool.h>
 #include <stdint.h>
 #include <stdlib.h>
@@ -169,72 +168,4 @@ void earliest_layers(const Row *rows, int64_t count, int32_t *free_from, int32_t
             free_from[first] = free_from[second] = layers[k] + 1;
             depth = MAX(depth, layers[k] + 1);
         }
-}
-
-void multiply_all(const Matrix *first, const Matrix *second, Matrix *out, int64_t count) {
-    for (int64_t k = 0; k < count; k++) out[k] = multiply(first[k], second[k]);
-}
-
-/* ---- Carrying a product of two Pauli operators through a gate, as axes.py explains. ---- */
-
-typedef double Axes[8];        /* The coefficients of 1, X, Y and Z on one wire, and then on the other. */
-typedef double Paulis[16][32]; /* The real entries of each product of two Pauli operators. */
-
-static bool is_product(const double table[16], const Axes axes, double tolerance) {
-    bool is_plus = true, is_minus = true;
-    for (int p = 0; p < 16; p++) {
-        double product = axes[p / 4] * axes[4 + p % 4];
-        is_plus &= fabs(table[p] - product) <= tolerance, is_minus &= fabs(table[p] + product) <= tolerance;
-    }
-    return is_plus || is_minus;
-}
-
-/* Find the axes after a gate, or NaN if there are none. `after` begins as a guess, and stays if it fits. */
-static void carry(Matrix gate, const Axes before, Axes after, const Paulis paulis, double tolerance) {
-    Matrix image = {0}, adjoint;
-    double table[16] = {0}, *reals = (double *)&image;
-    for (int p = 0; p < 16; p++) {
-        for (int k = 0; k < 32; k++) reals[k] += before[p / 4] * before[4 + p % 4] * paulis[p][k];
-        adjoint.at[p % 4][p / 4] = (Complex){gate.at[p / 4][p % 4].re, -gate.at[p / 4][p % 4].im};
-    }
-    image = multiply(multiply(gate, image), adjoint);
-    for (int k = 0; k < 32; k++)
-        for (int p = 0; p < 16; p++) table[p] += reals[k] / 4 * paulis[p][k];
-    if (is_product(table, after, tolerance)) return;
-
-    int largest = 0; /* A product's table is a column times a row. Take those through its largest entry. */
-    for (int p = 1; p < 16; p++) largest = fabs(table[p]) > fabs(table[largest]) ? p : largest;
-    for (int i = 0; i < 4; i++)
-        after[i] = table[4 * i + largest % 4], after[4 + i] = table[largest / 4 * 4 + i];
-    for (double *a = after; a < after + 8; a += 4) {
-        double length = sqrt(a[0] * a[0] + a[1] * a[1] + a[2] * a[2] + a[3] * a[3]);
-        length = copysign(length, a[0] + 0.2 * a[1] + 0.13 * a[2] + a[3]); /* Away from -Z: see frames.py. */
-        for (int i = 0; i < 4; i++) a[i] = fabs(a[i]) <= tolerance / 2 ? 0 : a[i] / length;
-    }
-    if (!is_product(table, after, tolerance)) memcpy(after, (Axes){NAN, [4] = NAN}, sizeof(Axes));
-}
-
-/* See loops.py. `last` has room for each matrix's latest crossing, and begins as NONE. */
-int64_t carry_axes(Row *rows, int64_t count, const Matrix *matrices, double *wires, int32_t *last,
-                   Axes (*crossings)[2], const Paulis paulis, double tolerance) {
-    int64_t total = 0;
-    for (Row *row = rows; row < rows + count; row++) {
-        double *pair = wires + 4 * row->first, *before = crossings[total][0], *after = crossings[total][1];
-        int32_t number = row->number, known = last[number];
-        row->number = NONE;
-        if (isnan(pair[0]) && isnan(pair[4])) continue;
-        if (known == NONE || row->second != NONE || memcmp(crossings[known][0], pair, sizeof(Axes))) {
-            memcpy(after, known == NONE ? pair : crossings[known][1], sizeof(Axes));
-            memcpy(before, pair, sizeof(Axes));
-            if (row->second != NONE) memcpy(pair + 4 * row->second, (double[4]){1}, sizeof(double[4]));
-            carry(matrices[number], pair, after, paulis, tolerance);
-            bool lacks_an_axis = after[0] != 0 || after[4] != 0;
-            if (row->second != NONE && lacks_an_axis)
-                carry(matrices[number], before, after, paulis, tolerance);
-            known = last[number] = total++;
-        }
-        row->number = known;
-        memcpy(pair, crossings[known][1], sizeof(Axes));
-    }
-    return total;
 }

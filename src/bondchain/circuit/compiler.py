@@ -75,7 +75,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     gates = Gates.of(operations)
     del operations
     is_transpiled = standard_names <= library.HARDWARE_GATES
-    gates, frames, symmetry = expose_symmetry(gates, site_count, is_transpiled, options.start_axes)
+    gates, frames, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
     facts = swap_count, barrier_layers, wiring, every_layers

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import defaultdict
-from ctypes import c_char_p, c_double, c_int64, c_void_p
+from ctypes import c_char_p, c_int64, c_void_p
 from pathlib import Path
 
 import numpy as np
@@ -18,12 +18,7 @@ except OSError as error:
 _library.scan.argtypes = c_char_p, c_int64, c_int64, c_void_p, c_int64, c_void_p, c_void_p, c_int64
 _library.fuse.argtypes = c_void_p, c_int64, c_void_p, c_void_p, c_int64
 _library.earliest_layers.argtypes = c_void_p, c_int64, c_void_p, c_void_p
-_library.multiply_all.argtypes = c_void_p, c_void_p, c_void_p, c_int64
-_library.carry_axes.argtypes = c_void_p, c_int64, *[c_void_p] * 5, c_double
-_library.scan.restype = _library.fuse.restype = _library.carry_axes.restype = c_int64
-
-_PAULIS = np.array([np.eye(2), [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
-_PAULI_PAIRS = np.array([np.kron(a, b) for a in _PAULIS for b in _PAULIS])
+_library.scan.restype = _library.fuse.restype = c_int64
 
 
 def scan(text: bytes, start: int, most: int) -> tuple[list[bytes], Array, Array, int]:
@@ -84,40 +79,6 @@ def earliest_layers(rows: Array, qubit_count: int) -> Array:
     free_from, layers = np.zeros(qubit_count, np.int32), np.empty(len(rows), np.int32)
     _library.earliest_layers(rows.ctypes, len(rows), free_from.ctypes, layers.ctypes)
     return layers
-
-
-def multiply(first: Array, second: Array) -> Array:
-    """first @ second for stacks of 4x4 matrices, with the same bits on every processor."""
-    first, second = (np.ascontiguousarray(each, complex) for each in np.broadcast_arrays(first, second))
-    if first.shape[-2:] != (4, 4):
-        raise ValueError("the matrices are not 4x4")
-    out = np.empty_like(first)
-    _library.multiply_all(first.ctypes, second.ctypes, out.ctypes, out.size // 16)
-    return out
-
-
-def adjoint(matrices: Array) -> Array:
-    return np.asarray(matrices.conj().swapaxes(-1, -2))
-
-
-def carry_axes(rows: Array, matrices: Array, start_axes: Array, tolerance: float) -> tuple[Array, Array]:
-    """Each gate's crossing, and for each crossing the operators on its two wires before and after: axes.py.
-
-    A row is a gate's bond, a side or NONE, and its matrix's number. That side's axis is left out, if the
-    other then gives both wires one. An operator is the coefficients of 1, X, Y and Z, and begins with NaN if
-    the wire is broken. A gate whose wires are both broken already has the crossing NONE.
-    """
-    rows, matrices = np.array(rows, np.int32, order="C"), np.ascontiguousarray(matrices, complex)
-    if np.any(rows.min(axis=0) < (0, NONE, 0)) or np.any(
-        rows.max(axis=0) >= (len(start_axes) - 1, 2, len(matrices))
-    ):
-        raise ValueError("a row is out of range")
-    wires = np.zeros((len(start_axes), 4))
-    wires[:, 1:] = start_axes
-    last, crossings = np.full(len(matrices), NONE, np.int32), np.empty((len(rows), 4, 4))
-    arrays = matrices, wires, last, crossings, _PAULI_PAIRS
-    count = _library.carry_axes(rows.ctypes, len(rows), *(each.ctypes for each in arrays), tolerance)
-    return rows[:, 2].copy(), crossings[:count]
 
 
 def _checked(rows: Array, qubit_count: int) -> Array:

@@ -49,6 +49,10 @@ class Gates(Struct, frozen=True):
         barriers = self.barriers[self.barriers <= count]
         return Gates(self.bonds[:count], self.numbers[:count], self.matrices, barriers)
 
+    def only(self, is_kept: Array) -> "Gates":
+        barriers = np.append(0, np.cumsum(is_kept))[self.barriers]
+        return Gates(self.bonds[is_kept], self.numbers[is_kept], self.matrices, barriers).with_used_matrices()
+
     def with_used_matrices(self) -> "Gates":
         """With a copy of the matrices, less those that no gate uses."""
         is_used = np.zeros(len(self.matrices), bool)
@@ -64,6 +68,13 @@ class Gates(Struct, frozen=True):
         rows = np.insert(rows, self.barriers, NONE, axis=0)
         layers, is_gate = loops.earliest_layers(rows, site_count), rows[:, 0] != NONE
         return layers[is_gate], tuple(layers[~is_gate].tolist())
+
+    def neighbours(self) -> tuple[Array, Array]:
+        """Pairs of *legs* that follow each other on a wire. Gate k has the legs 2k and 2k + 1."""
+        sites = (self.bonds[:, None] + np.arange(2, dtype=np.int32)).ravel()
+        order = np.argsort(sites.astype(np.min_scalar_type(sites.max())), kind="stable").astype(np.int32)
+        is_on_one_wire = sites[order[:-1]] == sites[order[1:]]
+        return order[:-1][is_on_one_wire], order[1:][is_on_one_wire]
 
     def fresh_sides(self, site_count: int) -> Array:
         """For each gate and each of its two qubits: is it that qubit's first gate?"""
@@ -168,6 +179,21 @@ def fuse(operations: Operations, qubit_count: int) -> Operations:
     Nothing crosses a barrier. A one-qubit gate is left only where its qubit has no other gate.
     """
     return Operations(*loops.fuse(operations.rows, operations.matrices, qubit_count))
+
+
+def multiply(first: Array, second: Array) -> Array:
+    """first @ second for stacks of 4x4 matrices. Unlike NumPy, it gives the same bits on every processor."""
+    first, second = np.broadcast_arrays(first, second)
+    count = first.size // 16
+    rows = np.empty((count, 2, 3), np.int32)  # Each product is two gates on a pair of qubits of its own.
+    rows[:, :, :2] = np.arange(2 * count).reshape(count, 1, 2)
+    rows[:, :, 2] = np.arange(2 * count).reshape(2, count).T
+    _, matrices = loops.fuse(rows, np.array([second, first], complex).reshape(-1, 4, 4), 2 * count)
+    return matrices[2 * count :].reshape(first.shape)
+
+
+def adjoint(matrices: Array) -> Array:
+    return np.asarray(matrices.conj().swapaxes(-1, -2))
 
 
 def shrink(batch: Operations, qubit_count: int, options: Options) -> Operations:

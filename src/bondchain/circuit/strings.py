@@ -18,8 +18,7 @@ import numpy as np
 from bondchain.circuit import library
 from bondchain.circuit.axes import BATCH, Framed
 from bondchain.circuit.charges import conserves_count, patterns_of
-from bondchain.circuit.loops import adjoint, multiply
-from bondchain.circuit.operations import NONE, Gates, distinct
+from bondchain.circuit.operations import NONE, Gates, adjoint, distinct, multiply
 from bondchain.mps.frames import Frames
 from bondchain.mps.site import Array
 
@@ -66,19 +65,17 @@ def rewrite_hops(framed: Framed, is_count: Array, tolerance: float) -> Framed | 
         matrices.append(np.where(is_hop[:, None, None, None], factors, 0).reshape(-1, 4, 4))
     if is_kept.all():
         return None
-    barriers = np.append(0, np.cumsum(is_kept))[gates.barriers]
-    gates = Gates(gates.bonds[is_kept], numbers[is_kept], np.concatenate(matrices), barriers)
+    gates = Gates(gates.bonds, numbers, np.concatenate(matrices), gates.barriers).only(is_kept)
     frames = Frames(framed.frames.start_axes, framed.frames.axes, framed.frames.after_gates[is_kept])
-    return Framed(gates.with_used_matrices(), frames, framed.is_alive[is_kept])
+    return Framed(gates, frames, framed.is_alive[is_kept], framed.has_axes[is_kept])
 
 
 def _windows(gates: Gates, is_count: Array, length: int) -> Array:
     """Each row lists gates that alternate between two bonds, with nothing else on their wires in between."""
-    sites = (gates.bonds[:, None] + np.arange(2, dtype=np.int32)).ravel()
-    order = np.argsort(sites.astype(np.min_scalar_type(sites.max())), kind="stable")
     # For each gate and side, the next gate on that wire. The extra row says that nothing follows NONE.
     following = np.full((len(gates.bonds) + 1, 2), NONE, np.int32)
-    following.reshape(-1)[order[:-1]] = np.where(sites[order[1:]] == sites[order[:-1]], order[1:] // 2, NONE)
+    earlier_legs, later_legs = gates.neighbours()
+    following.reshape(-1)[earlier_legs] = later_legs // 2
 
     found = []
     for side in range(2):  # Of the first gate, where the middle qubit is.

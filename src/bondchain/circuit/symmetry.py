@@ -9,31 +9,35 @@ than Z, and a transpiler turns each wire as it likes between two gates. So the c
 3. clears the noise from the matrices, and
 4. names the charges, for the result (charges.py).
 
-Only the clearing can move an answer. All arithmetic is on real numbers or in _loops.c, because NumPy's
+Only the clearing can move an answer. All arithmetic is on real numbers or by `multiply`, because NumPy's
 complex products round differently on different processors, and a program must not.
 See journal/finding-symmetries.md and journal/lasting-symmetries.md.
 """
+
+from contextlib import suppress
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.circuit import strings
-from bondchain.circuit.axes import BATCH, Framed, Walk, ways_to_prepare
+from bondchain.circuit.axes import BATCH, LARGEST_NOISE, WAYS, Framed, NotWorthIt, Walk
 from bondchain.circuit.charges import conserves_count, conserves_parity, find_charges, patterns_of
-from bondchain.circuit.operations import NONE, Gates
+from bondchain.circuit.operations import Gates
+from bondchain.circuit.options import Options
 from bondchain.mps.charges import Symmetry, name_of
-from bondchain.mps.frames import USERS_AXIS, Axis, Frames
+from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.frames import USERS_AXIS, Frames
 from bondchain.mps.site import Array
 
-LARGEST_NOISE = 2e-10  # A larger entry is never cleared. Qiskit's synthesis now and then leaves 2e-11.
 # Clearing entries of norm d moves an expectation value by at most 2 d. Unless the circuit was transpiled, so
 # that its noise may be far larger than that and is no physics, d adds up over all gates to at most:
 DROPPED_IN_ALL = 2e-9
 # Up to this norm a gate's cleared entries do not count: our own fusing of gates leaves as much in any entry.
 OWN_ROUNDING = 1e-15
-TRIAL_GATES_PER_SITE = 8  # Each guess at the frames is tried on so many of the circuit's first gates.
-PREPARING_GATES_PER_SITE = 2  # So many gates may prepare a state. A symmetry that is gone sooner is none.
+TRIAL_GATES_PER_SITE = 8  # Each guess at the frames is tried on so many of the circuit's first gates,
+TRIAL_LAYERS = 32  # as far as they lie in so many layers.
+PREPARING_GATES_PER_SITE = 2  # So many gates may prepare a state in the user's basis.
 MOST_ENTRIES = 8  # A unitary matrix with no more falls apart into blocks.
 # The time of a gate that conserves a count, or a parity, as a share of that of a dense gate.
 COUNT_COST, PARITY_COST = 0.1, 0.3
@@ -45,7 +49,8 @@ class _Choice(Struct, frozen=True):
 
     gates: Gates
     frames: Frames | None
-    is_alive: Array  # For each gate: it conserves the charge, and so do those before it on its wires.
+    is_alive: Array  # This and the next are as in axes.Framed.
+    has_axes: Array
     is_preparing: Array  # For each gate: it need not conserve the charge, since it makes the start state.
     patterns: Array  # For each matrix: see charges.py.
     noise: Array  # For each matrix: the norm of its tiny entries, beyond OWN_ROUNDING.
@@ -53,72 +58,97 @@ class _Choice(Struct, frozen=True):
 
     def is_count(self) -> Array:
         """For each gate: it conserves a count."""
-        return np.asarray(conserves_count(self.patterns)[self.gates.numbers])
+        return np.asarray(conserves_count(self.patterns)[self.gates.numbers] & self.has_axes)
 
     def cost(self) -> float:
-        count_gates, alive_gates = np.sum(self.is_count() & self.is_alive), np.sum(self.is_alive)
-        dense_gates = len(self.is_alive) - alive_gates
-        return float(COUNT_COST * count_gates + PARITY_COST * (alive_gates - count_gates) + dense_gates)
+        """Of all the gates, in dense gates."""
+        has_blocks = self.is_alive & (self.patterns != _ALL_ENTRIES)[self.gates.numbers]
+        count_gates, block_gates = np.sum(self.is_count()), np.sum(has_blocks)
+        return float(
+            COUNT_COST * count_gates + PARITY_COST * (block_gates - count_gates) + np.sum(~has_blocks)
+        )
 
     def lasts(self, site_count: int) -> bool:
-        life = np.sum(self.is_alive & ~self.is_preparing)
-        return bool(self.is_alive.all() or life >= PREPARING_GATES_PER_SITE * site_count / 2)
+        """A symmetry that is gone after two layers has only met bonds too small to gain from it."""
+        return bool(self.has_axes.all() or np.sum(self.has_axes & ~self.is_preparing) >= site_count)
 
 
 def expose_symmetry(
-    gates: Gates, site_count: int, is_transpiled: bool, start_axes: tuple[Axis, ...]
+    gates: Gates, site_count: int, is_transpiled: bool, options: Options
 ) -> tuple[Gates, Frames | None, Symmetry]:
     """The same circuit with exact zeros where it conserves a charge, and the frames it is now written in."""
     if len(gates.numbers) == 0:
         return gates, None, Symmetry()
-    if len(start_axes) != site_count:  # A state that does not suit the circuit is refused when it is loaded.
-        start_axes = ()
-    plain = turned = _in_users_basis(gates, site_count)
-    if plain is None or plain.is_preparing.any() or start_axes:
-        turned = _in_best_frames(gates, np.array(start_axes or [USERS_AXIS] * site_count), is_transpiled)
-    if not (choices := [choice for choice in (turned, plain) if choice]):
+    # A saved state that does not suit the circuit is refused when it is loaded.
+    start_axes = options.start_axes if len(options.start_axes) == site_count else ()
+    best = _in_users_basis(gates, site_count)
+    if best is None or start_axes or _may_gain_from_frames(best, site_count):
+        starts = np.array(start_axes or [USERS_AXIS] * site_count)
+        with suppress(NotWorthIt):
+            turned = _in_best_frames(gates, starts, _savings_s(site_count, options.max_bond), is_transpiled)
+            if turned and (
+                best is None or not _is_symmetric(best, site_count) or turned.cost() <= best.cost()
+            ):
+                return _without_noise(turned, site_count, is_transpiled)
+    if best is None or not _is_symmetric(best, site_count):
         return gates, None, Symmetry()
-    best = choices[0] if choices[0] is choices[-1] else min(choices, key=_Choice.cost)
     return _without_noise(best, site_count, is_transpiled)
 
 
 def _in_users_basis(gates: Gates, site_count: int) -> _Choice | None:
-    """The gates as they stand, if all fall apart into blocks, and all but a few conserve parity."""
-    trial = gates.matrices[gates.numbers[: TRIAL_GATES_PER_SITE * site_count]]
-    if np.bitwise_count(_find_noise(trial)[0]).max() > MOST_ENTRIES:
+    """The gates as they stand, if all fall apart into blocks."""
+    first_matrices = gates.matrices[gates.numbers[: TRIAL_GATES_PER_SITE * site_count]]
+    if _ALL_ENTRIES in _find_noise(first_matrices)[0]:
         return None
     gates = gates.with_used_matrices()
     patterns, noise = _find_noise(gates.matrices)
-    is_preparing = ~conserves_parity(patterns)[gates.numbers]
-    is_in_trial = not is_preparing[TRIAL_GATES_PER_SITE * site_count :].any()
-    is_few = is_in_trial and np.sum(is_preparing) <= min(
-        PREPARING_GATES_PER_SITE * site_count, len(trial) / 2
-    )
-    if np.bitwise_count(patterns).max() > MOST_ENTRIES or not is_few:
+    if _ALL_ENTRIES in patterns:
         return None
-    return _Choice(gates, None, np.ones(len(is_preparing), bool), is_preparing, patterns, noise)
+    everywhere = np.ones(len(gates.numbers), bool)
+    return _Choice(
+        gates, None, everywhere, everywhere, ~conserves_parity(patterns)[gates.numbers], patterns, noise
+    )
 
 
-def _in_best_frames(gates: Gates, start_axes: Array, is_transpiled: bool) -> _Choice | None:
+def _is_symmetric(unturned: _Choice, site_count: int) -> bool:
+    """Are the gates that conserve no parity so few, and so early, that they only prepare the state?"""
+    (places,) = np.nonzero(unturned.is_preparing)
+    is_few = len(places) <= min(PREPARING_GATES_PER_SITE * site_count, len(unturned.is_preparing) / 2)
+    return bool(is_few and np.all(places < TRIAL_GATES_PER_SITE * site_count))
+
+
+def _may_gain_from_frames(unturned: _Choice, site_count: int) -> bool:
+    """Not if all gates conserve parity already, or if those after the first only permute the basis states."""
+    if not unturned.is_preparing.any():
+        return False
+    is_mixing = (np.bitwise_count(unturned.patterns) > 4)[unturned.gates.numbers]
+    return bool(np.any(is_mixing & ~unturned.gates.fresh_sides(site_count).any(axis=1)))
+
+
+def _savings_s(site_count: int, max_bond: int | None) -> Array:
+    """For each bond, what a parity would save on a gate, if the bonds were as large as they can be."""
+    from_the_end = np.minimum(np.arange(site_count + 1), np.arange(site_count, -1, -1))
+    bonds = np.minimum(2 ** np.minimum(from_the_end, 12), max_bond or 2**12).astype(float)
+    return np.asarray(gate_cost_s(bonds[:-2], bonds[2:]) - gate_cost_s(bonds[:-2], bonds[2:], 0.5))
+
+
+def _in_best_frames(gates: Gates, start_axes: Array, savings_s: Array, is_transpiled: bool) -> _Choice | None:
     site_count = len(start_axes)
     trial = gates.first(TRIAL_GATES_PER_SITE * site_count)
-    walks = [Walk(trial, start_axes, way, LARGEST_NOISE) for way in ways_to_prepare(trial, site_count)]
-    outcomes = [walk.outcome() for walk in walks]
-    tried = {
-        way: _with_hops(walks[way].framed(), is_transpiled)
-        for way in sorted(set(map(outcomes.index, outcomes)))
-    }
-    best = min(tried, key=lambda way: tried[way].cost())
-    if not tried[best].lasts(site_count):
-        return None
-    if len(trial.bonds) == len(gates.bonds):
-        return tried[best]
+    layers, _ = replace(trial, barriers=trial.barriers[:0]).layers(site_count)
+    trial = trial.only(layers < TRIAL_LAYERS)
 
-    if best == 0:
-        left_out = np.full(len(gates.bonds), NONE, np.int32)
-    else:
-        left_out = next(way for at, way in enumerate(ways_to_prepare(gates, site_count)) if at == best)
-    return _with_hops(Walk(gates, start_axes, left_out, LARGEST_NOISE).framed(), is_transpiled)
+    walk = Walk(trial, start_axes, savings_s)
+    tried = {WAYS[0]: _with_hops(walk.framed(), is_transpiled)}
+    for way in WAYS[1:] if walk.has_other_ways() else ():
+        tried[way] = _with_hops(Walk(trial, start_axes, savings_s, way).framed(), is_transpiled)
+    way = min(tried, key=lambda way: tried[way].cost())
+    best = tried[way]
+    if not best.lasts(len(np.unique(trial.bonds))):
+        return None
+    if len(trial.bonds) < len(gates.bonds):
+        best = _with_hops(Walk(gates, start_axes, savings_s, way).framed(), is_transpiled)
+    return best if best.lasts(site_count) else None
 
 
 def _with_hops(framed: Framed, is_transpiled: bool) -> _Choice:
@@ -137,7 +167,9 @@ def _as_choice(framed: Framed) -> _Choice:
     patterns, noise = _find_noise(framed.gates.matrices)
     is_fresh = framed.gates.fresh_sides(len(framed.frames.start_axes)).any(axis=1)
     is_preparing = is_fresh & ~conserves_count(patterns)[framed.gates.numbers]
-    return _Choice(framed.gates, framed.frames, framed.is_alive, is_preparing, patterns, noise)
+    return _Choice(
+        framed.gates, framed.frames, framed.is_alive, framed.has_axes, is_preparing, patterns, noise
+    )
 
 
 def _find_noise(matrices: Array, largest: float = LARGEST_NOISE) -> tuple[Array, Array]:
@@ -175,7 +207,10 @@ def _without_noise(
 
     gates.matrices.reshape(-1)[np.unpackbits(~patterns.astype(">u2").view(np.uint8)).view(bool)] = 0
     is_steady = is_alive & ~choice.is_preparing
-    charges = find_charges(gates.bonds[is_steady], patterns[gates.numbers[is_steady]], site_count)
+    as_seen = np.where(
+        choice.has_axes, patterns[gates.numbers], _ALL_ENTRIES
+    )  # Inside a ladder, only parity.
+    charges = find_charges(gates.bonds[is_steady], as_seen[is_steady], site_count)
     by_bond = np.bincount(gates.bonds, noise, site_count)
     symmetry = Symmetry(
         name=name_of(charges),

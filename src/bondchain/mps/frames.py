@@ -38,6 +38,11 @@ def are_axes(axes: Array) -> bool:
         return bool(np.all(abs(np.sum(axes * axes, axis=1) - 1) < 1e-12) and np.all(axes[:, 2] > -0.5))
 
 
+def lean(x: Array | float, y: Array | float, z: Array | float) -> Array:
+    """Of an axis and its opposite, the one for which this is positive is used. It is far from -Z."""
+    return np.asarray(0.2 * x + 0.13 * y + z)
+
+
 def frame_matrices(axes: Array) -> Array:
     """For each axis, the shortest rotation F from +Z to it. The user's amplitudes are F @ the stored ones."""
     x, y, z = axes.T
@@ -92,7 +97,7 @@ def axis_of(site: Site) -> Axis | None:
     if not weights.max() > 0 or abs(np.cross(arrows, longest)).max() > ROUNDING * weights.max() ** 2:
         return None
     x, y, z = np.where(abs(longest) > ROUNDING * weights.max(), longest, 0).tolist()
-    length = math.copysign(math.sqrt(x * x + y * y + z * z), 0.2 * x + 0.13 * y + z)  # Away from the pole.
+    length = math.copysign(math.sqrt(x * x + y * y + z * z), lean(x, y, z))
     return x / length + 0.0, y / length + 0.0, z / length + 0.0
 
 

@@ -201,6 +201,7 @@ class Intake:
             every_layers=submission.request.every_layers,
             may_stop=submission.request.stop_below_fidelity is not None,
             start_axes=find_start_axes(circuit, upload.parts.get("state", []), limits),
+            max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,
         )
