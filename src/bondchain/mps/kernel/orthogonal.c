@@ -16,16 +16,17 @@ static bool project_out(Work work, Matrix rows, const double *values, double clo
         near = start;
     }
     bool is_clean = true;
-    for (Size j = start; j < stop; j++) {
-        Row x = at(rows, j, 0);
-        while (values && values[near] - values[j] >= close) near++;
-        for (Size i = near; i < j; i++) {
-            Complex overlap = dot(n, at(rows, i, 0), x);
-            add_to(n, x, (Complex){-overlap.re, -overlap.im * imaginary}, at(rows, i, 0));
+    for (Size i = near; i < stop; i++) { /* In this order, one row's overlaps need not wait for each other. */
+        Row x = at(rows, i, 0);
+        if (i >= start) {
+            Real weight = squared_norm(n, x);
+            is_clean &= weight > 0.5 * weights[i - start];
+            scale_into(n, x, 1 / sqrt(weight), x);
         }
-        Real weight = squared_norm(n, x);
-        is_clean &= weight > 0.5 * weights[j - start];
-        scale_into(n, x, 1 / sqrt(weight), x);
+        for (Size j = MAX(start, i + 1); j < stop && !(values && values[i] - values[j] >= close); j++) {
+            Complex overlap = dot(n, x, at(rows, j, 0));
+            add_to(n, at(rows, j, 0), (Complex){-overlap.re, -overlap.im * imaginary}, x);
+        }
     }
     return is_clean;
 }
