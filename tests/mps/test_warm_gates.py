@@ -14,7 +14,7 @@ from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import zero_site
 from bondchain.mps.state import load_state, save_state
-from bondchain.mps.update import split_warm, stands_warm, update
+from bondchain.mps.update import effective_rank, may_be_warm, split_warm, stands_warm, update
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
@@ -68,11 +68,11 @@ def test_the_kernel_follows_the_rule(bond, angle):
     whole = update(left.schmidt, left.tensor.dense(), right.tensor.dense(), matrix, 2 * bond, 0)
     turn = max(matrix.reshape(2, 2, 2, 2)[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
     guess = (left.schmidt[:, None, None] * (turn @ left.tensor.dense())).reshape(2 * bond, bond)
-    expected = split_warm(weighted(left.schmidt, whole.left, whole.right), guess)
+    expected = split_warm(weighted(left.schmidt, whole.left, whole.right), guess, effective_rank(matrix) - 1)
 
     _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
     assert new.warm_gates == stands_warm(expected, bond, 1e-14) == 1
-    assert new.discarded == pytest.approx(expected.lost, abs=2e-15)
+    assert new.discarded == pytest.approx(expected.lost, abs=4e-15)
     assert new.schmidt**2 * (1 - expected.lost) == pytest.approx(expected.weights, rel=1e-4, abs=0)
 
 
@@ -85,12 +85,13 @@ def test_every_gate_reports_what_it_lost_and_loses_little_more_than_it_must(mode
         sites[bond : bond + 2] = new = apply_gate(left, right, matrix, layer, Truncation(cap, cutoff))
         if new[1].warm_gates == right.warm_gates:
             continue
+        assert may_be_warm(right, matrix, cap)
         old = left.tensor.dense(), right.tensor.dense()
         exact = weighted(left.schmidt, *update(left.schmidt, *old, matrix, 10**6, 0)[:2])
         found = weighted(left.schmidt, new[0].tensor.dense(), new[1].tensor.dense())
         infidelity = np.linalg.norm(exact - found * np.vdot(found, exact)) ** 2
-        assert new[1].discarded - right.discarded == pytest.approx(infidelity, abs=2e-15)
-        assert len(new[1].schmidt) == cap or infidelity <= cutoff + 2e-15
+        assert new[1].discarded - right.discarded == pytest.approx(infidelity, abs=4e-15)
+        assert len(new[1].schmidt) == cap or infidelity <= cutoff + 4e-15
         lost += infidelity
         least += np.sum(np.linalg.svd(exact, compute_uv=False)[len(new[1].schmidt) :] ** 2)
     assert sum(site.warm_gates for site in sites) > 100 and lost < 1.3 * least

@@ -19,13 +19,15 @@ far below the *weight* that the bond has discarded.
 
 A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
 subspace iteration from the old ones finds V, and the norms of the new left site's columns serve as Schmidt
-values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly. Three things
+values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly. Four things
 make it about as good as the SVD's choice (journal/warm-gates.md):
 
 - One step cannot bring in a direction that the old basis lacks. So the gate stands only if the directions
   that it loses are typically much lighter than the lightest state that it keeps. The SVD would lose them too.
 - Later gates take the bond's states for Schmidt vectors. That matters for the few heaviest ones, the *head*,
   which therefore get a second step, and are rotated apart.
+- A step is slowest to find the lightest states, the *tail*, since the lost directions are nearly as heavy.
+  Unless the gate is very weak, they get a second step too.
 - Below the cap a bond must be able to grow. A few *spare* vectors start as noise, and stay if the cutoff
   needs them.
 """
@@ -42,6 +44,7 @@ from bondchain.mps.tensor import Array
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
 HEAD_STATES = 8
+TAIL_STRENGTH = 1e-3
 LOST_PER_KEPT = 0.25
 
 
@@ -87,6 +90,12 @@ def components(pair: Array) -> list[tuple[Array, Array]]:
     return [(rows, columns) for rows, columns in parts if len(rows) and len(columns)]
 
 
+def effective_rank(matrix: Array) -> float:
+    """Into how many a gate turns each Schmidt value: from 1 to 4. Its *strength* is this less 1."""
+    values = np.linalg.svd(matrix.reshape(2, 2, 2, 2).swapaxes(1, 2).reshape(4, 4), compute_uv=False)
+    return float(16 / np.sum(values**4))
+
+
 def to_discard_for_single(right: Site) -> float:
     """How much more the site's left bond must discard to hide one more gate in single precision."""
     return DISCARDED_PER_BLUR * (right.blurred + SINGLE_BLUR) - right.discarded
@@ -100,9 +109,7 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     has_failed_often = (right.single_precision_misses - 1) * 32 > right.clock
     has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
 
-    # A gate turns each Schmidt value into up to four, as far as it has operator-Schmidt values that matter.
-    strengths = np.linalg.svd(matrix.reshape(2, 2, 2, 2).swapaxes(1, 2).reshape(4, 4), compute_uv=False)
-    will_overflow = np.sum(weights > 2e-4 / max_bond) * 16 / np.sum(strengths**4) > 1.1 * max_bond
+    will_overflow = np.sum(weights > 2e-4 / max_bond) * effective_rank(matrix) > 1.1 * max_bond
     return bool(
         can_overflow and fills_registers and not has_failed_often and (has_overflowed or will_overflow)
     )
@@ -115,6 +122,14 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
 
 
+def may_be_warm(right: Site, matrix: Array, max_bond: int) -> bool:
+    """Whether a gate is tried warm. The bond's caution doubles at a failed try, and fades with each gate."""
+    strength = max(effective_rank(matrix) - 1, 1e-5)
+    return (
+        8 <= len(right.schmidt) <= max_bond and strength <= 0.04 and 0.96 * right.warm_caution * strength <= 1
+    )
+
+
 class WarmSplit(NamedTuple):
     vectors: Array  # The rows of V†, heaviest first.
     weights: Array
@@ -122,7 +137,7 @@ class WarmSplit(NamedTuple):
     typical_lost: float  # The mean of the lost directions' weights, each counted in proportion to itself.
 
 
-def split_warm(weighted: Array, guess: Array, spare: int = 0) -> WarmSplit:
+def split_warm(weighted: Array, guess: Array, strength: float, spare: int = 0) -> WarmSplit:
     """Split one component of the weighted pair. `guess` holds its old left vectors, turned by the gate."""
 
     def step(left: Array) -> Array:
@@ -133,6 +148,10 @@ def split_warm(weighted: Array, guess: Array, spare: int = 0) -> WarmSplit:
     better_head = weighted @ step(guess[:, :head])
     rotation = np.linalg.svd(weighted.conj().T @ better_head, full_matrices=False).Vh  # By Jacobi's method.
     vectors = step(np.hstack([better_head @ rotation.conj().T, guess[:, head:], noise]))
+    if strength > TAIL_STRENGTH:
+        tail = min(32, 8 + vectors.shape[1] // 64 * 8)
+        better_tail = weighted.conj().T @ (weighted @ vectors[:, -tail:])
+        vectors = np.linalg.qr(np.hstack([vectors[:, :-tail], better_tail])).Q
     kept = weighted @ vectors
     weights = np.sum(abs(kept) ** 2, axis=0)
     order = np.argsort(-weights, kind="stable")

@@ -1,9 +1,10 @@
 /* A batch: all the gates that are ready in a row of sites. A tiny gate takes less time than a call from
  * Python.
  *
- * Each gate's precision is chosen here. Where the cap discards much, rounding to 24 bits adds nothing that
- * matters, and a register holds twice as many numbers. The rule only guesses. The gate then checks what it
- * really discards and keeps (choose_kept), and probes its vectors. See also update.py.
+ * Whether a gate is tried warm is chosen here, and so is its precision. Where the cap discards much, rounding
+ * to 24 bits adds nothing that matters, and a register holds twice as many numbers. The rule only guesses.
+ * The gate then checks what it really discards and keeps (choose_kept), and probes its vectors. See also
+ * update.py.
  */
 #include "gate.c"
 
@@ -13,7 +14,7 @@
 #define CLEAR_WEIGHT 1e-10    /* A Schmidt weight that is well above LEAST_SINGLE_WEIGHT. */
 #define STRONG_WEIGHT 2e-4    /* Divided by the cap. If such weights overflow, a gate discards enough. */
 #define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
-#define WARM_BOND_FROM 12     /* Below, an eigenproblem costs no more than a warm split. */
+#define WARM_BOND_FROM 8      /* Below, a warm split gains little. */
 #define WEAKEST 1e-5          /* Gates count as at least so strong, */
 #define STRONGEST_WARM 0.04   /* and no stronger ones than this are tried warm. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
@@ -85,12 +86,13 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
     return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
 }
 
-/* Try a weak gate warm, unless tries of that strength have lately failed on this bond. */
+/* Try a weak gate warm. A failed try makes the bond cautious: after two in a row, gates of that strength wait
+ * a dozen turns, while weaker ones still try. */
 static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings settings, double *caution) {
     double strength = MAX(effective_rank(matrix) - 1, WEAKEST);
     *caution *= 0.96;
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
-    settings.is_warm = true;
+    settings.warm_strength = strength;
     Outcome out = apply_gate(left, right, matrix, settings);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
     return out;

@@ -1,9 +1,10 @@
 /* A warm split: one step of subspace iteration from the bond's old vectors, with no eigenproblem. update.py
  * has the rule and its reasons, and the same constants. */
 
-#define WARM_FROM 6      /* States. A smaller sector is split in full. */
-#define HEAD_STATES 8    /* So many of a sector's heaviest states, at most, get a second step, */
-#define HEAD_WEIGHT 1e-3 /* if the sector has this much of the weight. */
+#define WARM_FROM 4        /* States. A smaller sector is split in full. */
+#define HEAD_STATES 8      /* So many of a sector's heaviest states, at most, get a second step, */
+#define HEAD_WEIGHT 1e-3   /* if the sector has this much of the weight. */
+#define TAIL_STRENGTH 1e-3 /* After a stronger gate, the lightest states get a second step too. */
 #define LOST_PER_KEPT                                                                                        \
     0.25 /* A typical lost direction may weigh so much of the lightest state that is kept. */
 
@@ -17,7 +18,8 @@ INLINE Complex noise(uint64_t index) {
 /* Gram-Schmidt in which nearly all is large products. One pass will do for rows that are nearly orthogonal.
  */
 static void orthonormalise_by_halves(Work work, Matrix rows) {
-    if (rows.rows <= 16) return (void)orthonormalise(work, rows, NULL, 0, 0, rows.rows);
+    bool is_small = rows.rows <= 16 || rows.rows * rows.columns <= 2048;
+    if (is_small) return (void)project_out(work, rows, NULL, 0, 0, rows.rows);
     Size half = ROUND_UP(rows.rows / 2, 16);
     Matrix top = block(rows, 0, 0, half, rows.columns), overlaps = take_matrix(&work, rows.rows - half, half);
     Matrix bottom = block(rows, half, 0, overlaps.rows, rows.columns);
@@ -26,23 +28,24 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
     orthonormalise_by_halves(work, bottom);
 }
 
-/* One step for the first `count` vectors of both sides. Those from `old_count` on began as noise. A step
- * hardly separates states of like weight, so the first `head` also get a sweep of Jacobi's rotations. */
-static void iterate(Work work, const Split *s, Matrix rows, Size head, Size old_count, Size count) {
-    Matrix left = block(s->left, 0, 0, s->left.rows, rows.rows = count);
+/* One step for the vectors from `start` up to `stop`, on both sides. The first `near` of all come out nearly
+ * orthogonal, and the first `head` get a sweep of Jacobi's rotations, as a step hardly parts like weights. */
+static void iterate(Work work, const Split *s, Matrix all, Size start, Size stop, Size near, Size head) {
+    Matrix left = block(s->left, 0, start, s->left.rows, stop - start);
+    Matrix rows = block(all, start, 0, stop - start, all.columns);
     run(work, rows, SET, adjoint(left), s->matrix, s->row_weights);
     double weights[HEAD_STATES];
-    for (Size i = 0; i < head; i++) weights[i] = squared_norm(rows.columns, at(rows, i, 0));
+    for (Size i = 0; i < head; i++) weights[i] = squared_norm(all.columns, at(all, i, 0));
     for (Size i = 0; i < head; i++)
         for (Size j = i + 1; j < head; j++)
-            rotate_apart(rows.columns, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j, 0, 1e-15);
-    orthonormalise_by_halves(work, block(rows, 0, 0, old_count, rows.columns));
-    if (count > old_count) orthonormalise(work, rows, NULL, 0, old_count, count);
+            rotate_apart(all.columns, at(all, i, 0), at(all, j, 0), weights + i, weights + j, 0, 1e-15);
+    orthonormalise_by_halves(work, block(all, 0, 0, near, all.columns));
+    if (stop > near) orthonormalise(work, all, NULL, 0, MAX(start, near), stop);
     multiply(work, left, SET, s->matrix, adjoint(rows));
 }
 
 /* The first `old_count` columns of `s->left` hold the guess. The others are spare, for the bond to grow. */
-static void split_warm(Work *room, Split *s, Size old_count) {
+static void split_warm(Work *room, Split *s, Size old_count, double strength) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
     Size head = s->weight > HEAD_WEIGHT ? MIN(HEAD_STATES, 2 + old_count / 32) : 0;
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
@@ -51,8 +54,10 @@ static void split_warm(Work *room, Split *s, Size old_count) {
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
     Work work = *room;
     Matrix rows = take_matrix(&work, count, n);
-    if (head) iterate(work, s, rows, 0, head, head);
-    iterate(work, s, rows, head, old_count, count);
+    if (head) iterate(work, s, rows, 0, head, head, 0);
+    iterate(work, s, rows, 0, count, old_count, head);
+    if (strength > TAIL_STRENGTH)
+        iterate(work, s, rows, MAX(0, count - MIN(32, 8 + count / 64 * 8)), count, 0, 0);
     Size *origins = sort_columns(&work, s->left, s->row_weights, s->weights);
     for (Size j = count - 1; j >= 0; j--)
         scale_into(n, at(s->vectors, 0, j), 1, at(rows, origins[j], 0)), s->rest += s->weights[j];
