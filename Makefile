@@ -99,7 +99,7 @@ calibration: dev  ## Score the error bars against exact answers. Under an hour o
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
 
-ROWS ?= large shapes gates lab small hotspot peers whole uneven compile readout series bars transport recovery leader nodes queue
+ROWS ?= large steps shapes gates lab small hotspot peers whole uneven compile readout series bars transport recovery leader nodes queue
 BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
 CORES = $(shell nproc)
 bench: dev etcd $(ROWS:%=bench-%)  ## Every one-host figure of docs/performance.md: hours. Or choose: ROWS="gates lab".
@@ -115,6 +115,12 @@ bench-shapes: dev
 			"lab --qubits 512 --layers 400 -- --max-bond 64" \
 			"lab --qubits 1000 --layers 1000 -- --max-bond 24" "lab --qubits 128 --layers 60 -- --max-bond 256"; do \
 			$(BENCH) benchmarks/job.py --cores $(CORES) $$job --threads $$threads; \
+	done; done
+bench-steps: dev
+	for job in "steps --qubits 256 --layers 2000 -- --max-bond 64" "steps --qubits 64 --layers 1400 -- --max-bond 256" \
+		"wide_steps --qubits 40 --layers 60 -- --max-bond 1024" "steps_z2 --qubits 256 -- --max-bond 64" \
+		"steps_u1 --qubits 256 -- --max-bond 64" "steps_u1 --qubits 128 --layers 2000 -- --max-bond 256"; do \
+		for update in auto full; do $(BENCH) benchmarks/job.py --cores $(CORES) --default-shape $$job --update $$update; \
 	done; done
 bench-gates: dev
 	$(BENCH) benchmarks/kernel.py gates --bonds 64 256 1024 --threads 1 8

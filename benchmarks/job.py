@@ -7,6 +7,7 @@ What follows `--` goes to `bondchain run` or `bondchain submit`. With --check, t
 that of a single node, which is not timed. This host gets a node for each core, unless the settings name
 --nodes or --threads, or --default-shape leaves the choice to bondchain. The release that is timed is that of
 the Python which runs this script, so another checkout's .venv/bin/python times an older one.
+A workload of free fermions is also held against its exact answer.
 
     busy       = kernel_cpu_s / cores / gates_s, which counts no spinning or waiting
     efficiency = the larger of busy and critical_path_s / gates_s
@@ -20,6 +21,9 @@ import tempfile
 import time
 from pathlib import Path
 from typing import Any
+
+import free_fermions
+import workloads
 
 WORKLOADS = Path(__file__).with_name("workloads.py")
 
@@ -72,6 +76,11 @@ def main() -> None:
         has_shape = args.cluster or args.default_shape or {"--nodes", "--threads"} & set(settings)
         shape = [] if has_shape else ["--nodes", str(args.cores)]
         row = timed_job(circuit, [*shape, *settings], args.cores, args.cluster)
+        if args.workload in workloads.FREE_FERMIONS:
+            layers = args.layers or workloads.DEFAULT_LAYERS[args.workload]
+            exact = free_fermions.exact_z(args.workload, args.qubits, layers, args.seed)
+            found = json.loads(circuit.with_suffix(".json").read_text())["observables"]
+            row |= free_fermions.errors(found, exact) if len(found) == len(exact) else {}
         if args.check:
             alone = timed_job(circuit, [*settings, "--nodes", "1", "--threads", str(args.cores)], 1, False)
             assert alone["digest"] == row["digest"], "one node gives another answer"

@@ -59,7 +59,7 @@ CASES = [
     Case("steps_u1", 48, 4000, 64, has_symmetry=True),
     Case("echo", 40, 4000, 64, has_symmetry=True),
     Case("echo", 24, 400, 256, has_symmetry=True),
-    Case("wide_steps", 40, 200, 128),
+    Case("wide_steps", 20, 200, 256),
     Case("disordered", 18, 4000, 32, has_symmetry=True),
     Case("tilted", 16, 4000, 32),
     Case("tilted", 12, 4000, 64),  # The cap never cuts.
