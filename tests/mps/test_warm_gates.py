@@ -2,6 +2,8 @@
 
 import numpy as np
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 from msgspec.structs import replace
 from scipy.linalg import expm
 from scipy.stats import unitary_group
@@ -12,9 +14,10 @@ from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
-from bondchain.mps.site import zero_site
+from bondchain.mps.site import Site, zero_site
 from bondchain.mps.state import load_state, save_state
-from bondchain.mps.update import effective_rank, may_be_warm, split_warm, stands_warm, update
+from bondchain.mps.tensor import Block, BlockTensor
+from bondchain.mps.update import effective_rank, may_be_warm, split_warm, stands_warm
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
@@ -41,8 +44,16 @@ def run(model, layers, truncation, **request):
     return run_reference(program, truncation, Request(start_bits=MODELS[model][2], **request))
 
 
-def weighted(schmidt, left, right):
-    return np.tensordot(schmidt[:, None, None] * left, right, 1).reshape(2 * len(left), -1)
+def after(left, right, matrix):
+    """The weighted pair after the gate, as a matrix of norm 1."""
+    pair = np.tensordot(left.schmidt[:, None, None] * left.tensor.dense(), right.tensor.dense(), 1)
+    pair = (matrix @ pair.reshape(len(pair), 4, -1)).reshape(2 * len(pair), -1)
+    return pair / np.linalg.norm(pair)
+
+
+def infidelity(left, right, matrix, new_left, new_right):
+    exact, found = after(left, right, matrix), after(new_left, new_right, np.eye(4))
+    return np.linalg.norm(exact - found * np.vdot(found, exact)) ** 2
 
 
 def weak_gate(bond, angle, decay=8.0):
@@ -65,10 +76,9 @@ def weak_gate(bond, angle, decay=8.0):
 @pytest.mark.parametrize(("bond", "angle"), [(16, 1e-3), (50, 1e-2), (130, 1e-2), (50, 0.09)])
 def test_the_kernel_follows_the_rule(bond, angle):
     left, right, matrix = weak_gate(bond, angle)
-    whole = update(left.schmidt, left.tensor.dense(), right.tensor.dense(), matrix, 2 * bond, 0)
     turn = max(matrix.reshape(2, 2, 2, 2)[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
     guess = (left.schmidt[:, None, None] * (turn @ left.tensor.dense())).reshape(2 * bond, bond)
-    expected = split_warm(weighted(left.schmidt, whole.left, whole.right), guess, effective_rank(matrix) - 1)
+    expected = split_warm(after(left, right, matrix), guess, effective_rank(matrix) - 1)
 
     _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
     assert new.warm_gates == stands_warm(expected, bond, 1e-14) == 1
@@ -86,15 +96,40 @@ def test_every_gate_reports_what_it_lost_and_loses_little_more_than_it_must(mode
         if new[1].warm_gates == right.warm_gates:
             continue
         assert may_be_warm(right, matrix, cap)
-        old = left.tensor.dense(), right.tensor.dense()
-        exact = weighted(left.schmidt, *update(left.schmidt, *old, matrix, 10**6, 0)[:2])
-        found = weighted(left.schmidt, new[0].tensor.dense(), new[1].tensor.dense())
-        infidelity = np.linalg.norm(exact - found * np.vdot(found, exact)) ** 2
-        assert new[1].discarded - right.discarded == pytest.approx(infidelity, abs=4e-15)
-        assert len(new[1].schmidt) == cap or infidelity <= cutoff + 4e-15
-        lost += infidelity
-        least += np.sum(np.linalg.svd(exact, compute_uv=False)[len(new[1].schmidt) :] ** 2)
+        truly_lost, values = (
+            infidelity(left, right, matrix, *new),
+            np.linalg.svdvals(after(left, right, matrix)),
+        )
+        assert new[1].discarded - right.discarded == pytest.approx(truly_lost, abs=4e-15)
+        assert len(new[1].schmidt) == cap or truly_lost <= cutoff + 4e-15
+        lost, least = lost + truly_lost, least + np.sum(values[len(new[1].schmidt) :] ** 2)
     assert sum(site.warm_gates for site in sites) > 100 and lost < 1.3 * least
+
+
+@settings(max_examples=150, deadline=None, derandomize=True)
+@given(
+    seed=st.integers(0, 2**32), room=st.sampled_from([0, 3, 999]), cutoff=st.sampled_from([0, 1e-14, 1e-3])
+)
+def test_any_pattern_of_blocks_in_any_gauge_gets_a_true_projection(seed, room, cutoff):
+    rng = np.random.default_rng(seed)
+    bonds = [rng.integers(1, rng.choice([9, 70]), rng.integers(1, 4)).tolist() for _ in range(3)]
+
+    def site(index):
+        left, right = bonds[index : index + 2]
+        places = [p for p in np.ndindex(len(left), 2, len(right)) if p == (0, 0, 0) or rng.random() < 0.4]
+        blocks = [
+            Block(a, s, b, noise(rng, left[a], right[b]) * 0.8 ** np.arange(right[b])) for a, s, b in places
+        ]
+        return Site(index, BlockTensor.from_blocks(left, right, blocks), rng.uniform(0.1, 1, sum(left)))
+
+    left, right, cap = site(0), site(1), sum(bonds[1]) + room
+    coupling = np.kron(Z, Z) + rng.integers(2) * np.kron(X, X) + rng.integers(2) * np.kron(Y, Z)
+    matrix = expm(-1j * rng.choice([0, 1e-6, 0.03]) * coupling) @ np.kron(
+        *(PAULIS[p] for p in rng.choice([*"XZ"], 2))
+    )
+    new = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, "double"), threads=2)
+    assert new[1].discarded == pytest.approx(infidelity(left, right, matrix, *new), abs=1e-14)
+    assert len(new[1].schmidt) == cap or new[1].discarded <= cutoff + 1e-14
 
 
 def test_a_gate_that_would_bring_in_new_directions_is_done_in_full():

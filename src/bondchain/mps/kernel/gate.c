@@ -153,11 +153,10 @@ INLINE Size largest_bond(const Gate *g) {
 }
 
 /* Guess a component's block of the new left site: the old one, turned as the gate turns the left qubit.
- * Returns its number of states, or 0 unless it comes from one old sector, of a size that suits a warm split.
- */
+ * Returns its number of states, or 0 unless it is one old sector, of a size that suits a warm split. */
 static Size guess_left(Work *work, const Gate *g, Size k, Split *s) {
-    const Complex(*gate)[2][2][2] =
-        g->matrix; /* Near u ⊗ v, it is u times an entry of v. Take a large one. */
+    /* A gate near u ⊗ v holds u times each entry of v. Take the larger entry of v's first column. */
+    const Complex(*gate)[2][2][2] = g->matrix;
     int q = squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
     const Block *first = NULL;
     for (Size i = 0, rank = MIN(s->matrix.rows, s->matrix.columns); i < g->plan.row_strip_count; i++)
@@ -182,9 +181,10 @@ static Size guess_left(Work *work, const Gate *g, Size k, Split *s) {
 static bool weigh_component(Work *work, Gate *g, Size k) {
     Split *s = &g->parts[k].split;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
+    Work before = *work; /* A guess that is given up must leave all the memory for the full split. */
     Size old_count = !IS_SINGLE && g->settings.warm_strength ? guess_left(work, g, k, s) : 0;
     if (old_count) return split_warm(work, s, old_count, g->settings.warm_strength), isfinite(s->rest);
-    return find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
+    return *work = before, find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 
 /* The component that holds the smallest weight still kept. Of equal weights, the later component's goes. */
