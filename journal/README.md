@@ -14,6 +14,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [no-lapack.md](no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
 | [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
 | [single-precision.md](single-precision.md) | Single precision where truncation hides it |
+| [warm-gates.md](warm-gates.md) | Weak gates with no eigenproblem |
 | [native-size.md](native-size.md) | How much is C, and what less would cost |
 
 | From circuit to program | |

@@ -39,7 +39,7 @@ Lines are counted by eye, except for the blocks of reflectors, which we deleted 
 | Mechanism | Lines | Without it |
 |---|---|---|
 | LAPACK's SVD, with Jacobi's rotations in its place | 55 | With no cutoff, 1.5 times the speed at bond 8, but 0.84 at 64, 0.58 at 128 and 0.36 at 256. And no second method if the first fails |
-| The low-rank route | 60 | `hotspot` took 1.05 s for 0.82 (best of three), much as [it did before](kernel.md). 0.1 has it |
+| The low-rank route ([gone since](warm-gates.md)) | 60 | `hotspot` took 1.05 s for 0.82 (best of three), much as [it did before](kernel.md). 0.1 has it |
 | Transforming back by blocks of reflectors, with strips in its place | 56 | Level up to bond 512, to our surprise, and at 1,024 in single precision. But 0.85 at 1,024 in double, and [a Xeon lost at 256](kernel.md) |
 | Rotations for up to five rows | 45 | Z2 at bonds 2 to 4 and U(1) at 3 and 4 run at 0.83 to 0.90 of 0.1 |
 | Small products without packing | 28 | Dense bonds 3 to 12 run at 0.88 to 0.99 of 0.1, and Z2 at 6 at 0.90 |
