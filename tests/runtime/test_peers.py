@@ -25,7 +25,7 @@ from bondchain.protocol.messages import (
 )
 from bondchain.protocol.speeds import NO_TIMINGS
 from bondchain.runtime.frames import FrameWriter
-from bondchain.runtime.peers import SERVICE, Peers, receive_messages
+from bondchain.runtime.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
 from bondchain.runtime.stream import Listener, Stream, Trust, call, frame
 from tests.trusts import trust_of
 
@@ -96,9 +96,9 @@ def test_after_a_connection_breaks_in_a_packet_later_ones_arrive_whole():
     raise AssertionError("nothing arrived")
 
 
-def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**30) -> bool:
+def is_delivered(sender: Trust, pieces: list[memoryview]) -> bool:
     arrived = SimpleQueue()
-    caller = call(sender, listen(partial(receive_messages, arrived.put, most_bytes=most_bytes)), SERVICE, 60)
+    caller = call(sender, listen(partial(receive_messages, arrived.put)), SERVICE, 60)
     with caller.socket, suppress(OSError):
         for piece in pieces:
             caller.write(piece)
@@ -157,9 +157,27 @@ def test_a_malformed_array_ends_only_its_stream(array, monkeypatch):
     assert not is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))]) and not crashes
 
 
-@pytest.mark.parametrize("bond", [60, 100])
-def test_a_message_that_is_too_large_is_refused(bond):
-    assert not is_delivered(SENDER, FrameWriter().pieces(envelope(1, bond)), most_bytes=100_000)
+def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
+    inbox = Inbox()
+    address, long_report = (
+        listen(inbox.adopt, COORDINATOR),
+        replace(report("a-0", "a"), disk_error="x" * 50_000),
+    )
+    slow, vast, quick = (call(SENDER, address, SERVICE, 60) for _ in range(3))
+    (whole,) = FrameWriter().pieces(long_report)
+
+    def next_report() -> Report:
+        return next(message for _ in range(600) for message in inbox.receive(0.1))
+
+    with slow.socket, vast.socket, quick.socket:
+        slow.write(whole[:20_000])
+        vast.write(memoryview((LARGEST_REPORT_BYTES + 1).to_bytes(8)))
+        while not vast.has_hung_up():
+            assert not list(inbox.receive(0.1))
+        quick.write(FrameWriter().pieces(report("a-1", "a"))[0])
+        assert next_report().identity.name == "a-1"
+        slow.write(whole[20_000:])
+        assert next_report().disk_error == long_report.disk_error
 
 
 def test_nothing_is_sent_to_the_wrong_machine_or_for_an_attempt_that_is_over():

@@ -9,7 +9,6 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from functools import partial
-from queue import Empty, Queue
 from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
@@ -34,7 +33,7 @@ from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_credentials, load_operator_token
-from bondchain.runtime.peers import SERVICE, Peers, receive_messages
+from bondchain.runtime.peers import SERVICE, Inbox, Peers
 from bondchain.runtime.standby import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store import StoreError, open_store
 from bondchain.runtime.stream import Listener, Trust
@@ -49,9 +48,7 @@ SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
 ANSWER_WITHIN_S = 20.0
 PARALLEL_READS = 8
-DOORMEN = 4  # All nodes call at once when a coordinator starts.
-QUEUED_REPORTS = 4096
-LARGEST_REPORT_BYTES = 2**26  # A report lists sites and files a page at a time.
+DOORMEN = 8  # All nodes call at once when a coordinator starts.
 
 log = logging.getLogger(__name__)
 
@@ -63,7 +60,7 @@ class CoordinatorProcess:
         settings = self.settings
         self._trust = trust = Trust(load_credentials(config, config.machine(settings.machine)))
         self._listener = Listener(trust, config.bind_address(settings.host), settings.host, settings.port)
-        self._peers, self._reports = Peers(trust), Queue[Report](QUEUED_REPORTS)
+        self._peers, self._inbox = Peers(trust), Inbox()
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
         self._standby = Standby(self.store)
@@ -84,8 +81,7 @@ class CoordinatorProcess:
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False
-        service = partial(receive_messages, self._receive, most_bytes=LARGEST_REPORT_BYTES)
-        self._listener.start({SERVICE: service}, DOORMEN)
+        self._listener.start({SERVICE: self._inbox.adopt}, DOORMEN)
 
     @contextmanager
     def view(self) -> Iterator[Coordinator]:
@@ -153,8 +149,8 @@ class CoordinatorProcess:
             soonest_s = began_s + max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), 2 * cost_s)
             latest_s = max(soonest_s, began_s + LONGEST_TICK_S)
             while time.monotonic() < (soonest_s if self._has_news else latest_s):
-                with suppress(Empty):
-                    self._feed(self._reports.get(timeout=SHORTEST_TICK_S))
+                for message in self._inbox.receive(SHORTEST_TICK_S):
+                    self._receive(message)
 
     def _receive(self, report: Message) -> None:
         """A leader stops on hearing of a later term than its own, so no node's bare word for one is taken."""
@@ -164,7 +160,7 @@ class CoordinatorProcess:
                 report.term_proof, self._proof(term)
             ):
                 report = replace(report, echo=(0, 0))
-            self._reports.put(report)
+            self._feed(report)
 
     def _proof(self, term: int) -> bytes:
         return hmac.new(self._secret, b"term %d" % term, "sha256").digest()[:16]

@@ -9,10 +9,12 @@ Orders and reports are repeated anyway, and a link sends its packets again (prot
 """
 
 import logging
+import selectors
+import socket
 import threading
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from bondchain.protocol.messages import Envelope, Message, Orders, Probe, Report
 from bondchain.runtime.certificates import Holder
@@ -21,6 +23,7 @@ from bondchain.runtime.stream import HandshakeError, Stream, Trust, call
 from bondchain.runtime.supervisor import crash_on_error
 
 SERVICE = b"messages"
+LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**32, 2**26  # Of the frame, without a packet's large arrays.
 QUEUED_PACKETS = 8192  # More than the sites that a migration sends at once.
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
@@ -52,21 +55,53 @@ def may_hear(receiver: Holder, message: Message) -> bool:
             return True
 
 
-def receive_messages(deliver: Callable[[Message], object], stream: Stream, most_bytes: int = 2**40) -> None:
-    reader = FrameReader(stream, most_bytes)
+def receive_messages(deliver: Callable[[Message], object], stream: Stream) -> None:
+    """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
+    reader = FrameReader(stream, LARGEST_PACKET_BYTES)
     while True:
-        try:
-            message = reader.read()
-        except OSError:
-            return
-        except Exception as error:
-            log.warning("%s sent a malformed message: %.200r", stream.peer.machine, error)
-            return  # Nothing tells where the next one begins.
-        if not may_say(stream.peer, message):
-            log.warning("%s sent %s that is not its to send", stream.peer.machine, type(message).__name__)
-            return
-        deliver(message)
-        del message  # Or its site would stay in memory until the next one comes.
+        deliver(_next_message(reader))
+
+
+class Inbox:
+    """For a coordinator: one thread reads all streams. With one for each of 1,000 nodes, it fell behind."""
+
+    def __init__(self) -> None:
+        self._selector = selectors.DefaultSelector()
+
+    def adopt(self, stream: Stream) -> None:
+        """The service. It takes the socket over, since the listener closes its own once this returns."""
+        stream.set_patience(0)
+        stream.socket = socket.socket(fileno=stream.socket.detach())
+        self._selector.register(
+            stream.socket, selectors.EVENT_READ, FrameReader(stream, LARGEST_REPORT_BYTES)
+        )
+
+    def receive(self, timeout_s: float) -> Iterator[Message]:
+        """At most one message from each stream."""
+        for key, _ in self._selector.select(timeout_s):
+            try:
+                yield _next_message(key.data)
+            except TimeoutError:
+                pass  # The rest is still on its way.
+            except OSError:
+                self._selector.unregister(key.fileobj)
+                key.data.stream.socket.close()
+
+
+def _next_message(reader: FrameReader) -> Message:
+    """After bytes that are no message, nothing tells where the next one begins, so the stream must end."""
+    sender = reader.stream.peer
+    try:
+        message = reader.read()
+    except OSError:
+        raise
+    except Exception as error:
+        log.warning("%s sent a malformed message: %.200r", sender.machine, error)
+        raise ConnectionError from None
+    if not may_say(sender, message):
+        log.warning("%s sent %s that is not its to send", sender.machine, type(message).__name__)
+        raise ConnectionError
+    return message
 
 
 class Peer:

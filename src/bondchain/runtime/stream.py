@@ -49,7 +49,7 @@ _SSL_READ, _SSL_WRITE = _address_of(Binding.lib.SSL_read), _address_of(Binding.l
 _MOVE = "move", ctypes.CDLL(getattr(importlib.util.find_spec("bondchain.runtime._records"), "origin", ""))
 _MOVE_TYPES = ctypes.c_long, *[ctypes.c_void_p] * 3, ctypes.c_long, ctypes.c_long
 _move = ctypes.CFUNCTYPE(*_MOVE_TYPES)(_MOVE)
-# For a small write that cannot wait. Getting the interpreter's lock back may take far longer than it does.
+# For one record, with no waiting. Getting the interpreter's lock back may take far longer than it does.
 _move_without_yielding = ctypes.PYFUNCTYPE(*_MOVE_TYPES)(_MOVE)
 
 
@@ -84,6 +84,7 @@ class Stream:
         self.socket, self._trust, self._tls = connection, trust, SSL.Connection(trust.context, connection)
         self._pointer = _address_of(self._tls._ssl)  # The one private name that we use of pyOpenSSL.
         self._may_wait = True
+        self._frame_under_way: tuple[memoryview, memoryview] | None = None
         self._tls.set_connect_state() if is_caller else self._tls.set_accept_state()
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         for option, value in ("TCP_NODELAY", 1), ("TCP_KEEPIDLE", 60):
@@ -118,10 +119,9 @@ class Stream:
     def write(self, data: memoryview) -> memoryview:
         """Send bytes while patience lasts, and return the rest, which must be the next to be sent."""
         if len(data) <= RECORD_BYTES:
-            move = _move if self._may_wait else _move_without_yielding
-            return data[self._run(move, _SSL_WRITE, data, len(data)) :]
+            return data[self._run(_SSL_WRITE, data, len(data)) :]
         _set_tcp_option(self.socket, "TCP_CORK", 1)  # Many records then share a packet.
-        count = self._run(_move, _SSL_WRITE, data, len(data))
+        count = self._run(_SSL_WRITE, data, len(data))
         _set_tcp_option(self.socket, "TCP_CORK", 0)
         return data[count:]
 
@@ -130,36 +130,42 @@ class Stream:
             raise TimeoutError("the other side does not read")
 
     def receive(self, most_bytes: int = RECORD_BYTES) -> memoryview:
-        """The next frame. It begins a record and ends one, so a short frame takes a single read."""
-        record = _empty(RECORD_BYTES)
-        begun = record[_LENGTH_BYTES : self.receive_into(record, least=_LENGTH_BYTES)]
-        if not len(begun) <= (length := int.from_bytes(record[:_LENGTH_BYTES])) <= most_bytes:
-            raise ConnectionError("a frame has the wrong length")
-        if length == len(begun):
-            return begun
-        data = _empty(length)
-        data[: len(begun)] = begun
-        self.receive_into(data[len(begun) :])
+        """The next frame. After a TimeoutError, the next call goes on where this one stopped."""
+        data, lacking = self._frame_under_way or self._begin_frame(most_bytes)
+        if lacking and (lacking := lacking[self._run(_SSL_READ, lacking, len(lacking)) :]):
+            self._frame_under_way = data, lacking
+            raise TimeoutError("the other side is silent")
+        self._frame_under_way = None
         return data
 
-    def receive_into(self, data: memoryview, least: int | None = None) -> int:
-        least = least or len(data)
-        if (count := self._run(_move, _SSL_READ, data, least)) < least:
+    def receive_into(self, data: memoryview) -> None:
+        if self._run(_SSL_READ, data, len(data)) < len(data):
             raise TimeoutError("the other side is silent")
-        self._check_peer()  # It may have been revoked while we waited.
-        return count
+
+    def _begin_frame(self, most_bytes: int) -> tuple[memoryview, memoryview]:
+        """A frame, and its part that has yet to come. It begins a record, so a short one takes one read."""
+        record = _empty(RECORD_BYTES)
+        if not (count := self._run(_SSL_READ, record, 1)):
+            raise TimeoutError("the other side is silent")
+        begun, length = record[_LENGTH_BYTES:count], int.from_bytes(record[:_LENGTH_BYTES])
+        if count < _LENGTH_BYTES or not len(begun) <= length <= most_bytes:
+            raise ConnectionError("a frame has the wrong length")
+        data = _empty(length)
+        data[: len(begun)] = begun
+        return data, data[len(begun) :]
 
     def has_hung_up(self) -> bool:
         if not hasattr(socket, "TCP_INFO"):
             return False
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
-    def _run(self, move: Callable[..., int], step: int, data: memoryview, least: int) -> int:
+    def _run(self, step: int, data: memoryview, least: int) -> int:
+        move = _move if self._may_wait or len(data) > RECORD_BYTES else _move_without_yielding
         self._check_peer()
-        if (
-            count := move(step, self._pointer, _address_of(Binding.ffi.from_buffer(data)), least, len(data))
-        ) < 0:
+        count: int = move(step, self._pointer, _address_of(Binding.ffi.from_buffer(data)), least, len(data))
+        if count < 0:
             raise ConnectionError("the connection is closed, or its bytes were altered")
+        self._check_peer()  # It may have been revoked while we waited.
         return count
 
     def _check_peer(self) -> None:
