@@ -24,6 +24,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [where-to-read.md](where-to-read.md) | A compiled program is read only at its barriers |
 | [routing.md](routing.md) | How distant gates are routed, and gates put in layers |
 | [finding-symmetries.md](finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
+| [lasting-symmetries.md](lasting-symmetries.md) | A symmetry outlasts the transpiler, the preparation and the saved state |
 
 | Readings, and how far to trust them | |
 |---|---|

@@ -1,5 +1,7 @@
 # Carry each qubit's axis through the gates, and a conserved charge shows itself
 
+*[lasting-symmetries.md](lasting-symmetries.md) supersedes the last three sections: the allowance for noise, the costs, and what is not found.*
+
 ## The problem
 The kernel splits a gate into blocks where its matrix has exact zeros. Circuits as people write them have none. Fusing
 `cx`, `rx`, `cz` into a Heisenberg gate leaves entries of 2e-17 where 0 was meant. The transverse Ising chain conserves

@@ -286,6 +286,9 @@ def test_the_result_says_what_was_lost_and_what_that_cost(monkeypatch):
     flawed = xxz(lambda circuit, layer: circuit.ry(0.5 * (layer == 6), 3))
     assert re.search(r"U.1. symmetry was lost in layer \d.* times as long", warnings_of(flawed))
     assert "fermionic swaps" in warnings_of(hubbard(reach=3))
+    routed = transverse_ising()
+    routed.rzz(0.4, [0, 1, 2, 3, 4, 5] * 3, [2, 3, 4, 5, 6, 7] * 3)
+    assert warnings_of(routed) == ""
 
 
 @pytest.mark.parametrize("where", [{}, {"nodes": 2}], ids=["here", "on a cluster"])

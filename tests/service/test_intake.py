@@ -128,6 +128,16 @@ def test_a_hostile_start_state_takes_none_of_the_coordinators_memory(cluster, tm
     assert cluster.peak_bytes() - before_bytes < size_bytes
 
 
+def test_a_circuit_is_compiled_for_the_frames_of_its_start_state(cluster, tmp_path):
+    step = "rzz(0.9) q[0],q[1]; rzz(0.9) q[2],q[3]; rzz(0.9) q[1],q[2]; rx(0.6) q;" * 4
+    (tmp_path / "first.qasm").write_text(f"qreg q[4]; h q; {step}")
+    (tmp_path / "second.qasm").write_text(f"qreg q[4]; {step}")
+    bondchain("reference", tmp_path / "first.qasm", "--max-bond", 4, "--save-state", tmp_path / "state")
+    client = cluster.user().client
+    result = client.wait(client.submit(tmp_path / "second.qasm", submission(), start=tmp_path / "state"))
+    assert result.symmetry.name == "Z2" and result.counts.block_gates == result.gate_count
+
+
 def test_stalled_uploads_hold_up_only_their_own_sender(cluster, tmp_path):
     hogs, other = [cluster.user() for _ in range(4)], cluster.user()
     with ExitStack() as stack:

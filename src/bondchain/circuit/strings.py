@@ -29,9 +29,13 @@ _MIRROR = [0, 2, 1, 3]
 
 
 def has_strings(gates: Gates, is_count: Array) -> bool:
-    """Are ladders around a rotation, which conserve no count, a fair part of the circuit?"""
+    """Are CX gates around a rotation, which conserve no count, a fair part of the circuit?"""
     trial = gates.first(TRIAL_GATES)
-    return len(_windows(trial, is_count[:TRIAL_GATES], 3)) > len(trial.bonds) / 20
+    openers = gates.matrices[trial.numbers[_windows(trial, is_count[:TRIAL_GATES], 3)[:, 0]]]
+    # In any basis, a CX gate is a sum of two products with equal weights. A swap, which routes, has four.
+    by_qubit = openers.reshape(-1, 2, 2, 2, 2).swapaxes(2, 3).reshape(-1, 4, 4)
+    purities = _weights(multiply(by_qubit, adjoint(by_qubit)) / 4).sum(axis=(1, 2))
+    return bool(np.sum(abs(purities - 1 / 2) < SMALLEST_ENTRY) > len(trial.bonds) / 20)
 
 
 def rewrite_hops(framed: Framed, is_count: Array, tolerance: float) -> Framed | None:

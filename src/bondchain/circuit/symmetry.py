@@ -81,18 +81,18 @@ def expose_symmetry(
         return gates, None, Symmetry()
     # A saved state that does not suit the circuit is refused when it is loaded.
     start_axes = options.start_axes if len(options.start_axes) == site_count else ()
-    best = _in_users_basis(gates, site_count)
-    if best is None or start_axes or _may_gain_from_frames(best, site_count):
+    unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
+    if unturned is None or start_axes or _may_gain_from_frames(unturned, site_count):
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
+        savings_s = _savings_s(site_count, options.max_bond)
         with suppress(NotWorthIt):
-            turned = _in_best_frames(gates, starts, _savings_s(site_count, options.max_bond), is_transpiled)
-            if turned and (
-                best is None or not _is_symmetric(best, site_count) or turned.cost() <= best.cost()
-            ):
-                return _without_noise(turned, site_count, is_transpiled)
-    if best is None or not _is_symmetric(best, site_count):
+            if turned := _in_best_frames(gates, starts, savings_s, is_transpiled):
+                choices.append(turned)
+    if unturned and _is_symmetric(unturned, site_count):
+        choices.append(unturned)
+    if not choices:
         return gates, None, Symmetry()
-    return _without_noise(best, site_count, is_transpiled)
+    return _without_noise(min(choices, key=_Choice.cost), site_count, is_transpiled)
 
 
 def _in_users_basis(gates: Gates, site_count: int) -> _Choice | None:
