@@ -21,15 +21,17 @@ from typing import Any
 
 import numpy as np
 
-from benchmarks.calibration import families, fresh_families, hard_families, scoring
+from benchmarks.calibration import families, hard_families, later_families, scoring
 from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
 from benchmarks.calibration.plot import plot
 from bondchain.mps.ladder import NEAR_ENOUGH
 
-EARLIER_TESTS = families.FIRST_TEST | families.SECOND_TEST | hard_families.THIRD_TEST
-SETS = {"tuning": families.TUNING | hard_families.TUNING | EARLIER_TESTS, "held-out": fresh_families.HELD_OUT}
+EARLIER_TESTS = (
+    families.FIRST_TEST | families.SECOND_TEST | hard_families.THIRD_TEST | later_families.FOURTH_TEST
+)
+SETS = {"tuning": families.TUNING | hard_families.TUNING | EARLIER_TESTS, "held-out": later_families.HELD_OUT}
 
 
 def collect_one(job: tuple[str, Family, int, Path]) -> None:

@@ -31,6 +31,8 @@ WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wi
 MOST_FRACTION = 0.9  # Of the smaller cap's error that the larger is taken to have. It keeps bars finite.
 REPEATED_CUTS_EXPONENT = 0.2  # It would be 0 if all cuts were unrelated, and 0.5 if their amplitudes added.
 VANISHING = 0.007  # A Pauli string that is far smaller at both caps is probably held at 0 by a symmetry.
+CONTRAST_MARGIN = 1.5  # A state has more to it than two branches.
+WARM_REWEIGHTING = 0.015  # Warm gates leave a bond's Schmidt values about so far from its true weights.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 FAR_ENOUGH = 0.75  # A cap that is closer to the larger one than this share of it says little about its error.
 
@@ -47,6 +49,7 @@ class Constants:
     exponent: float = 0.38
     local_exponent: float = 0.31
     saturation: float = 2.3
+    most_added: float = 0.15
     saturated_from: float = 0.005
     fading: float = 2.5
     missed: float = 0.0021
@@ -81,7 +84,7 @@ class Evidence:
 
 def widths(seen: Evidence, constants: Constants) -> Array:
     """The rule: what the step shows and what it cannot show, added in squares."""
-    parts = [_steps_to_come(seen, constants), *_errors_without_a_step(seen, constants)]
+    parts = [_steps_to_come(seen, constants), _lost_branch(seen), *_errors_without_a_step(seen, constants)]
     return np.asarray(np.linalg.norm(parts, axis=0) + seen.lost + ROUNDING * seen.scale)
 
 
@@ -97,7 +100,9 @@ def _steps_to_come(seen: Evidence, constants: Constants) -> Array:
     rest = step * fraction / (1 - fraction)
     # Values are bounded, so steps level off once errors are large, and then understate what is left.
     is_large = rest / (rest + constants.saturated_from * seen.scale + ROUNDING**2)  # From 0 to 1.
-    return np.asarray(rest * (1 + constants.saturation * is_large))
+    return np.asarray(
+        rest + np.minimum(constants.saturation * is_large * rest, constants.most_added * seen.scale)
+    )
 
 
 def _errors_without_a_step(seen: Evidence, constants: Constants) -> list[Array]:
@@ -108,10 +113,6 @@ def _errors_without_a_step(seen: Evidence, constants: Constants) -> list[Array]:
     # A full bond blocks whatever would cross it. The sign of that is a larger cap that discards nearly as
     # much as the smaller. The same part is then cut off again and again, so amplitudes add, and not weights.
     blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
-    # Weight that has moved without being discarded nearby has gone from one branch of the state to another.
-    # A Pauli string differs by at most 2 between them. If the smaller cap moved far more, the step shows it.
-    alike = np.minimum(seen.reweighting / (seen.smaller_reweighting + ROUNDING**2), 1)
-    branches = 2 * np.maximum(seen.reweighting - seen.weight, 0) * np.sqrt(alike)
     # What was discarded interferes with the weakest states that were kept. At the first cuts, those can be
     # far heavier than it, and this error is then far larger than the discarded weight.
     edge = constants.edge * np.sqrt(seen.weight * seen.least_weight)
@@ -119,7 +120,20 @@ def _errors_without_a_step(seen: Evidence, constants: Constants) -> list[Array]:
     # No cap changes what the cutoff takes. One qubit feels half as much of it.
     cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent
     cutoff *= np.maximum(seen.cut_count, 1) ** REPEATED_CUTS_EXPONENT / (1 + seen.locality)
-    return [fading, edge, *(seen.scale * each for each in (missed, blocked, branches, cutoff))]
+    return [fading, edge, *(seen.scale * each for each in (missed, blocked, cutoff))]
+
+
+def _lost_branch(seen: Evidence) -> Array:
+    """Weight that has moved without being discarded nearby has gone from one branch of the state to another.
+
+    The error is that weight times the value's *contrast*, its difference between the branches.
+    """
+    moved = np.maximum(seen.reweighting - seen.weight, 0)
+    # The step shows the contrast as far as the smaller cap has moved more. Else it may be anything up to 2.
+    moved_more = np.maximum(seen.smaller_reweighting - seen.reweighting, ROUNDING)
+    unknown = (seen.reweighting / (seen.reweighting + moved_more)) ** 2
+    contrast = CONTRAST_MARGIN * seen.step / moved_more + 2 * unknown * seen.scale
+    return np.asarray(moved * np.minimum(contrast, 2 * seen.scale))
 
 
 def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
@@ -295,9 +309,16 @@ class _Chain:
         for side, reading in enumerate((smaller, larger)):
             probed[side, bonds] = unpack(reading.probes.probed).reshape(len(bonds), len(PAIR_LETTERS) + 1)
         self.pair_steps = (probed[1] - probed[0])[:, :-1]
-        self.smaller_reweightings, self.reweightings = (spread(each[:, -1], PROBE_REACH) for each in probed)
+        self.smaller_reweightings = self._by_truncation(probed[0, :, -1], smaller.probes)
+        self.reweightings = self._by_truncation(probed[1, :, -1], larger.probes)
         self.least_weights = spread(least_weights, 2 * PROBE_REACH)
         self.qubit_steps = self._largest_mean_step(self.pair_steps)
+
+    @staticmethod
+    def _by_truncation(reweightings: Array, probes: Probes) -> Array:
+        """For each qubit: the largest reweighting around it, as far as truncation can have caused that."""
+        beyond_noise = spread(reweightings, PROBE_REACH) - WARM_REWEIGHTING * probes.has_warm_gates
+        return np.asarray(np.clip(beyond_noise, 0, unpack(probes.discarded_weights).sum()))
 
     @staticmethod
     def _largest_mean_step(pair_steps: Array) -> Array:

@@ -30,6 +30,7 @@ class Probes(Struct, frozen=True):
     gate_index: int
     has_values: bool  # Some points are read only to learn when the discarded weight grew.
     wiped_out: bool
+    has_warm_gates: bool
     travelled: int  # How many sites an error can have passed since the first layer: see travel.py.
     probed: bytes  # For each probed bond, the values of PAIR_LETTERS and then its reweighting.
     least_weights: bytes  # For every bond: the smallest weight that it keeps, or 0 below the cap,
