@@ -15,7 +15,7 @@ OTHER_RATIOS = 0.25  # How much ladders count whose caps do not double.
 FAR_OFF_SAMPLES = 700  # From each family, of the values whose error is gross. None may be off by two bars.
 MOST_MISSES = 0.035  # In any one family.
 FAR_OFF_PENALTY, FAMILY_PENALTY = 60.0, 150.0
-SET_BY_HAND = {"blocked", "edge", "cutoff", "cutoff_exponent"}  # See journal/error-bars.md.
+SET_BY_HAND = {"most_added", "blocked", "edge", "cutoff", "cutoff_exponent"}  # See journal/error-bars.md.
 
 
 def fit(families: dict[str, Cases]) -> dict[str, float]:

@@ -41,21 +41,21 @@ AnyResult = TypeVar("AnyResult", bound=Result)
 
 @dataclass(frozen=True)
 class Constants:
-    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last four were set by hand."""
+    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last five were set by hand."""
 
     step: float = 0.52
-    probe: float = 0.31
+    probe: float = 0.32
     probe_limit: float = 28.0
     exponent: float = 0.38
     local_exponent: float = 0.31
     saturation: float = 2.3
-    most_added: float = 0.15
     saturated_from: float = 0.005
     fading: float = 2.5
     missed: float = 0.0021
     missed_exponent: float = 0.7
+    most_added: float = 0.15
     blocked: float = 0.7
-    edge: float = 1.6
+    edge: float = 1.9
     cutoff: float = 0.1
     cutoff_exponent: float = 0.43
 
