@@ -26,7 +26,6 @@ from benchmarks.calibration.families import (
 )
 from benchmarks.calibration.hard_families import CX, MATCHGATE_TERMS, cat, chain, filled, hop
 
-
 # The families of the fourth test.
 
 
