@@ -2,6 +2,8 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from ctypes import c_char_p, c_int64, c_void_p
 from pathlib import Path
 
@@ -21,14 +23,26 @@ _library.earliest_layers.argtypes = c_void_p, c_int64, c_void_p, c_void_p
 _library.scan.restype = _library.fuse.restype = c_int64
 
 
-def scan(text: bytes, start: int, most: int) -> tuple[list[bytes], Array, Array, int]:
-    """Split off at most `most` statements: their distinct shapes, a table, their numbers, and where to go on.
+def scan(text: bytes, most: int) -> Iterator[tuple[list[bytes], Array, Array]]:
+    """Batches of at most `most` statements: their distinct shapes, a table, and their numbers.
 
     A shape is a statement with blanks and comments made one space, each integer made the byte 1, and each
     real number the byte 2. The table is int64[:, 4]: shape, index of the first number, start and stop.
+    While the caller works on one batch, another thread scans the next.
     """
-    if not 0 <= start <= len(text):
-        raise ValueError("start is outside the text")
+    with ThreadPoolExecutor(1) as scanner:
+        written, statements, numbers = _scan_batch(text, 0, most)
+        while len(statements):
+            is_full, stop = len(statements) == most, int(statements[-1, 3])
+            following = scanner.submit(_scan_batch, text, stop, most) if is_full else None
+            yield *_with_shapes_numbered(written, statements), numbers
+            if following is None:
+                return
+            written, statements, numbers = following.result()
+
+
+def _scan_batch(text: bytes, start: int, most: int) -> tuple[Array, Array, Array]:
+    """All shapes, each ended by a NUL; the table as _loops.c writes it; and the numbers."""
     rest = len(text) - start
     most = min(most, rest)
     table, written = np.empty((most, 4), np.int64), np.empty(rest + most, np.uint8)
@@ -40,17 +54,18 @@ def scan(text: bytes, start: int, most: int) -> tuple[list[bytes], Array, Array,
         return table[:count]
 
     statements = read(numbers := np.empty(8 * most))
-    if len(statements) == 0:
-        return [], statements, numbers[:0], len(text)
-    shape_stop, number_count, _, stop = statements[-1].tolist()
+    shape_stop, number_count = statements[-1, :2].tolist() if len(statements) else (0, 0)
     if number_count > len(numbers):
         read(numbers := np.empty(number_count))
+    return written[:shape_stop], statements, numbers[:number_count]
 
-    shapes = written[:shape_stop].tobytes().split(b"\0")
+
+def _with_shapes_numbered(written: Array, statements: Array) -> tuple[list[bytes], Array]:
+    shapes = written.tobytes().split(b"\0")
     ids: dict[bytes, int] = defaultdict(itertools.count().__next__)  # A new shape gets the next number.
     statements[:, 0] = np.fromiter(map(ids.__getitem__, shapes), np.int64, len(shapes))
     statements[:, 1] = np.append(0, statements[:-1, 1])  # A statement's numbers start where the last's stop.
-    return list(ids), statements, numbers[:number_count], stop
+    return list(ids), statements
 
 
 def fuse(rows: Array, matrices: Array, qubit_count: int) -> tuple[Array, Array]:

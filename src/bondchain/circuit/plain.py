@@ -81,9 +81,8 @@ class _Step(NamedTuple):
 
 
 def read_plain(text: bytes, version: int, options: Options) -> Parsed:
-    reader, pieces, offset, row_count = _Reader(text, version, options), [NOTHING], 0, 0
-    while offset < len(text):
-        shapes, statements, numbers, offset = loops.scan(text, offset, BATCH)
+    reader, pieces, row_count = _Reader(text, version, options), [NOTHING], 0
+    for shapes, statements, numbers in loops.scan(text, BATCH):
         batch = reader.read(shapes, statements, numbers)
         pieces.append(shrink(batch, reader.qubit_count, options))
         refusals.check_gate_count(row_count := row_count + len(batch.rows))
