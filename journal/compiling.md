@@ -86,3 +86,9 @@ imports Qiskit only when a second file comes, as a single plain file never needs
 file, 418 for the second, then 13. Python's own fork server would not do, as there is one for each process, and
 the nodes must not inherit Qiskit. A child asks for SIGIO on its socket, so the kernel ends it when its caller
 gives up or dies, even inside native code that holds the GIL.
+
+## Scanning beside reading
+
+Once 24 machines ran 3 million gates in 5 s, compiling their 145 MB of OpenQASM was half of the job. No one step was most of it: the scanner
+took 1.3 s of 5.6 under the profiler, numbering the shapes 0.6, applying them 1.2, the symmetry 0.6 and writing the program 1.1. The scanner
+needs no interpreter, so a second thread now scans the next batch while the last is read. The program's bytes are the same.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.errors import BadInput, Unreachable
+from bondchain.protocol.ledger import Tuning
 from bondchain.runtime import keys
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 from tests.etcd_cluster import etcd_config, eventually
@@ -44,8 +45,10 @@ def test_calls_go_on_when_the_leader_is_paused_in_the_middle_of_them(cluster, tm
 
 def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp_path):
     user, other, circuit = cluster.user(), cluster.user(), workload("lab", tmp_path, 20, 600)
-    run = user.client.submit(circuit, submission(16))
+    # A run that is suspended first goes on to its horizon, which must not be its end.
+    run = user.client.submit(circuit, submission(16, tuning=Tuning(run_ahead_layers=4)))
     user.client.change(run, suspended=True)
+    eventually(lambda: not (status := user.client.status(run)).nodes and "suspended" in status.reason)
 
     def roles():
         return sorted(each.role for each in user.client.status(run).processes if each.role != "node")

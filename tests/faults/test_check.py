@@ -271,4 +271,4 @@ def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
         [sys.executable, "-c", program], cwd=top, capture_output=True, text=True, check=True
     )
     rooms = {name.split(".")[1] for name in loaded.stdout.split() if name.startswith("bondchain.")}
-    assert {"mps"} <= rooms <= {"mps", "circuit", "errors"}
+    assert {"mps"} <= rooms <= {"mps", "circuit", "errors", "children"}

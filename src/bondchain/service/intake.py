@@ -20,7 +20,7 @@ from starlette.requests import Request
 
 from bondchain.circuit import options
 from bondchain.circuit.isolated import check_state, compile_file, find_start_axes, warm_up
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import MAX_TEXT, check_truncation
 from bondchain.mps.state import check_needs_no_state
@@ -151,11 +151,9 @@ class Intake:
             file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
             folder=bytes(upload.folder.absolute()),
         )
-        if submission.freshly_compiled and caller.operator:
-            with upload.only("circuit").rename(path).open("rb") as file:
-                header = Program(file).header
-        else:
-            header = self._compile(upload, path, submission, limits)
+        is_trusted = submission.freshly_compiled and caller.operator
+        header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
+        header = header or self._compile(upload, path, submission, limits)
         program = self._keep(path, folder, ".program")
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         raw = msgspec.msgpack.encode(submission.request)
@@ -227,3 +225,12 @@ class Intake:
             name = self._process.disk.write(folder, suffix, partial(shutil.copyfileobj, file))
         path.unlink()
         return name
+
+
+def _take_as_it_is(program: Path, out: Path) -> Header | None:
+    """None if it is no program after all."""
+    with suppress(Corrupt), program.open("rb") as file:
+        header = Program(file).header
+        program.rename(out)
+        return header
+    return None
