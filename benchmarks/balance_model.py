@@ -23,7 +23,9 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 import workloads
+from msgspec.structs import force_setattr
 
+from bondchain.mps.charges import Symmetry
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
@@ -35,7 +37,7 @@ from bondchain.protocol.progress import Progress
 from bondchain.protocol.speeds import Stopwatch
 
 TICK_S, COMMIT_S, JOIN_S = 0.04, 0.02, 0.05
-HANDLING_S = 5e-4  # Added to the delay of every crossing.
+HANDLING_S = 3e-3  # Added to the delay of every crossing.
 SITE_CPU_S, CPU_S_PER_BYTE = 5e-5, 1e-9  # At each end of a crossing.
 PERIOD = 2 * SWINGS.max()  # After so many layers, all cuts are where they were.
 DRIFT_S = 20.0  # A machine's speed is forgotten in this time.
@@ -107,6 +109,8 @@ class Sites:
         layers, bonds, sizes = gates_of(case).T
         write_program(file := io.BytesIO(), case.qubits, layers, bonds, 0 * layers, np.eye(4)[None])
         self.program, self._fill = Program(file), case.fill
+        if case.fill < 1:
+            force_setattr(self.program.header, "symmetry", Symmetry("U(1)"))
         depth, sites = self.program.depth, np.arange(case.qubits)
         self._size_after = np.zeros((depth + 1, case.qubits), np.int16)  # 0 where there is no gate.
         self._size_after[layers, bonds] = sizes

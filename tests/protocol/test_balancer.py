@@ -246,6 +246,15 @@ def test_a_narrow_link_is_not_made_to_carry_a_hot_spot() -> None:
         assert (driver.layout.owner(702) != driver.layout.owner(717)) == is_cut
 
 
+@pytest.mark.parametrize(("bond", "is_used"), [(32, False), (256, True)])
+def test_a_machine_with_a_slow_link_is_used_only_for_large_gates(bond: int, is_used: bool) -> None:
+    driver, state = Driver(brickwork(1500, 400), machines(8), cap=bond), chain(1500, bond)
+    driver.run(state)
+    driver.workers[3] = machines(8, gbit_per_s=0.1, round_trip_ms=100)[3]
+    assert ("n3" in driver.run(state)) == is_used and len(driver.reasons) == 2 - is_used
+    assert ("slow link: n3" in driver.balancer.nodes_reason) != is_used
+
+
 def test_one_chain_of_gates_stays_on_one_machine() -> None:
     bonds = np.tile(np.r_[0:199, 198:-1:-1], 10)
     write_program(file := io.BytesIO(), 200, np.arange(len(bonds)), bonds, 0 * bonds, np.eye(4)[None])

@@ -11,8 +11,7 @@ def test_a_slow_link_is_not_taken_for_a_faster_one_and_a_bad_address_does_no_har
     listener = Listener(trust_of("m1"), "127.0.0.1", "127.0.0.1", 0)
     listener.start({link_meter.SERVICE: link_meter.answer})
     meter = link_meter.LinkMeter(trust_of("m0"))
-    meter.tick("nonsense", is_busy=False)
     while meter.link is None:
-        meter.tick(listener.address, is_busy=False)
+        meter.tick(["nonsense", listener.address], is_busy=False)
         time.sleep(0.05)
     assert meter.link.delay_s >= 0.01 and meter.link.bytes_per_s < 2 * 0.05 * 1e9 / 8

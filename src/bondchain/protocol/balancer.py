@@ -8,26 +8,30 @@ than moving would (Nicol and Saltz 1988).
 
 import math
 from collections.abc import Sequence
+from itertools import compress
 
 import numpy as np
 from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.protocol.crossing import BUSY_ENOUGH, UNMEASURED_LINK, typical_link
+from bondchain.mps.site import Array
+from bondchain.protocol.crossing import BUSY_ENOUGH, UNMEASURED_LINK, LinkSpeed, typical_link
 from bondchain.protocol.forecast import Chain, Forecast, Forecaster, Fronts
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.options import LEAST_WORK_S, NOISE, Option, Options, lay_out
+from bondchain.protocol.options import LEAST_WORK_S, NOISE, STATE_SHARE, Option, Options, lay_out
 from bondchain.protocol.speeds import Speeds, Worker
 
 __all__ = ["Balancer", "Chain", "Move", "Worker"]
 
 HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
 CALM_PAUSES = 4  # While little changes, it thinks this many times less often.
-COMMIT_S = 0.01  # What any move costs, however few sites travel.
+COMMIT_S = 0.03  # What any move costs, however few sites travel.
+MOVE_DELAY_S = 0.15  # From the reports that call for a move to its effect.
 ANNOUNCE_S = 1e-6  # Times the square of the nodes: each is sent the whole layout.
 STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would last this long.
 SLOW = 0.6  # Of the typical speed. The history then blames the node, and not its work.
+SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 
 
@@ -105,13 +109,15 @@ class Balancer:
         speeds = self._speeds.update(workers, elapsed_s, gate_s)
         threads = np.array([worker.threads for worker in workers])
         self._threads = float(threads @ threads / threads.sum())
-        self._link, bonds = (
-            typical_link(each.link for each in workers),
-            self._fronts.expected_bonds(now_s, chain),
-        )
-        forecast = self._forecaster.forecast(chain, bonds, float(speeds @ threads), self._threads, self._link)
-        options = Options(chain, forecast, workers, speeds * threads, current)
+        self._link = typical_link(each.link for each in workers)
+        is_chosen, forecast = self._choose_workers(now_s, chain, workers, speeds * threads, current)
+        left_out = [each.name for each in compress(workers, ~is_chosen)]
+        if current and not forced_by and (holders := sorted(current.by_node.keys() & left_out)):
+            forced_by = f"moving off {', '.join(holders)}, for a slow link"
+        workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
+        options = Options(chain, forecast, workers, speeds * threads[is_chosen], current)
         self.nodes_reason = _why_so_many(options.best, forecast, workers)
+        self.nodes_reason += f"; left out for a slow link: {', '.join(left_out)}" * bool(left_out)
 
         if options.would_hold_up_reading:
             return Move(options.for_reading().layout, forced_by) if forced_by else None
@@ -130,6 +136,34 @@ class Balancer:
             return Move(better.layout, f"{fault}: expecting to save {gain:.0%}")
         return None
 
+    def _choose_workers(
+        self, now_s: float, chain: Chain, workers: list[Worker], cores: Array, current: Layout | None
+    ) -> tuple[Array, Forecast]:
+        """Which workers to plan for: all, or only those whose links are not far worse than the others'.
+
+        One slow link sets the pace of the whole chain, so its node is worth having only for large gates.
+        """
+        bonds, links = (
+            self._fronts.expected_bonds(now_s, chain),
+            [each.link or self._link for each in workers],
+        )
+        is_well_linked = np.array([not link.is_far_worse_than(self._link) for link in links])
+        if is_well_linked.all() or not is_well_linked.any():
+            return np.full(len(workers), True), self._forecaster.forecast(
+                chain, bonds, cores.sum(), self._threads, self._link
+            )
+        worst = LinkSpeed(max(link.delay_s for link in links), min(link.bytes_per_s for link in links))
+        with_all = self._forecaster.forecast(chain, bonds, cores.sum(), self._threads, worst)
+        without = self._forecaster.forecast(chain, bonds, cores @ is_well_linked, self._threads, self._link)
+        room_bytes = STATE_SHARE * sum(each.memory_bytes for each in compress(workers, is_well_linked))
+        are_in_use = current and any(
+            each.name in current.by_node for each in compress(workers, ~is_well_linked)
+        )
+        allowance = SLOW_LINK_PATIENCE if are_in_use else 1.0
+        if chain.sizes_bytes.sum() > room_bytes / allowance or with_all.span_s < allowance * without.span_s:
+            return np.full(len(workers), True), with_all
+        return is_well_linked, without
+
     def _worth_moving_to(
         self, options: Options, forecast: Forecast, elapsed_s: float, node_count: int
     ) -> Option | None:
@@ -142,7 +176,7 @@ class Balancer:
             return None
         # The imbalance will probably last as long again as it has, unless the run ends first.
         at_least_s = gain * HOT_SPOT_LAYERS * options.present.pace_s / forecast.layers
-        lasts_s = min(self._regret_s / gain + at_least_s, forecast.left_s * slowdown)
+        lasts_s = min(self._regret_s / gain + at_least_s, forecast.left_s * slowdown - MOVE_DELAY_S)
 
         def saving_s(option: Option) -> float:
             return lasts_s * (1 - option.pace_s / options.present.pace_s - NOISE) - commit_s - option.travel_s

@@ -19,17 +19,26 @@ from msgspec import Meta, Struct
 
 from bondchain.mps.site import Array
 
-SWINGS = np.array([1, 2, 4, 8, 16, 32])  # A cut with a swing of 1 stands still.
+SWINGS = np.array([1, 2, 4, 8, 16, 32, 64])  # A cut with a swing of 1 stands still.
 WIDEST_SWING = 0.6  # As a share of the narrower range. Beyond, a chain of gates meets the next cut instead.
+USUAL_SWING = 16  # Of those that will do, a cut gets the nearest to this, so that most cuts move in step.
+NO_HINDRANCE = 0.3  # Of a layer's time. A cut that is so quick need not be any quicker.
 MESSAGES_PER_SWING = 4
-HANDLING_S = 5e-4  # From a gate to the link and from there to the next gate, with the waits for a thread.
+# From a gate to the link, and from there to the next gate: the rest of a tile, and the waits for a busy core
+# and for the interpreter. An idle link's delay shows none of it.
+HANDLING_S = 3e-3
 SITE_CPU_S, CPU_S_PER_BYTE = 1e-4, 5e-10  # What sending a site costs the sender, and again the receiver.
+FAR_WORSE = 4  # Measurements of equal links differ by less than this factor.
 BUSY_ENOUGH = 0.7  # When waiting sets the pace, a node that is no busier than this does not hold it up.
 
 
 class LinkSpeed(Struct, frozen=True):
     delay_s: Annotated[float, Meta(ge=0, le=1e3)]  # One way.
     bytes_per_s: Annotated[float, Meta(ge=1, le=1e15)]
+
+    def is_far_worse_than(self, other: "LinkSpeed") -> bool:
+        is_later = self.delay_s + HANDLING_S > FAR_WORSE * (other.delay_s + HANDLING_S)
+        return is_later or FAR_WORSE * self.bytes_per_s < other.bytes_per_s
 
     def __str__(self) -> str:
         return f"{self.bytes_per_s * 8e-9:.3g} Gbit/s, round trip {self.delay_s * 2e3:.3g} ms"
@@ -70,11 +79,13 @@ class Crossings:
     def layer_s(self, cuts: Array, swings: Array) -> Array:
         return np.asarray(self._layer_s[np.searchsorted(SWINGS, swings).clip(max=len(SWINGS) - 1), cuts])
 
-    def best_swings(self, cuts: Array, widths: Array) -> Array:
+    def best_swings(self, cuts: Array, widths: Array, wanted_layer_s: Array) -> Array:
         """`widths` are those of the ranges, so there is one more of them than of cuts."""
         most = np.maximum(1, WIDEST_SWING * np.minimum(widths[:-1], widths[1:]))
         layer_s = np.where(SWINGS[:, None] <= most, self._layer_s[:, cuts], np.inf)
-        return np.asarray(SWINGS[layer_s.argmin(axis=0)])
+        will_do = layer_s <= np.maximum(1.05 * layer_s.min(axis=0), NO_HINDRANCE * wanted_layer_s)
+        preference = 1 / (1 + abs(np.log2(SWINGS / USUAL_SWING)))
+        return np.asarray(SWINGS[(will_do * preference[:, None]).argmax(axis=0)])
 
     def fastest_layer_s(self) -> Array:
         """For each bond, the least time of a layer with any number of nodes.

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import chain, islice, pairwise, zip_longest
+from itertools import chain, islice, zip_longest
 
 from msgspec.structs import replace
 
@@ -35,14 +35,17 @@ def wants_to_send(wants: Sequence[Want], now_s: float) -> tuple[Want, ...]:
     return (*wants[:half], *wants[first : first + half])
 
 
-def _link_partners(roster: Roster) -> dict[str, str]:
-    """For each node that computes, the address of the next in a ring that goes from machine to machine."""
+def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
+    """For each node that computes, its neighbours' addresses in a ring that goes from machine to machine."""
     by_machine = defaultdict(list)
     for name, node in roster.nodes.items():
         if node.identity.threads and roster.responsive(name):
             by_machine[node.identity.machine].append(node.identity)
     ring = [node for nodes in zip_longest(*by_machine.values()) for node in nodes if node]
-    return {node.name: after.files_address for node, after in pairwise(ring + ring[:1]) if after is not node}
+    return {
+        node.name: tuple(sorted({ring[at - 1].files_address, ring[(at + 1) % len(ring)].files_address}))
+        for at, node in enumerate(ring if len(ring) > 1 else ())
+    }
 
 
 class Dispatcher:
@@ -80,9 +83,16 @@ class Dispatcher:
             content = identity.incarnation, own, chores, revoked
             if content != sent or now_s - sent_s >= HEARTBEAT_S:
                 self._sent[name] = now_s, content
-                partner = partners.get(name, "")
+                own_partners = partners.get(name, ())
                 orders = Orders(
-                    stamp, name, self._address, report_every_s, own, chores, revoked, link_partner=partner
+                    stamp,
+                    name,
+                    self._address,
+                    report_every_s,
+                    own,
+                    chores,
+                    revoked,
+                    link_partners=own_partners,
                 )
                 sends.append(Send(identity.address, orders))
         return sends

@@ -16,6 +16,7 @@ from collections.abc import Callable
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.program import Program
@@ -25,8 +26,11 @@ from bondchain.protocol.crossing import Crossings, LinkSpeed
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.
 SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
-CATCH_UP = 0.02  # A bond's share of the cores grows by this for each layer that it lags,
-MOST_CATCH_UP = 0.3  # but by no more than this.
+# A bond that lags gets enough more of the cores to catch up within so many layers, or so many seconds if that
+# is longer. Feedback that is quicker than reports and moves would swing the cuts to and fro.
+CATCH_UP_LAYERS, CATCH_UP_S = 50, 4.0
+MOST_CATCH_UP = 0.3  # As a share of its due.
+REPORT_AGE_S = 0.1  # Reports differ in age by so much, so the layers of this time are no real lag.
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
 HOT = 0.6  # A bond is hot if it is this share of the largest.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
@@ -40,6 +44,7 @@ class Chain(Struct, frozen=True):
     horizon: int  # No gate runs at or above this layer for now.
     fills: Array | float = 1.0  # Of each site: see mps/cost.py.
     precision_costs: Array | float = 1.0  # Likewise.
+    first_fill: float = 1.0  # What to expect of sites while all are still too small to tell.
 
     @property
     def sizes_bytes(self) -> Array:
@@ -54,7 +59,7 @@ class Chain(Struct, frozen=True):
         """If the chain had these bonds. A site that has yet to grow will be as full as the largest."""
         fills = np.broadcast_to(self.fills, len(self.layers))
         largest = int(np.argmax(self.bonds[:-1] * self.bonds[1:]))
-        typical = fills[largest] if self.bonds.max() > 2 else 1.0
+        typical = fills[largest] if self.bonds.max() > 2 else self.first_fill
         return np.where(bonds[:-1] * bonds[1:] > self.bonds[:-1] * self.bonds[1:], typical, fills)
 
     def gate_costs_s(self, bonds: Array) -> Array:
@@ -113,6 +118,9 @@ class Forecaster:
     def __init__(self, program: Program, max_bond: int, real_s: Callable[[Array], Array]) -> None:
         """`real_s` turns the modelled costs of gates into measured ones."""
         self._depth, self._real_s = program.depth, real_s
+        symmetry = program.header.symmetry
+        is_symmetric = symmetry.name != "none" and symmetry.broken_at is None
+        self._first_fill = (0.25 if "U(1)" in symmetry.name else 0.5) if is_symmetric else 1.0
         # All bonds' counts are laid end to end, so that one interpolation serves the whole chain.
         edges, counts = program.census()
         self._totals = counts[:, -1].astype(float)
@@ -126,6 +134,7 @@ class Forecaster:
 
     def forecast(self, chain: Chain, bonds: Array, cores: float, threads: float, link: LinkSpeed) -> Forecast:
         """If the chain had these bonds, and so many typical cores in all, on nodes of so many threads."""
+        chain = replace(chain, first_fill=self._first_fill)
         layers, slowest = np.maximum(chain.layers[:-1], chain.layers[1:]), int(chain.layers.min())
         done, lead = self._gates_below(layers), max(chain.horizon - slowest, 8)
         aim = min(slowest + lead * (1 + BEYOND), self._depth)
@@ -147,7 +156,13 @@ class Forecaster:
 
         most = np.minimum(ahead, span_s / cycle_s)
         soon = self._gates_below(layers + LOOKAHEAD * layers_ahead) - done
-        soon *= _catching_up(layers, soon * cost_s)
+        lag = np.average(layers, weights=soon * cost_s + 1e-12) - layers  # Behind where most of the work is.
+        layers_per_s = max(1, aim - slowest) / to_horizon_s
+        seeming_lag = np.clip(lag, -REPORT_AGE_S * layers_per_s, REPORT_AGE_S * layers_per_s)
+        layers_soon = np.clip(LOOKAHEAD * (layers_ahead - seeming_lag), 0, layers_ahead)
+        soon = (self._gates_below(layers + layers_soon) - done) * _catching_up(
+            lag - seeming_lag, layers_per_s
+        )
         wanted = soon / LOOKAHEAD * (cost_s.max() / cost_s) ** SCOUTING
         share = _water_level(wanted * cost_s, most * cost_s, span_s * cores)
         gates = np.minimum(share * wanted, most)
@@ -197,14 +212,14 @@ def _is_hot(bonds: Array, largest: int) -> Array:
     return np.asarray(np.maximum(bonds[:-1], bonds[1:]) > HOT * largest)
 
 
-def _catching_up(layers: Array, work_s: Array) -> Array:
-    """How much more than its due each bond should get, for being behind where most of the work is.
+def _catching_up(lag: Array, layers_per_s: float) -> Array:
+    """How much more than its due each bond should get, for being so many layers behind.
 
     This is the feedback that makes up for all that the plan gets wrong. It also shares a site's work between
     two nodes: the one that holds it falls behind, and hands it over.
     """
-    lag = np.average(layers, weights=work_s + 1e-12) - layers
-    return np.asarray(np.exp(np.clip(CATCH_UP * lag, -MOST_CATCH_UP, MOST_CATCH_UP)))
+    within_layers = max(CATCH_UP_LAYERS, CATCH_UP_S * layers_per_s)
+    return np.asarray(np.exp(np.clip(lag / within_layers, -MOST_CATCH_UP, MOST_CATCH_UP)))
 
 
 def _water_level(wanted: Array, most: Array, supply: float) -> float:

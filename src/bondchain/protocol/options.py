@@ -38,7 +38,7 @@ RESERVE_SITES = 32  # Spare nodes take ranges of no fewer sites, whose cuts can 
 RESERVE_CORES_PER_GATE = 4  # And no more cores than this for each further gate that can run at once.
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
 # Other gates go on while sites are on a link. That hides a wait of up to this share of the time left.
-HIDDEN_SHARE = 0.1
+HIDDEN_SHARE = 0.25
 NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node.
 
 Row = list[int]  # Workers, by their place in the list of all, in the order in which they hold the chain.
@@ -159,7 +159,8 @@ class Options:
     def _near(self, row: Row, partitioner: Partitioner, best_cuts: list[int]) -> Iterator[Option]:
         least_s = max(float(partitioner.times(best_cuts).max()), self._enough_s)
         wanted = self._present_cuts(row) if row == self._row else self._likest_cuts(row, best_cuts)
-        for factor in NEARLY:
+        halfway = (self.present.pace_s / least_s) ** 0.5
+        for factor in (*NEARLY, halfway):
             if cuts := partitioner.nearest(factor * least_s, wanted):
                 yield self._option(row, cuts)
 
@@ -197,8 +198,11 @@ class Options:
         """Without `swings`, it gets the best."""
         forecast, crossings, ends = self._forecast, self._forecast.crossings, np.unique(cuts)
         cut_bonds = ends[1:-1] - 1
-        chosen = np.array(swings) if swings else crossings.best_swings(cut_bonds, np.diff(ends))
         crossing_gates = forecast.gates[cut_bonds]
+        wanted_layer_s = forecast.span_s / (2 * crossing_gates + 1e-9)
+        chosen = (
+            np.array(swings) if swings else crossings.best_swings(cut_bonds, np.diff(ends), wanted_layer_s)
+        )
         slowest_cut_s = np.max(2 * crossing_gates * crossings.layer_s(cut_bonds, chosen), initial=0)
         # The waits at different cuts overlap only as far as gates do. A lone chain of gates has them all.
         waits_s = crossing_gates @ crossings.single_wait_s[cut_bonds] / forecast.gates_abreast
@@ -210,10 +214,9 @@ class Options:
 
         names = [self._workers[place].name for place in row]
         owners = np.repeat(row, np.diff(cuts))
-        travel_s = TRAVEL_PER_CPU * self._busiest_mover_s(owners, self._transfers_s)
-        link_s = self._busiest_mover_s(owners, self._links_s)
-        if link_s > HIDDEN_SHARE * self._forecast.left_s:
-            travel_s += link_s
+        cpu_s = self._sent_and_received(owners, self._transfers_s).sum(axis=0).max()
+        link_s = self._sent_and_received(owners, self._links_s).max()  # A link works both ways at once.
+        travel_s = float(TRAVEL_PER_CPU * cpu_s + max(0.0, link_s - HIDDEN_SHARE * forecast.left_s))
         is_overfull = self._fullness(row, cuts) > OVERFULL
         return Option(
             names, cuts, chosen.tolist(), pace_s, travel_s, waits_for_links, row[slowest], is_overfull
@@ -223,11 +226,10 @@ class Options:
         """The largest share of its room that any node would need."""
         return float((np.diff(np.append(0, self._sizes.cumsum())[cuts]) / self._rooms[row]).max())
 
-    def _busiest_mover_s(self, owners: Array, costs_s: Array) -> float:
-        """The most that any worker would spend on the sites that it gives up and takes over."""
+    def _sent_and_received(self, owners: Array, costs_s: Array) -> Array:
+        """Two rows: each worker's costs for the sites that it would give up, and for those it would take."""
         moves_s, count = costs_s * (owners != self._owners), len(self._workers) + 1
-        by_worker_s = np.bincount(self._owners, moves_s, count) + np.bincount(owners, moves_s, count)
-        return float(by_worker_s[:-1].max())
+        return np.array([np.bincount(each, moves_s, count)[:-1] for each in (self._owners, owners)])
 
 
 def lay_out(names: Sequence[str], cuts: Sequence[int], swings: Sequence[int] = ()) -> Layout:

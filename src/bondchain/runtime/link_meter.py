@@ -1,13 +1,15 @@
 """Measuring a node's link, so that the balancer knows it before a run begins.
 
-The leader names a node on another machine. We send that node a few tiny frames and a few large bursts, over
-the same kind of stream as sites take, and time its answers. Whatever else goes on can only slow them down,
-so the fastest of each kind counts.
+The leader names two nodes on other machines. We send each a few tiny frames and two large bursts, over the
+same kind of stream as sites take, and time its answers. Other traffic, or a partner's bad link, can only slow
+them down. So the fastest of each kind counts.
 """
 
 import threading
 import time
+from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 from bondchain.protocol.crossing import LinkSpeed
 from bondchain.runtime.slow_link import wanted_link
@@ -16,9 +18,9 @@ from bondchain.runtime.supervisor import crash_on_error
 
 SERVICE = b"echo"
 PATIENCE_S = 5.0
-ROUND_TRIPS, BURSTS = 5, 3  # TCP starts slowly, so the first burst says little.
+ROUND_TRIPS, BURSTS = 5, 2  # TCP starts slowly, so the first burst says little.
 BURST_BYTES = 2**20
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 300.0  # It doubles. A node's first moments are busy ones.
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # It doubles. A node's first moments are busy ones.
 
 
 def answer(stream: Stream) -> None:
@@ -51,22 +53,24 @@ class LinkMeter:
         self.link: LinkSpeed | None = None
         self._due_s, self._pause_s = 0.0, FIRST_PAUSE_S
 
-    def tick(self, address: str, is_busy: bool) -> None:
-        """Begin a measurement against this address, if one is due. It never waits."""
-        if address and time.monotonic() >= self._due_s:
+    def tick(self, partners: Sequence[str], is_busy: bool) -> None:
+        """Begin a measurement against these addresses, if one is due. It never waits."""
+        if partners and time.monotonic() >= self._due_s:
             self._due_s = time.monotonic() + self._pause_s
             self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
+            work = partial(crash_on_error(self._measure), partners, is_busy)
             with suppress(RuntimeError):  # There is no room for a thread just now.
-                arguments = address, is_busy
-                threading.Thread(
-                    None, crash_on_error(self._measure), "stream", arguments, daemon=True
-                ).start()
+                threading.Thread(target=work, name="stream", daemon=True).start()
 
-    def _measure(self, address: str, is_busy: bool) -> None:
-        with suppress(OSError, MemoryError, ValueError, OverflowError):  # The address may be nonsense.
-            stream = call(self._trust, address, SERVICE, PATIENCE_S)
-            with stream.socket:
-                new, old = measure(stream), self.link
-            if old and is_busy:  # Our own runs were on the link, so it is no sign of a worse one.
-                new = LinkSpeed(min(new.delay_s, old.delay_s), max(new.bytes_per_s, old.bytes_per_s))
-            self.link = new
+    def _measure(self, partners: Sequence[str], is_busy: bool) -> None:
+        # While our own runs use the link, a worse figure is no sign of a worse link.
+        found = [self.link] if self.link and is_busy else []
+        for address in partners:
+            with suppress(OSError, MemoryError, ValueError, OverflowError):  # The address may be nonsense.
+                stream = call(self._trust, address, SERVICE, PATIENCE_S)
+                with stream.socket:
+                    found.append(measure(stream))
+        if found:
+            self.link = LinkSpeed(
+                min(each.delay_s for each in found), max(each.bytes_per_s for each in found)
+            )

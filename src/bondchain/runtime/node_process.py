@@ -133,7 +133,7 @@ class NodeProcess:
 
     def _tick(self, now_s: float) -> Tick:
         tick = Tick(now_s, task_cpu_s=self._task_cpu_s(), slow_sync_s=self._syncs.slow_sync_s())
-        self._link_meter.tick(self._node.link_partner, is_busy=bool(self._node.parts))
+        self._link_meter.tick(self._node.link_partners, is_busy=bool(self._node.parts))
         tick.link = self._link_meter.link
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
