@@ -61,6 +61,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_a_planted_bug_is_caught` | Before the same 400 seeds, it plays one scripted story, in which both copies of a shard are switched off. The observer must still name the broken promise | It failed. With tiles every seed tells another story, and none reached "a checkpoint retired as soon as it is out of reach". Before, the first seed to reach it was 124. Seeds 0 to 299 are as hard as they were: 422 restarts and 11 retirements, against 374 and 11 | Not yet checked |
 | `test_status_outlasts_the_quorum_and_waiting_outlasts_everything` | Its run may be only 4 layers ahead, and the test waits until it is suspended before it kills anything | It failed once with "run r1 has ended". The first horizon now lies beyond its 600 layers, so the run that it had suspended went on to its end, and could not be resumed | Not yet checked |
 | `test_the_checker_and_the_load_import_nothing_of_the_cluster` | `children.py` may be imported too | The lines that start the compiler's process moved there from `circuit/`. It imports only the standard library | Not yet checked |
+| `test_status_warns_of_too_much_unsaved_work_and_says_why` | Its circuit has 6,000 layers, where it had 4,000. Its times and its conditions are the same | It failed. It needs a run that is still going when a checkpoint falls due at 320 s. That run took 335 simulated seconds, and with tiles takes 319, so it ended first | Not yet checked |
 
 ## The old seeds
 

@@ -141,7 +141,7 @@ def test_one_slow_write_does_not_stop_the_checkpoints():
 
 def test_status_warns_of_too_much_unsaved_work_and_says_why():
     with scene() as cluster:
-        cluster.submit(depth=4000, checkpoint_every_s=320)
+        cluster.submit(depth=6000, checkpoint_every_s=320)
         cluster.world.run_for(290)
         assert cluster.status().warnings == ()
         cluster.world.run_for(20)

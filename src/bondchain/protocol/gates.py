@@ -30,7 +30,9 @@ WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by b
 STAY_S = 0.02  # Of a thread in the loop: far longer than the Python between two stays.
 SHORTEST_TILE_S = 100e-6  # Long beside claiming its sites.
 LONGEST_TILE_S = 0.005  # Its sites stay in one core's cache for several layers.
-LONGEST_GATHER_S = 0.005  # How long a site that comes out may wait for others to come with it.
+# A site that comes out may wait this long, divided by the node's threads, for others to share its message.
+# A message takes the time of one thread, and a wait at a cut can cost that of all.
+LONGEST_GATHER_S = 0.003
 THREADS_PER_GATE = 4  # For each gate that is ready or under way, as one gate soon makes others ready.
 TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back, and how many in one tick.
 
@@ -187,11 +189,13 @@ class Gates:
         return travellers
 
     def _pace(self, may_wait: bool) -> Pace:
-        """A neighbour gets a site only after its tile and the gathering, so both take part of a swing."""
+        """A neighbour gets a site only after its tile and the gathering, so both are short at a cut."""
+        if not self._cuts:
+            return Pace(STAY_S, SHORTEST_TILE_S, LONGEST_TILE_S, LONGEST_GATHER_S, STAY_S * may_wait)
         layer_s = self._gate_s * len(self._sites) / 2 / self._threads
-        spare_s = min((layer_s * cut.swing / 4 for cut in self._cuts), default=LONGEST_TILE_S)
-        longest_tile_s, gather_s = min(spare_s / 2, LONGEST_TILE_S), min(spare_s, LONGEST_GATHER_S)
-        return Pace(STAY_S, SHORTEST_TILE_S, longest_tile_s, gather_s, STAY_S * may_wait)
+        swing_s = layer_s * min(cut.swing for cut in self._cuts)
+        gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
+        return Pace(STAY_S, SHORTEST_TILE_S, gather_s / 2, gather_s, STAY_S * may_wait)
 
     def _loop_task(self, may_wait: bool) -> Task:
         loop, pace, spent = self._loop, self._pace(may_wait), Spent()
