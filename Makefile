@@ -94,7 +94,7 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. Two hours of one core.
 	$(BIN)/python benchmarks/shortcuts.py $(ACCURACY)
 
-calibration: dev  ## Score the error bars against exact answers. Under an hour of one core, shared among all.
+calibration: dev  ## Score the error bars against exact answers. About an hour of one core, shared among all.
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect held-out out/calibration
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png

@@ -35,7 +35,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [series.md](series.md) | What a point of a time series means, and what it costs |
 | [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
-| [error-bars.md](error-bars.md) | An error bar from two caps: the rule, its two tests, and why we do not extrapolate |
+| [error-bars.md](error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
 | [tolerance.md](tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
 
 | Speed on many cores | |

@@ -1,5 +1,8 @@
 # An error bar from two bond caps
 
+The rule has been through two designs. The first is described first, as the second builds on it.
+[Errors that both caps share](#errors-that-both-caps-share) supersedes its constants, its reach and its figures.
+
 ## The problem
 
 On a long chain the fidelity is near 0 even when a magnetisation is good to 1e-3, so it says nothing of an observable. Release 0.1
@@ -67,7 +70,7 @@ smaller cap with a larger cutoff would give it one, but the two caps could then 
 
 The rule of commit 2c80fb7, on twelve further families and IBM's circuit again: 98.1% in all, 95.6% in the worst family, and a median
 width of 7.0. Three families are wider than 10: two in fine steps, at 10.8 and 10.9, and the one with a large cutoff, at 26. In fine steps the errors are so
-spread that we found no rule with much room on both aims. The table is in [docs/accuracy.md](../docs/accuracy.md).
+spread that we found no rule with much room on both aims. The table is in docs/accuracy.md at commit 23a2faa.
 Doubling the cap until all bars met a tolerance did meet it in 99.8% of 35,428 such climbs, and in 99.1% in the worst family.
 
 The runs of both tests kept the qubits in the order given. Those of IBM's circuit and the first test were read by an exact sweep, and the others by stretches where the chain is long enough.
@@ -100,4 +103,66 @@ bars were 11 times the error rather than 7, and covered only 93.8% of one held-o
 - Probes are read as ordinary Pauli strings, and only near the ends of what was asked for. They are stored in single precision.
 - Bars are rounded up to two digits. They are good for no more, and two machines' `exp` and `pow` then almost always give the same bar.
 - Withholding goes by the weight over a string's whole span, so the far corners of a large table are the first to lose their bars.
-  Cutting one Bell pair discards 0.5 and changes no two-qubit Pauli on neighbours; hence the limit of 0.45.
+  Cutting one Bell pair discards 0.5 and changes no two-qubit Pauli on neighbours; hence a limit below that.
+
+## Errors that both caps share
+
+### The problem
+Used on circuits unlike ours, the rule gave tight bars around values that were far off, and called tolerances met.
+
+- **Downstream of a weak link,** ⟨Z⟩ read 0.983 ± 0.035 at cap 1,024, and was 0.307. Once the link's bond is full, truncation undoes every
+  further hop. Both caps stop the flow, so they agree, and nothing is discarded where the value is read.
+- **A cat state on 1,500 qubits** read 0.908 ± 0.032 for 0.371. Its more entangled branch loses a little on every bond, and all of that adds up.
+- **At the first cuts,** values were up to 66 bars off.
+
+All our families had been nearly uniform, and had one branch. We added weak links, impurities, cats, heavy losses and first cuts, with
+free fermions for exact answers. On the 96 families that we have now tuned on, the old rule had over 70,000 *gross misses*: values off by both
+3 bars and 0.03. The new one has 2.
+
+### We looked for one cause, and found three
+We had hoped that one measurement would catch everything: the *reweighting*, which is how far a bond's true weights are from its stored Schmidt
+values. It measures what projections elsewhere have done. In cats it is just the weight that has changed branch. But behind a source of pairs
+it was 1e-4 where the error was 0.5: a flow that is blocked at once never gets correlated with anything. And carrying the discarded weight along
+the light cone does nothing for a cat, whose chain is uniform. So the principle is only this: **each way in which two caps can agree on an error needs a
+term that needs no step.** The rule has 15 constants where it had 10, though we had wanted fewer.
+
+| Term | What we learnt |
+|---|---|
+| Blocked flow: (carried amplitude × ratio of the caps' weights)² | Carrying the *weight* cured coarse steps, but left 73% covered in fine ones. There a flow is frozen as in the Zeno effect, and the weight discarded goes to 0 with the step, while the summed amplitude does not. Ordinary fine steps have large amplitudes too, but a small ratio |
+| Lost branch: reweighting × the value's contrast between branches | With two branches, the step over the difference of the caps' reweightings is the contrast: it gave 0.087 for an error of 0.087. Only where the caps have moved alike do we assume the most, 2 |
+| Edge: √(discarded weight × lightest kept weight) | We had thought that a first cut's error goes as the root of the weight. That is a bound, and would be far too wide elsewhere. The error is the interference of what went with its nearest neighbours in the spectrum. This gave 1.7e-4 and 1.1e-3 for errors of 2.8e-4 and 1.4e-3 |
+| Fading now uses the carried weight | It took the gross misses of a sample from 8 to 1, at the same width |
+
+**The speed** of a gate is the root of its operator entanglement, which is 1 for a swap and 1.15 θ for a hop of θ. The compiler keeps the fastest of a sample
+for each of 32 bands of layers. The true speed of hopping is 13% less, but with that, one family fell to 92%. A speed for each bond would be wrong: a weak link lets
+less through, but no more slowly.
+
+### What lost
+These ran in throw-away scripts on stored results. *Width* is the median bar ÷ error.
+
+| Idea | Result |
+|---|---|
+| Withhold wherever the blocked term is large, in place of a wide bar | Gross misses fell from 10 to 2, but sound families lost up to 31 points of their bars |
+| The reweighting times the value's size, as a fading | 81% covered in one cat: a value that both caps have lost has no size |
+| Compare one-qubit values from Λ and B with the true ones, in place of the weights | Fitted about as well. But branches can differ in correlations alone |
+| A sharp edge to the light cone | Widths in transport families fell by half or more, but coverage to 92% |
+| Add the terms, and not their squares | Width 10.9 against 10.0 |
+| A correction by any of twelve further features, such as the cap or the count of cuts | Width 9.1 at best, against 9.4 |
+| The count of cuts in the exponent, as in the first design | No longer any gain, so it is gone |
+
+### Three more tests
+Each set of families was written down before the rule was fixed, and scored once. After a miss it joined the tuning set.
+
+| Rule | Families | Worst family | Worst decade | Gross misses | Width | The old rule's gross misses |
+|---|---|---|---|---|---|---|
+| Commit afc4703 | 25, of which 12 had tested the old rule | **94.6%** | 97.6% | **6** | **10.6** | 21,827 |
+| Commit 00fdcf2 | 17 | **94.3%** | 97.4% | 0 | **10.3** | 20,777 |
+| The present one | 16 | 98.2% | 98.3% | 0 | **11.7** | 27,592 |
+
+**The width is a miss, and we kept it.** Allowing no gross miss is what costs: bars above 0.005 are widened up to 3.3 times, because steps level off as errors
+grow. Chaotic circuits do not need that, and free fermions do, but we found nothing in the evidence that tells them apart. On the tuning families the width is 9.9 and the worst
+family is at 95.3%, so narrower bars would fail there. The blocked, edge and cutoff terms were set by hand. The fit wants a fifth to a quarter of the edge term, as few values need it, but then misses those by several bars.
+
+**Warm gates** were new in the second of these tests, and made one family's bars 59 times the error, against 11 with full updates. They leave a bond's basis slightly off its Schmidt
+basis, which read as a reweighting of 0.01, and once 0.06, with next to nothing discarded. So a reweighting now counts for no more than the whole chain's truncation error, and with warm gates
+only above 0.015. A smaller branch can then be lost unseen, which is an error of at most 0.03.
