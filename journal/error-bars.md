@@ -145,10 +145,10 @@ These ran in throw-away scripts on stored results. *Width* is the median bar ÷ 
 | Withhold wherever the blocked term is large, in place of a wide bar | Gross misses fell from 10 to 2, but sound families lost up to 31 points of their bars |
 | The reweighting times the value's size, as a fading | 81% covered in one cat: a value that both caps have lost has no size |
 | Compare one-qubit values from Λ and B with the true ones, in place of the weights | Fitted about as well. But branches can differ in correlations alone |
-| A sharp edge to the light cone | Widths in transport families fell by half or more, but coverage to 92% |
+| A sharp edge to the light cone | Widths in transport families fell by up to four fifths, but coverage to 92% |
 | Add the terms, and not their squares | Width 10.9 against 10.0 |
 | A correction by any of twelve further features, such as the cap or the count of cuts | Width 9.1 at best, against 9.4 |
-| The count of cuts in the exponent, as in the first design | No longer any gain, so it is gone |
+| The count of cuts in the exponent, as in the first design | Hardly any gain now, so it is gone |
 
 ### Three more tests
 Each set of families was written down before the rule was fixed, and scored once. After a miss it joined the tuning set.

@@ -60,6 +60,10 @@ limit and did not claim it, 15 were within it all the same. The costs are in [ac
 times one run at the smallest cap that would have been enough. Where that cap was 64 or more, the last cap was 1.4 times it, because
 a bar is several times the true error, and the last rung took 55% of the time of all whole rungs.
 
+Those figures are of the first rule for error bars. With [the present one](error-bars.md#errors-that-both-caps-share), on seeds 201 to 204, 362 of 363 claims
+were met, and the other was 1.08 times over. The costs in accuracy.md are from these runs, and have hardly changed. The policy itself still goes by the weight
+discarded near the observables, and not by what has travelled there. That can make it choose a poor next cap, but only the bars decide what is met.
+
 ## Tests
 Simulator seeds from 10¹⁵ on run only ladders. The observer holds every rung, and all that it takes over, against a run at that
 cap alone. `tests/faults/test_ladders.py` kills a real leader just before and just after it commits a change of cap, with no client there.
