@@ -39,6 +39,7 @@ OUTERMOST = BlockTensor.from_dense(np.array([[[1], [0]]]))  # The environment be
 _ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED = 1, 2, 4, 8, 16, 32
 _OUT_OF_MEMORY = 4
 _pack_contraction = struct.Struct("4id128s").pack
+_COMPLEX_TYPES = np.dtype(np.complex128), np.dtype(np.complex64)
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
 
 
@@ -102,12 +103,9 @@ class Contractions:
         """The environment on the site's left bond. Here the operator is written [ket, bra]."""
         return self._add(half, site, _ADJOINT_B | self._closing(operator, rescale), operator)
 
-    def join(self, a: Operand, b: Operand, is_adjoint: bool = True, is_real: bool = False) -> int:
-        """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t].
-
-        It is quicker if the caller knows that the traces with s = t and an adjoint are real.
-        """
-        how = _TRACED | _ADJOINT_B * is_adjoint | _HERMITIAN * (is_real and is_adjoint)
+    def join(self, a: Operand, b: Operand, is_adjoint: bool = True) -> int:
+        """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t]."""
+        how = _TRACED | _ADJOINT_B * is_adjoint
         return self._add(a, b, how | _SINGLE * (self._is_single(a) and self._is_single(b)), _ALL_ENTRIES)
 
     def join_halves(self, left: Operand, right: BlockTensor, wanted: bytes, by_state: bool = False) -> int:
@@ -147,8 +145,10 @@ class Contractions:
         return len(self._list) - 1
 
     def _give(self, tensor: BlockTensor) -> int:
-        data = tensor.data
-        self._given.append((tensor.table, data if data.flags.aligned else data.copy()))
+        data, flags = tensor.data, tensor.data.flags
+        if not (flags.aligned and flags.c_contiguous and data.dtype in _COMPLEX_TYPES):
+            data = np.array(data, np.complex64 if data.dtype == np.complex64 else complex, order="C")
+        self._given.append((tensor.table, data))
         return -len(self._given)
 
 

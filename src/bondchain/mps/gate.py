@@ -102,6 +102,6 @@ def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
 
 
 def site_from_kernel(
-    index: int, shape: tuple[int, int, int], table: bytes, data: Array, schmidt: bytes, record: bytes
+    index: int, tensor: tuple[tuple[int, int, int], bytes, Array], schmidt: bytes, record: bytes
 ) -> Site:
-    return Site(index, BlockTensor(shape, table, data), np.frombuffer(schmidt), *_RECORD.unpack(record))
+    return Site(index, BlockTensor(*tensor), np.frombuffer(schmidt), *_RECORD.unpack(record))

@@ -89,11 +89,8 @@ def _pair_paulis(joins: Array) -> Array:
 
 def _join_parts(work: Contractions, left: Sequence[Operand], right: Sequence[Operand]) -> list[int]:
     """Each side has |0><0| and |1><1| in one tensor, and perhaps |0><1| in a second."""
-    joins = [work.join(left[0], right[0], is_real=True)]
-    if len(left) > 1:
-        joins += [work.join(left[0], right[1]), work.join(left[1], right[0]), work.join(left[1], right[1])]
-        joins.append(work.join(left[1], right[1], is_adjoint=False))
-    return joins
+    joins = [work.join(first, second) for first in left for second in right]
+    return [*joins, work.join(left[1], right[1], is_adjoint=False)] if len(left) > 1 else joins
 
 
 def _normalised(paulis: Array) -> Array:

@@ -100,7 +100,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings 
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
 static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
-    if (!share_a_bond(left->tensor.table, right->tensor.table) ||
+    if (!are_alike(bond_of(&left->tensor, true), bond_of(&right->tensor, false)) ||
         left->slots[left->step] >= left->matrix_count)
         return (Outcome){MISFIT};
     const void *matrix = left->matrices[left->slots[left->step]];

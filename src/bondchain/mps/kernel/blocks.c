@@ -10,6 +10,10 @@
 typedef struct {
     int32_t left, qubit, right;
 } Place;
+typedef struct {
+    Size size, count;
+    const int32_t *sizes; /* Of its sectors. */
+} Bond;
 
 /* Offsets count entries of a tensor's data, and so does `down`, from one row to the next. */
 typedef struct {
@@ -69,10 +73,11 @@ INLINE bool measure_tensor(Tensor *tensor, Size bytes) {
     return true;
 }
 
-INLINE bool share_a_bond(const Table *left, const Table *right) {
-    return left->right_count == right->left_count &&
-           !memcmp(right_sizes(left), right->lists, right->left_count * sizeof(int32_t));
+INLINE Bond bond_of(const Tensor *t, bool is_right) {
+    if (is_right) return (Bond){t->right, t->table->right_count, right_sizes(t->table)};
+    return (Bond){t->left, t->table->left_count, t->table->lists};
 }
+INLINE bool are_alike(Bond a, Bond b) { return a.count == b.count && !memcmp(a.sizes, b.sizes, 4 * a.count); }
 
 /* Say where each block lies, and where each left sector's blocks begin in the list. */
 static void list_blocks(const Table *t, Block *next, Block **firsts) {

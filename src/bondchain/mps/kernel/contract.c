@@ -3,23 +3,11 @@
  *     out[a, u, b] = factor * sum over s, t and m of weights[u][s][t] A[a, s, m] B[m, t, b]
  */
 
-#define LEAST_TRACE 1e-12 /* As LEAST_WEIGHT in environment.py. */
-
 typedef struct {
     Place place;
     Matrix matrix;
-} View; /* Of one block. A list of them ends with one that has no rows. */
-
-typedef struct {
-    Size size, count;
-    const int32_t *sizes; /* Of its sectors. */
-} Bond;
-
-INLINE Bond bond_of(const Tensor *t, bool is_right) {
-    if (is_right) return (Bond){t->right, t->table->right_count, right_sizes(t->table)};
-    return (Bond){t->left, t->table->left_count, t->table->lists};
-}
-INLINE bool are_alike(Bond a, Bond b) { return a.count == b.count && !memcmp(a.sizes, b.sizes, 4 * a.count); }
+    Size top, left; /* Where it begins in its two bonds, before any adjoint. */
+} View;             /* Of one block. A list of them ends with one that has no rows. */
 
 static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
     const Real *reals = as_reals(work, t->data, t->is_single, 2 * t->entry_count);
@@ -32,39 +20,43 @@ static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
         Matrix m = interleaved(reals + 2 * blocks[i].offset, blocks[i].rows, blocks[i].columns);
         m.down = 2 * blocks[i].down;
         views[i] = is_adjoint ? (View){{p.right, p.qubit, p.left}, adjoint(m)} : (View){p, m};
+        while (p.left-- > 0) views[i].top += t->table->lists[p.left];
+        while (p.right-- > 0) views[i].left += right_sizes(t->table)[p.right];
     }
     return views[count] = (View){0}, views;
 }
 
-/* A term is a block x of A and a block y of B that meet in a sector, and whose weight for u is not zero. */
-#define WEIGHT(u) c->weights[u][x->place.qubit][y->place.qubit]
-#define FOR_EACH_TERM(u, is_x_wanted)                                                                        \
-    for (View *x = a; x->matrix.rows; x++)                                                                   \
-        for (View *y = b; (is_x_wanted) && y->matrix.rows; y++)                                              \
-            if (x->place.right == y->place.left && (WEIGHT(u)[0] || WEIGHT(u)[1]))
-
-/* Row i of the result is row i of `m`. With `is_real`, only the real part of a dot product of such rows will
- * count. That is a sum over all their reals, so the first half of each row can stand for the real parts. */
-static Matrix split_rows(Work *work, Matrix m, bool is_real) {
-    if (is_real) return m.first.im = m.first.re + m.columns, m;
+/* A copy whose real and imaginary parts lie apart. */
+static Matrix split_copy(Work *work, Matrix m) {
     Matrix split = take_matrix(work, m.rows, m.columns);
     return copy(*work, split, 1, m), split;
 }
 
-/* The diagonal counts the terms whose two qubits agree. With HERMITIAN, B is adjoint and these are real. */
-static void take_traces(Work work, const Contraction *c, View *a, View *b, Bond rows, double *numbers) {
-    FOR_EACH_TERM(0, true) {
-        if (x->place.left != y->place.right) continue;
-        bool agree = x->place.qubit == y->place.qubit, is_real = agree && c->how & HERMITIAN;
-        double *trace = numbers + 4 * x->place.qubit + 2 * y->place.qubit, *diagonal = numbers + c->diagonal;
-        for (Size sector = 0; sector < x->place.left; sector++) diagonal += rows.sizes[sector];
-        Work room = work;
-        Matrix p = split_rows(&room, adjoint(y->matrix), is_real), q = split_rows(&room, x->matrix, is_real);
-        for (Size i = 0; i < p.rows; i++) {
-            Complex z = dot(p.columns, at(p, i, 0), at(q, i, 0));
-            trace[0] += z.re, trace[1] += is_real ? 0 : z.im;
-            if (c->diagonal && agree) diagonal[i] += z.re;
-        }
+INLINE Complex weight_of(const Contraction *c, int u, int s, int t) {
+    return (Complex){c->weights[u][s][t][0], c->weights[u][s][t][1]};
+}
+
+/* A term is a block x of A and a block y of B that meet in a sector, and whose weight for u is not zero. */
+#define WEIGHT(u) weight_of(c, u, x->place.qubit, y->place.qubit)
+#define FOR_EACH_TERM(u, is_x_wanted)                                                                        \
+    for (View *x = a; x->matrix.rows; x++)                                                                   \
+        for (View *y = b; (is_x_wanted) && y->matrix.rows; y++)                                              \
+            if (x->place.right == y->place.left && (WEIGHT(u).re || WEIGHT(u).im))
+
+/* Add the trace of x y; and the real parts of its diagonal, if they are wanted and the two qubits agree. */
+static void add_trace(Work work, const Contraction *c, View *x, View *y, double *numbers) {
+    double *trace = numbers + 4 * x->place.qubit + 2 * y->place.qubit;
+    Matrix rows = x->matrix, columns = adjoint(y->matrix);
+    bool agree = x->place.qubit == y->place.qubit, is_real = agree && c->how & HERMITIAN;
+    if (is_real) /* It is then a sum over all the reals of each row, whichever are taken for imaginary parts.
+                  */
+        rows.first.im += rows.columns - 1, columns.first.im += rows.columns - 1;
+    else
+        rows = split_copy(&work, rows), columns = split_copy(&work, columns);
+    for (Size i = 0; i < rows.rows; i++) {
+        Complex z = dot(rows.columns, at(columns, i, 0), at(rows, i, 0));
+        trace[0] += z.re, trace[1] += is_real ? 0 : z.im;
+        if (c->more && agree) numbers[c->more + x->top + i] += z.re;
     }
 }
 
@@ -90,16 +82,12 @@ static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, B
 static double fill_block(Work work, const Contraction *c, View *a, View *b, Place place, Matrix out) {
     Matrix sum = take_matrix(&work, out.rows, out.columns), term = take_matrix(&work, out.rows, out.columns);
     int how = c->how & HERMITIAN && place.left == place.right ? UPPER : SET;
-    Size size = sum.rows * sum.down, term_count = 0;
+    clear(sum.rows * sum.down, sum.first);
     FOR_EACH_TERM(place.qubit, x->place.left == place.left) {
         if (y->place.right != place.right) continue;
-        Complex weight = {WEIGHT(place.qubit)[0], WEIGHT(place.qubit)[1]};
-        bool is_first = term_count++ == 0, is_plain = is_first && weight.re == 1 && weight.im == 0;
-        if (is_first && !is_plain) clear(size, sum.first);
-        multiply(work, is_plain ? sum : term, how, x->matrix, y->matrix);
-        if (!is_plain) add_to(size, sum.first, weight, term.first);
+        multiply(work, term, how, x->matrix, y->matrix);
+        add_to(sum.rows * sum.down, sum.first, WEIGHT(place.qubit), term.first);
     }
-    if (term_count == 0) clear(size, sum.first);
     double trace = 0;
     for (Size i = 0; how == UPPER && i < sum.rows; trace += *at(sum, i, i).re, i++)
         for (Size j = 0; j < i; j++) set(at(sum, i, j), 0, bar(get(at(sum, j, i), 0)));
@@ -116,15 +104,19 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     Size entries = first->entry_count + second->entry_count + 2 * rows.size * (widest + 2 * LANES);
     Size blocks = first->table->block_count + second->table->block_count + 2 * rows.count * columns.count;
     Work work;
-    if (!begin_work(&work, 2 * entries + 20 * blocks + first->left + second->left + 256, 0, may_share))
+    if (!begin_work(&work, 2 * entries + 24 * blocks + first->left + second->left + 256, 0, may_share))
         return OUT_OF_MEMORY;
     View *a = view_blocks(&work, first, turns_a), *b = view_blocks(&work, second, turns_b);
-    if (c->how & TRACED) return take_traces(work, c, a, b, rows, numbers), end_work(), BY_GRAM;
+    if (c->how & TRACED) {
+        FOR_EACH_TERM(0, true) if (x->place.left == y->place.right) add_trace(work, c, x, y, numbers);
+        return end_work(), BY_GRAM;
+    }
     if (!lay_out_product(work, c, a, b, rows, columns, out)) return end_work(), OUT_OF_MEMORY;
     double trace = 0;
     for (View *view = view_blocks(&work, out, false); view->matrix.rows; view++)
         trace += fill_block(work, c, a, b, view->place, view->matrix);
-    Real *reals = out->data, factor = numbers[0] = (Real)(trace > LEAST_TRACE ? 1 / trace : 0);
+    /* The limit is LEAST_WEIGHT in environment.py. */
+    Real *reals = out->data, factor = numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
     for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
     return end_work(), BY_GRAM;
 }
