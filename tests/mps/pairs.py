@@ -8,7 +8,7 @@ from scipy.stats import unitary_group
 
 from bondchain.mps.environment import Contractions, is_single
 from bondchain.mps.site import SCALARS, TIMINGS, Site
-from bondchain.mps.tensor import BlockTensor, Pattern
+from bondchain.mps.tensor import BlockTensor
 
 
 def noise(rng, *shape):
@@ -83,12 +83,7 @@ def branching_state(angle):
 
 def matmul(a, b, threads=1):
     """The kernel's product of two matrices, as a reading makes it: in single precision if both are."""
-    tensors = []
-    for matrix in a, b:
-        rows, columns = matrix.shape
-        data = np.ravel(matrix if matrix.dtype == np.complex64 else matrix.astype(complex))
-        tensors.append(BlockTensor.from_table(Pattern((rows,), (columns,), ((0, 0, 0),)).table(), data))
-    work = Contractions()
+    tensors, work = [BlockTensor.of_matrix(a), BlockTensor.of_matrix(b)], Contractions()
     work.is_single = all(map(is_single, tensors))
     product = work.left_half(*tensors)
     return work.run(threads).tensor(product).data.reshape(len(a), -1)

@@ -64,7 +64,7 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
         np.einsum("asb,asb->a", halves[0], halves[1].conj()).real,
     ]
     found = [results.tensor(at).dense()[:, 0 if at > right_half else slice(None)] for at in tensors]
-    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.diagonals]
+    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.more]
     return found, expected
 
 

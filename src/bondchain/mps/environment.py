@@ -32,13 +32,13 @@ Operand = BlockTensor | int  # A number stands for the result of an earlier cont
 
 # Environments have trace 1 and rounding errors near 1e-16. Dividing by less than this would magnify those.
 LEAST_WEIGHT = 1e-12
-SMALLEST_SECTORS = 8  # Where Python goes through sectors, it merges them if they are smaller on average.
-OUTERMOST = BlockTensor.from_dense(np.array([[[1], [0]]]))  # The environment beyond an end of the chain.
+SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's overhead outweighs their gain.
+OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an end of the chain.
 
 # These are as in kernel/kernel.h.
-_ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED = 1, 2, 4, 8, 16, 32
+_ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED, _DRAWN = 1, 2, 4, 8, 16, 32, 64
 _OUT_OF_MEMORY = 4
-_pack_contraction = struct.Struct("4id128s").pack
+_pack_contraction = struct.Struct("5qd128s").pack
 _COMPLEX_TYPES = np.dtype(np.complex128), np.dtype(np.complex64)
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
 
@@ -63,7 +63,7 @@ class Contracted(NamedTuple):
 
     made: list[Any]
     numbers: Array  # complex[:, 2, 2]: a join's traces. A rescaled environment has its factor in the first.
-    diagonals: Array  # Of the joins that asked for theirs, one after another.
+    more: Array  # The diagonals of joins, and the bits and lengths of draws, one after another.
 
     def tensor(self, number: int) -> BlockTensor:
         return BlockTensor(*self.made[number])
@@ -76,7 +76,7 @@ class Contractions:
         self.is_single = False  # The precision of the products that are added from now on.
         self._given: list[tuple[bytes, Array]] = []
         self._list: list[list[Any]] = []
-        self._diagonal_sizes: dict[int, int] = {}
+        self._more: dict[int, Array] = {}  # What further numbers are to begin with, by contraction.
 
     def left_half(self, left: Operand, site: BlockTensor) -> int:
         """Its legs are (bra, qubit, ket)."""
@@ -114,16 +114,31 @@ class Contractions:
         With `by_state`, the diagonal says how much of <psi|psi> each state of the site's left bond has.
         """
         if by_state:
-            self._diagonal_sizes[len(self._list)] = right.shape[0]
+            self._more[len(self._list)] = np.zeros(right.shape[0])
         precision = _SINGLE * (self._is_single(left) and is_single(right))
         return self._add(left, right, _TRACED | _ADJOINT_B | _HERMITIAN | precision, wanted)
+
+    def draw(
+        self, rows: Operand, site: BlockTensor, half: BlockTensor | None, frame: bytes, chances: Array
+    ) -> int:
+        """Carry each row of one block over the site, with its qubit at a value that is drawn for that row.
+
+        The value is 1 if the row's chance is below the probability of that, which the right `half` gives.
+        The new rows have length 1. The further numbers are the values, and then the lengths that they had.
+        """
+        self._more[len(self._list)] = np.concatenate([chances, np.zeros(len(chances))])
+        number = self._add(rows, site, _DRAWN, frame)
+        if half:
+            self._list[number][2] = self._give(half)
+        return number
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists."""
         size = end = _NUMBERS * len(self._list)
-        for number, diagonal_size in self._diagonal_sizes.items():
-            self._list[number][3], end = end - _NUMBERS * number, end + diagonal_size
-        numbers, packed = np.zeros(end), b"".join([_pack_contraction(*fields) for fields in self._list])
+        for number, more in self._more.items():
+            self._list[number][4], end = end - _NUMBERS * number, end + len(more)
+        numbers = np.concatenate([np.zeros(size), *self._more.values()])
+        packed = b"".join([_pack_contraction(*fields) for fields in self._list])
         made, failure = kernel.contract(self._given, packed, numbers, threads) if packed else ([], 0)
         if failure == _OUT_OF_MEMORY:
             raise MemoryError("no room for a product of a reading")
@@ -132,7 +147,7 @@ class Contractions:
         return Contracted(made, numbers[:size].view(complex).reshape(-1, 2, 2), numbers[size:])
 
     def _is_single(self, operand: Operand) -> bool:
-        return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else is_single(operand)
+        return bool(self._list[operand][3] & _SINGLE) if isinstance(operand, int) else is_single(operand)
 
     def _closing(self, operator: bytes, rescale: bool) -> int:
         is_hermitian = operator is not UPPER_ENTRY and operator is not LOWER_ENTRY
@@ -141,7 +156,7 @@ class Contractions:
     def _add(self, a: Operand, b: Operand, how: int, weights: bytes, factor: float = 1.0) -> int:
         a = a if isinstance(a, int) else self._give(a)
         b = b if isinstance(b, int) else self._give(b)
-        self._list.append([a, b, how, 0, factor, weights])
+        self._list.append([a, b, b, how, 0, factor, weights])
         return len(self._list) - 1
 
     def _give(self, tensor: BlockTensor) -> int:
@@ -154,10 +169,6 @@ class Contractions:
 
 def is_single(tensor: BlockTensor) -> bool:
     return tensor.data.itemsize == 8
-
-
-def has_small_sectors(sizes: Sequence[int]) -> bool:
-    return len(sizes) > 1 and sum(sizes) < SMALLEST_SECTORS * len(sizes)
 
 
 def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
@@ -214,7 +225,8 @@ def schmidt_values(left: Environment, right: Environment) -> Array:
     Their squares are the eigenvalues of left @ right, but going through the factors keeps the small ones.
     """
     places = left.pattern.places + right.pattern.places
-    if has_small_sectors(left.pattern.left_sizes) or any(row != column for row, _, column in places):
+    has_small_sectors = left.shape[0] < SMALLEST_SECTORS * len(left.pattern.left_sizes)
+    if has_small_sectors or any(row != column for row, _, column in places):
         problems = [(left.dense()[:, 0].copy(), right.dense()[:, 0].copy())]
     else:
         lefts, rights = _blocks(left), _blocks(right)

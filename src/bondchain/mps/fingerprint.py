@@ -65,10 +65,7 @@ def _test_libraries() -> Iterator[Array]:
     """NumPy's BLAS and LAPACK serve the readout. They cut long sums to fit the caches."""
     wide, tall = noise(40, 600), noise(600, 40)
     yield from (wide @ tall, np.linalg.svd(tall, compute_uv=False))
-    left, right = (
-        BlockTensor.from_dense(np.stack([square, 0 * square], axis=1))
-        for square in (wide @ wide.conj().T, tall.conj().T @ tall)
-    )
+    left, right = BlockTensor.of_matrix(wide @ wide.conj().T), BlockTensor.of_matrix(tall.conj().T @ tall)
     yield environment.schmidt_values(left, right)
     yield np.array(environment.distance(left, right))
 

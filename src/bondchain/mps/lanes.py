@@ -9,7 +9,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
-from typing import Protocol
+from typing import Protocol, cast
 
 import numpy as np
 from msgspec import Struct
@@ -22,19 +22,19 @@ from bondchain.mps.environment import (
     Contractions,
     Environment,
     Operand,
-    has_small_sectors,
     is_single,
     product_cost_s,
     weights_of,
 )
-from bondchain.mps.frames import USERS_AXIS, Axis, frame_matrix, frame_rotations
+from bondchain.mps.frames import USERS_AXIS, Axis, frame_matrices, frame_rotations
 from bondchain.mps.request import PauliString, Table
-from bondchain.mps.steps import LEFT, Cargo, Resting, Step
+from bondchain.mps.steps import LEFT, RIGHT, Cargo, Resting, Step
 from bondchain.mps.survey import LETTERS, in_users_frames, one_qubit_paulis
-from bondchain.mps.tensor import Array, BlockTensor, Pattern
+from bondchain.mps.tensor import Array, BlockTensor
 
 LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 LANE_AMPLITUDES = 256
+CALL_BYTES = 2**21  # Of the vectors that one call of the kernel makes, so that they stay in the cache.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
 
 
@@ -211,7 +211,7 @@ def _follow(
     if is_turned and letters:
         paulis = in_users_frames(paulis, np.array([sites[index - start].axis for index in probe_sites]))
     values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
-    return values, results.tensor(len(results.made) - 1) if sites[-1].site.index < last else None
+    return values, results.tensor(-1) if sites[-1].site.index < last else None
 
 
 def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
@@ -226,50 +226,40 @@ def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     return lanes
 
 
-def _through(vectors: Array, tensors: Sequence[BlockTensor], axis: Axis, threads: int) -> list[Array]:
-    """Rows of vectors times a site, and perhaps its right half. Each is [row, the user's qubit, bond]."""
-    sizes = tensors[0].pattern.left_sizes
-    if has_small_sectors(sizes):
-        tensors, sizes = [BlockTensor.from_dense(tensor.dense()) for tensor in tensors], (sum(sizes),)
-    rows, places = _in_blocks(vectors, sizes)
-    work = Contractions()
-    numbers = [work.left_half(rows, tensor) for tensor in tensors]
-    results, frame = work.run(threads), frame_matrix(axis)
-    products = [results.tensor(number).dense()[places] for number in numbers]
-    return products if frame is None else [_on_qubit(frame, product) for product in products]
+def _draw(
+    vectors: Array, sites: Sequence[Resting], chances: Array, threads: int, is_weighted: bool
+) -> tuple[Array, Array, Array]:
+    """Carry rows of vectors over the sites, as `Contractions.draw` does, with chances by site and row.
 
-
-def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Array | slice]:
-    """With a symmetry each vector lies in one sector. Sorted by that, few of them meet each block of a site.
-
-    Also returns the place of each vector among the rows.
+    Returns the new vectors; and by site and row, the bits drawn and the lengths before rescaling.
     """
-    shape = len(vectors), 2, sum(sizes)
-    if len(sizes) == 1:
-        return BlockTensor(shape, _one_block_table(len(vectors), sizes), vectors.ravel()), slice(None)
-    lives_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
-    homes = lives_in.argmax(axis=1)
-    order = np.argsort(homes, kind="stable")
-    _, firsts, counts = np.unique(homes[order], return_index=True, return_counts=True)
-    has_block = np.logical_or.reduceat(lives_in[order], firsts, axis=0)
-    has_block[0, 0] |= not has_block.any()
-    places = tuple((group, 0, sector) for group, sector in np.argwhere(has_block).tolist())
-    data = vectors[order][has_block.repeat(counts, axis=0).repeat(sizes, axis=1)]
-    return BlockTensor(shape, Pattern(tuple(counts.tolist()), sizes, places).table(), data), order.argsort()
+    rows, more = BlockTensor.of_matrix(vectors), []
+    widest_bond = max(max(resting.site.tensor.shape) for resting in sites)
+    sites_in_a_call = max(1, CALL_BYTES // (16 * widest_bond * len(vectors)))
+    for start in range(0, len(sites), sites_in_a_call):
+        work, carried = Contractions(), cast(Operand, rows)
+        for resting, own_chances in zip(
+            sites[start : start + sites_in_a_call], chances[start:], strict=False
+        ):
+            half = resting.halves[RIGHT] if is_weighted else None
+            carried = work.draw(carried, resting.site.tensor, half, _frame_weights(resting.axis), own_chances)
+        results = work.run(threads)
+        rows = results.tensor(-1)
+        more.append(results.more)
+    bits, lengths = np.concatenate(more).reshape(len(sites), 2, -1).swapaxes(0, 1)
+    return rows.data.reshape(len(vectors), -1), bits, lengths
 
 
-@lru_cache(maxsize=256)
-def _one_block_table(rows: int, sizes: tuple[int, ...]) -> bytes:
-    return Pattern((rows,), sizes, ((0, 0, 0),)).table()
+def _draw_bytes(row_count: int, step: Step) -> int:
+    """Each row is carried through both outcomes before one is drawn, and has a few numbers for each site."""
+    vector_bytes, site_count = 16 * step.widest_bond * row_count, len(step.sites)
+    scratch_bytes = 11 * vector_bytes + 64 * step.widest_bond**2
+    return scratch_bytes + min(CALL_BYTES, site_count * vector_bytes) + 64 * row_count * site_count
 
 
-def _on_qubit(operator: Array, product: Array) -> Array:
-    """Each factor is real or imaginary, as NumPy rounds a full complex product differently on some CPUs."""
-    turned = np.zeros_like(product)
-    for (qubit, stored), entry in np.ndenumerate(operator):
-        for factor in filter(None, (entry.real, entry.imag * 1j)):
-            turned[:, qubit] += product[:, stored] * factor
-    return turned
+@lru_cache(maxsize=1024)
+def _frame_weights(axis: Axis) -> bytes:
+    return weights_of(frame_matrices(np.array([axis]))[0])
 
 
 class SampleLane:
@@ -280,18 +270,10 @@ class SampleLane:
 
     def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
         drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
-        all_drawn = [drawn]
-        for resting in sites:
-            tensors = resting.site.tensor, resting.halves[1]
-            branches, closed = _through(vectors, tensors, resting.axis, threads)
-            weights = np.maximum(np.einsum("ksb,ksb->ks", branches.view(float), closed.view(float)), 0)
-            chance = np.random.default_rng([resting.site.index, self._batch, self._seed]).random(self._shots)
-            ones = chance * (weights[:, 0] + weights[:, 1]) < weights[:, 1]
-            taken = 2 * np.arange(self._shots) + ones
-            vectors = branches.reshape(2 * self._shots, -1).take(taken, axis=0)
-            _normalise_rows(vectors)
-            all_drawn.append(np.packbits(ones))
-        return replace(cargo, arrays=(np.concatenate(all_drawn), vectors))
+        stream = np.random.PCG64([self._batch, self._seed]).advance(sites[0].site.index * self._shots)
+        chances = np.random.Generator(stream).random((len(sites), self._shots))
+        vectors, bits, _ = _draw(vectors, sites, chances, threads, is_weighted=True)
+        return replace(cargo, arrays=(np.append(drawn, np.packbits(bits > 0, axis=1)), vectors))
 
     def finish(self, cargo: Cargo) -> bytes:
         return cargo.arrays[0].tobytes()
@@ -308,8 +290,7 @@ class SampleLane:
         return 16 * bond * self._shots
 
     def workspace_bytes(self, step: Step) -> int:
-        """Each shot is carried through both outcomes before one is drawn."""
-        return 10 * self.cargo_bytes(step.widest_bond) + 64 * step.widest_bond**2
+        return _draw_bytes(self._shots, step)
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
@@ -345,11 +326,11 @@ class AmplitudeLane:
     def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
         count = len(self._strings)
         logs, vectors = cargo.arrays or (np.zeros(count), np.ones((count, 1), complex))
-        for resting in sites:
-            (branches,) = _through(vectors, [resting.site.tensor], resting.axis, threads)
-            vectors = branches[np.arange(count), self._bits[:, resting.site.index]]
-            # The factors make up 1 / <psi|psi>.
-            lengths = _normalise_rows(vectors) * math.sqrt(resting.crossed[LEFT].factor)
+        bits = self._bits[:, sites[0].site.index : sites[-1].site.index + 1].T
+        certain_chances = np.where(bits, -1.0, 2.0)  # Below every probability, or above.
+        vectors, _, all_lengths = _draw(vectors, sites, certain_chances, threads, is_weighted=False)
+        for resting, own_lengths in zip(sites, all_lengths, strict=True):
+            lengths = own_lengths * math.sqrt(resting.crossed[LEFT].factor)  # The factors make 1 / <psi|psi>.
             logs = logs + np.array([math.log(length) if length else -math.inf for length in lengths.tolist()])
         return replace(cargo, arrays=(logs, vectors))
 
@@ -373,17 +354,9 @@ class AmplitudeLane:
         return 16 * bond * len(self._strings)
 
     def workspace_bytes(self, step: Step) -> int:
-        return 8 * self.cargo_bytes(step.widest_bond) + 64 * step.widest_bond**2
+        return _draw_bytes(len(self._strings), step)
 
 
 def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:
     starts = range(0, len(strings), LANE_AMPLITUDES)
     return [AmplitudeLane(site_count, strings[start : start + LANE_AMPLITUDES]) for start in starts]
-
-
-def _normalise_rows(vectors: Array) -> Array:
-    """Scale each row to length 1 in place, unless it is zero. Returns the old lengths."""
-    parts = vectors.view(float)
-    lengths = np.sqrt(np.einsum("kb,kb->k", parts, parts))
-    parts *= 1 / np.where(lengths > 0, lengths, 1)[:, None]
-    return np.asarray(lengths)

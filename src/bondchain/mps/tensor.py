@@ -121,6 +121,12 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
         kept = array if len(qubits) == 2 else array[:, qubits[0]]
         return cls((left, 2, right), _one_sector_table(left, right, qubits), _complex(kept).ravel())
 
+    @classmethod
+    def of_matrix(cls, matrix: Array) -> "BlockTensor":
+        """As one block, at the value 0 of the middle leg."""
+        rows, columns = matrix.shape
+        return cls((rows, 2, columns), _one_sector_table(rows, columns, (0,)), _complex(matrix).ravel())
+
     @property
     def pattern(self) -> Pattern:
         return read_pattern(self.table)

@@ -94,27 +94,74 @@ static double fill_block(Work work, const Contraction *c, View *a, View *b, Plac
     return copy(work, out, c->factor, sum), trace;
 }
 
+/* Row 2k + u is row k times the site, whose qubit is turned by the weights and then has the value u.
+ * With a symmetry each row lies in one sector, so a block meets only the few rows that live in its own. */
+static Matrix carry_rows(Work *work, const Contraction *c, Matrix rows, View *blocks, Size bond) {
+    Matrix out = take_matrix(work, 2 * rows.rows, bond), term = take_matrix(work, rows.rows, bond);
+    Matrix live = take_matrix(work, rows.rows, rows.columns);
+    Size *origins = (Size *)take_doubles(work, rows.rows);
+    clear(out.rows * out.down, out.first);
+    for (View *y = blocks; y->matrix.rows; y++) {
+        live.rows = 0, live.columns = y->matrix.rows, term.columns = y->matrix.columns;
+        for (Size k = 0; k < rows.rows; k++)
+            if (squared_norm(live.columns, at(rows, k, y->top)))
+                scale_into(live.columns, at(live, live.rows, 0), 1, at(rows, k, y->top)),
+                    origins[live.rows++] = k;
+        if ((term.rows = live.rows)) multiply(*work, term, SET, live, y->matrix);
+        for (Size i = 0; i < 2 * live.rows; i++)
+            add_to(term.columns, at(out, 2 * origins[i / 2] + i % 2, y->left),
+                   weight_of(c, 0, i % 2, y->place.qubit), at(term, i / 2, 0));
+    }
+    return out;
+}
+
+/* Each row's number is a chance, and is replaced by the bit that it draws. The old lengths follow. */
+static void draw_bits(Work work, const Contraction *c, View *a, View *site, View *half, Matrix out,
+                      double *numbers) {
+    Matrix rows = split_copy(&work, a->matrix), branches = carry_rows(&work, c, rows, site, out.columns);
+    Matrix closed = half ? carry_rows(&work, c, rows, half, out.columns) : branches;
+    for (Size k = 0, n = out.columns; k < rows.rows; k++) {
+        double zero = MAX(0, dot(n, at(branches, 2 * k, 0), at(closed, 2 * k, 0)).re);
+        double one = MAX(0, dot(n, at(branches, 2 * k + 1, 0), at(closed, 2 * k + 1, 0)).re);
+        Row taken = at(branches, 2 * k + (Size)(numbers[k] = numbers[k] * (zero + one) < one), 0);
+        double length = numbers[rows.rows + k] = sqrt(squared_norm(n, taken));
+        scale_into(n, at(branches, k, 0), length ? 1 / length : 0, taken);
+    }
+    copy(work, out, 1, block(branches, 0, 0, out.rows, out.columns));
+}
+
 Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
     const Tensor *first = tensors + c->a, *second = tensors + c->b;
+    const Tensor *third = tensors + c->c; /* The right half for a draw. Otherwise it is the second again. */
     bool turns_a = c->how & ADJOINT_A, turns_b = c->how & ADJOINT_B;
     Bond rows = bond_of(first, turns_a), columns = bond_of(second, !turns_b);
-    if (!are_alike(bond_of(first, !turns_a), bond_of(second, turns_b))) return MISFIT;
-    if (c->how & (TRACED | HERMITIAN) && !are_alike(rows, columns)) return MISFIT;
-    Size widest = MAX(second->left, second->right);
-    Size entries = first->entry_count + second->entry_count + 2 * rows.size * (widest + 2 * LANES);
-    Size blocks = first->table->block_count + second->table->block_count + 2 * rows.count * columns.count;
+    bool fits = c->how & DRAWN ? first->right == second->left && third->left == second->left &&
+                                     third->right == second->right
+                               : are_alike(bond_of(first, !turns_a), bond_of(second, turns_b));
+    if (!fits || (c->how & (TRACED | HERMITIAN) && !are_alike(rows, columns))) return MISFIT;
+    Size matrices = (c->how & DRAWN ? 9 : 2) * rows.size * (MAX(second->left, second->right) + 2 * LANES);
+    Size entries = first->entry_count + second->entry_count + third->entry_count + matrices;
+    Size blocks = first->table->block_count + second->table->block_count + third->table->block_count +
+                  2 * rows.count * columns.count;
     Work work;
-    if (!begin_work(&work, 2 * entries + 24 * blocks + first->left + second->left + 256, 0, may_share))
+    if (!begin_work(&work, 2 * entries + 24 * blocks + 3 * first->left + 2 * second->left + 512, 0,
+                    may_share))
         return OUT_OF_MEMORY;
     View *a = view_blocks(&work, first, turns_a), *b = view_blocks(&work, second, turns_b);
     if (c->how & TRACED) {
         FOR_EACH_TERM(0, true) if (x->place.left == y->place.right) add_trace(work, c, x, y, numbers);
         return end_work(), BY_GRAM;
     }
-    if (!lay_out_product(work, c, a, b, rows, columns, out)) return end_work(), OUT_OF_MEMORY;
+    int32_t whole = columns.size;
+    if (c->how & DRAWN) columns = (Bond){columns.size, 1, &whole}; /* With no terms, that is one block. */
+    if (!lay_out_product(work, c, a + !!(c->how & DRAWN), b, rows, columns, out))
+        return end_work(), OUT_OF_MEMORY;
+    View *made = view_blocks(&work, out, false),
+         *half = third != second ? view_blocks(&work, third, false) : NULL;
+    if (c->how & DRAWN)
+        return draw_bits(work, c, a, b, half, made->matrix, numbers + c->more), end_work(), BY_GRAM;
     double trace = 0;
-    for (View *view = view_blocks(&work, out, false); view->matrix.rows; view++)
-        trace += fill_block(work, c, a, b, view->place, view->matrix);
+    for (; made->matrix.rows; made++) trace += fill_block(work, c, a, b, made->place, made->matrix);
     /* The limit is LEAST_WEIGHT in environment.py. */
     Real *reals = out->data, factor = numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
     for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
