@@ -7,7 +7,7 @@ import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import efficient_su2
-from qiskit.primitives import StatevectorEstimator, StatevectorSampler
+from qiskit.primitives import BitArray, StatevectorEstimator, StatevectorSampler
 from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
 from scipy.stats import chisquare
 
@@ -75,10 +75,11 @@ def test_samples_have_the_right_distribution_in_qiskits_order():
     circuit = brickwork(5, 4)
     probabilities = Statevector(circuit).probabilities()
     circuit.measure_all()
-    bits = Sampler(max_bond=4, seed=1).run([circuit], shots=50_000).result()[0].data.meas
+    results = (Sampler(max_bond=4, seed=seed).run([circuit], shots=50_000).result() for seed in range(1, 5))
+    bits = BitArray.concatenate_shots([result[0].data.meas for result in results])
 
     def p_value(counts: dict[str, int]) -> float:
-        return chisquare([counts.get(f"{k:05b}", 0) for k in range(32)], probabilities * 50_000).pvalue
+        return chisquare([counts.get(f"{k:05b}", 0) for k in range(32)], probabilities * 200_000).pvalue
 
     assert p_value(bits.get_counts()) > 1e-3
     assert p_value({key[::-1]: count for key, count in bits.get_counts().items()}) < 1e-9

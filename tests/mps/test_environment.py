@@ -44,9 +44,8 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
     left_half, right_half = work.left_half(left, site), work.right_half(site, right)
     closed = work.close_left(left_half, site, environment.weights_of(FLIP), factor=0.25)
     tensors = [left_half, right_half, closed, work.close_right(right_half, site)]
-    halved = work.run().tensor(right_half)
     traces = [
-        work.join_halves(left_half, halved, environment.weights_of(np.ones((2, 2))), by_state=True),
+        work.join_halves(left_half, right_half, environment.weights_of(np.ones((2, 2))), sum(left_sizes)),
         work.join(closed, right, is_adjoint=False),
     ]
     results = work.run(threads)
@@ -64,7 +63,7 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
         np.einsum("asb,asb->a", halves[0], halves[1].conj()).real,
     ]
     found = [results.tensor(at).dense()[:, 0 if at > right_half else slice(None)] for at in tensors]
-    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.more]
+    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.diagonals]
     return found, expected
 
 

@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.linalg import expm
 
-from bondchain.mps import environment, readout, sweep
+from bondchain.mps import environment, lanes, readout, sweep
 from bondchain.mps.board import read
 from bondchain.mps.frames import USERS_AXIS, frame_matrices
 from bondchain.mps.gate import Truncation
@@ -169,6 +169,7 @@ def test_bits_depend_on_neither_order_nor_memory_layout(monkeypatch, least_bond)
 @pytest.mark.parametrize("kind", KINDS)
 def test_blocks_read_as_the_dense_state_does(monkeypatch, kind, is_broken, smallest_sectors):
     monkeypatch.setattr(environment, "SMALLEST_SECTORS", smallest_sectors)
+    monkeypatch.setattr(lanes, "LEAST_SORTED_BOND", 2 * smallest_sectors)
     gates = symmetric_brickwork(kind, 12, 12) + [(12, 4, brickwork(2, 1)[0][2])] * is_broken
     sites = evolved(kind, 12, gates, Truncation(12))
     whole = without_sectors(sites)

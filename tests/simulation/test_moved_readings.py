@@ -11,7 +11,7 @@ from tests.simulation.people import insist
 from tests.simulation.scripted import scene
 from tests.simulation.workloads import Workload, brickwork
 
-QUBITS, BOND, SHOTS = 18, 32, 4096  # The shots make 32 lanes.
+QUBITS, BOND, SHOTS = 18, 32, 4096  # So many shots are drawn in many lanes.
 
 
 def parcels_of_a_run(workload, drained=None):

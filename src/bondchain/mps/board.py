@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from bondchain.mps.point import Point
 from bondchain.mps.readout import Done, Reader, Reading
 from bondchain.mps.site import Site
-from bondchain.mps.steps import Findings, Piece, Purpose, Resting, Step, Survey, Verdict, Wave
+from bondchain.mps.steps import Cargo, Findings, Payload, Piece, Purpose, Resting, Step, Survey, Verdict, Wave
 
 # The sum of the squares of a step's bonds: 64 sites at bond 64, and one from 512 on. Steps then take a
 # millisecond or more, which hides their overhead, and hold little memory.
@@ -45,7 +45,7 @@ class Board:
     def __init__(self, reader: Reader, owned: range) -> None:
         self._reader, self._owned = reader, owned
         self._shelves: dict[tuple[int, Purpose], _Shelf] = {}
-        self._ready: list[tuple[int, bool, int, Piece]] = []  # A heap: early layers first, and waves first.
+        self._ready: list[tuple[int, int, int, Piece]] = []  # A heap, by layer, rank and age.
         self._serials = count()
         self.leaving: list[Piece] = []  # The caller takes these, and sends each to the owner of its site.
 
@@ -116,7 +116,7 @@ class Board:
             widest_bond, bond_squares = max(widest_bond, bond), bond_squares + bond**2
         carries_nothing = isinstance(piece.payload, Survey | Verdict)
         if carries_nothing and len(sites) < len(reach):  # Then the rest of its window need not wait for it.
-            self.add([replace(piece, site=reach[len(sites)])])
+            self.add([replace(piece, site=reach[len(sites)], cpu_s=0.0)])
         return Step(piece, sites, widest_bond, bond_squares)
 
     def finish(self, step: Step, done: Done) -> None:
@@ -133,8 +133,11 @@ class Board:
             resting.steps_under_way -= 1
             self._let_go(shelf, resting.site.index)
             self._look_again(shelf, resting.site.index)
-        self.add(done.pieces)
-        self._collect(shelf, Findings(outcome.findings, done.cpu_s))
+        pieces, cpu_s = done.pieces, piece.cpu_s + done.cpu_s
+        if outcome.walkers and not outcome.findings:  # This node may have nothing more to report.
+            pieces, cpu_s = [replace(pieces[0], cpu_s=cpu_s), *pieces[1:]], 0.0
+        self.add(pieces)
+        self._collect(shelf, Findings(outcome.findings, cpu_s))
         shelf.step_count -= 1
         self._tidy(shelf)
 
@@ -165,8 +168,7 @@ class Board:
 
     def _make_ready(self, shelf: _Shelf, piece: Piece) -> None:
         shelf.step_count += 1
-        can_wait = not isinstance(piece.payload, Wave)
-        heapq.heappush(self._ready, (piece.layer, can_wait, next(self._serials), piece))
+        heapq.heappush(self._ready, (piece.layer, _rank(piece.payload), next(self._serials), piece))
 
     def _let_go(self, shelf: _Shelf, index: int) -> None:
         """Drop the site if it has had all its visits, or else send it off if it is no longer ours."""
@@ -191,6 +193,13 @@ class Board:
             self.leaving.append(shelf.take_findings())
         if not (shelf.resting or shelf.waiting or shelf.item_count):
             del self._shelves[shelf.layer, shelf.reading.purpose]
+
+
+def _rank(walker: Payload) -> int:
+    """All else waits for waves. Lanes go in order, so that the first soon reach the next node."""
+    if isinstance(walker, Cargo):
+        return 2 + walker.lane
+    return 0 if isinstance(walker, Wave) else 1
 
 
 def read(reader: Reader, layer: int, sites: Iterable[Site], threads: int = 1) -> Point:

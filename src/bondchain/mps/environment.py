@@ -36,9 +36,9 @@ SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's ove
 OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an end of the chain.
 
 # These are as in kernel/kernel.h.
-_ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED, _DRAWN = 1, 2, 4, 8, 16, 32, 64
+_ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED, _FILLED = 1, 2, 4, 8, 16, 32, 64
 _OUT_OF_MEMORY = 4
-_pack_contraction = struct.Struct("5qd128s").pack
+_pack_contraction = struct.Struct("4id128s").pack
 _COMPLEX_TYPES = np.dtype(np.complex128), np.dtype(np.complex64)
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
 
@@ -58,12 +58,17 @@ _LEG_OF_SECOND = weights_of([[1, 0], [0, 0]], [[0, 1], [0, 0]])
 _LEG_OF_FIRST = weights_of([[1, 0], [0, 0]], [[0, 0], [1, 0]])
 
 
+def turning_weights(frame: Array) -> bytes:
+    """For a product whose second factor has a qubit, which is to be turned by this matrix."""
+    return weights_of([frame[0], [0, 0]], [frame[1], [0, 0]])
+
+
 class Contracted(NamedTuple):
     """The results of a list of contractions, by their numbers."""
 
     made: list[Any]
     numbers: Array  # complex[:, 2, 2]: a join's traces. A rescaled environment has its factor in the first.
-    more: Array  # The diagonals of joins, and the bits and lengths of draws, one after another.
+    diagonals: Array  # Of the joins that asked for theirs, one after another.
 
     def tensor(self, number: int) -> BlockTensor:
         return BlockTensor(*self.made[number])
@@ -76,7 +81,7 @@ class Contractions:
         self.is_single = False  # The precision of the products that are added from now on.
         self._given: list[tuple[bytes, Array]] = []
         self._list: list[list[Any]] = []
-        self._more: dict[int, Array] = {}  # What further numbers are to begin with, by contraction.
+        self._diagonal_sizes: dict[int, int] = {}
 
     def left_half(self, left: Operand, site: BlockTensor) -> int:
         """Its legs are (bra, qubit, ket)."""
@@ -85,6 +90,10 @@ class Contractions:
     def right_half(self, site: BlockTensor, right: Operand) -> int:
         """Its legs are (ket, qubit, bra)."""
         return self._add(site, right, _SINGLE * self.is_single, _LEG_OF_FIRST)
+
+    def rows_through(self, rows: BlockTensor, site: BlockTensor, weights: bytes) -> int:
+        """Row vectors times a site or its right half, with every block there. See `turning_weights`."""
+        return self._add(rows, site, _FILLED, weights)
 
     def close_left(
         self,
@@ -108,37 +117,22 @@ class Contractions:
         how = _TRACED | _ADJOINT_B * is_adjoint
         return self._add(a, b, how | _SINGLE * (self._is_single(a) and self._is_single(b)), _ALL_ENTRIES)
 
-    def join_halves(self, left: Operand, right: BlockTensor, wanted: bytes, by_state: bool = False) -> int:
-        """The qubit's density matrix, times <psi|psi>.
+    def join_halves(self, left: Operand, right: Operand, wanted: bytes, diagonal_size: int = 0) -> int:
+        """The wanted entries of the qubit's density matrix, times <psi|psi>.
 
-        With `by_state`, the diagonal says how much of <psi|psi> each state of the site's left bond has.
+        Given the size of the left bond, it also finds how much of their trace each state of that bond has.
         """
-        if by_state:
-            self._more[len(self._list)] = np.zeros(right.shape[0])
-        precision = _SINGLE * (self._is_single(left) and is_single(right))
-        return self._add(left, right, _TRACED | _ADJOINT_B | _HERMITIAN | precision, wanted)
-
-    def draw(
-        self, rows: Operand, site: BlockTensor, half: BlockTensor | None, frame: bytes, chances: Array
-    ) -> int:
-        """Carry each row of one block over the site, with its qubit at a value that is drawn for that row.
-
-        The value is 1 if the row's chance is below the probability of that, which the right `half` gives.
-        The new rows have length 1. The further numbers are the values, and then the lengths that they had.
-        """
-        self._more[len(self._list)] = np.concatenate([chances, np.zeros(len(chances))])
-        number = self._add(rows, site, _DRAWN, frame)
-        if half:
-            self._list[number][2] = self._give(half)
-        return number
+        if diagonal_size:
+            self._diagonal_sizes[len(self._list)] = diagonal_size
+        precision = _SINGLE * (self._is_single(left) and self._is_single(right))
+        return self._add(left, right, _TRACED | _ADJOINT_B | precision, wanted)
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists."""
         size = end = _NUMBERS * len(self._list)
-        for number, more in self._more.items():
-            self._list[number][4], end = end - _NUMBERS * number, end + len(more)
-        numbers = np.concatenate([np.zeros(size), *self._more.values()])
-        packed = b"".join([_pack_contraction(*fields) for fields in self._list])
+        for number, diagonal_size in self._diagonal_sizes.items():
+            self._list[number][3], end = end - _NUMBERS * number, end + diagonal_size
+        numbers, packed = np.zeros(end), b"".join([_pack_contraction(*fields) for fields in self._list])
         made, failure = kernel.contract(self._given, packed, numbers, threads) if packed else ([], 0)
         if failure == _OUT_OF_MEMORY:
             raise MemoryError("no room for a product of a reading")
@@ -147,7 +141,7 @@ class Contractions:
         return Contracted(made, numbers[:size].view(complex).reshape(-1, 2, 2), numbers[size:])
 
     def _is_single(self, operand: Operand) -> bool:
-        return bool(self._list[operand][3] & _SINGLE) if isinstance(operand, int) else is_single(operand)
+        return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else is_single(operand)
 
     def _closing(self, operator: bytes, rescale: bool) -> int:
         is_hermitian = operator is not UPPER_ENTRY and operator is not LOWER_ENTRY
@@ -156,7 +150,7 @@ class Contractions:
     def _add(self, a: Operand, b: Operand, how: int, weights: bytes, factor: float = 1.0) -> int:
         a = a if isinstance(a, int) else self._give(a)
         b = b if isinstance(b, int) else self._give(b)
-        self._list.append([a, b, b, how, 0, factor, weights])
+        self._list.append([a, b, how, 0, factor, weights])
         return len(self._list) - 1
 
     def _give(self, tensor: BlockTensor) -> int:

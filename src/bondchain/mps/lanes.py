@@ -9,7 +9,7 @@ from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise
-from typing import Protocol, cast
+from typing import Protocol
 
 import numpy as np
 from msgspec import Struct
@@ -24,18 +24,23 @@ from bondchain.mps.environment import (
     Operand,
     is_single,
     product_cost_s,
+    turning_weights,
     weights_of,
 )
 from bondchain.mps.frames import USERS_AXIS, Axis, frame_matrices, frame_rotations
 from bondchain.mps.request import PauliString, Table
 from bondchain.mps.steps import LEFT, RIGHT, Cargo, Resting, Step
 from bondchain.mps.survey import LETTERS, in_users_frames, one_qubit_paulis
-from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.mps.tensor import Array, BlockTensor, Pattern
 
 LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 LANE_AMPLITUDES = 256
-CALL_BYTES = 2**21  # Of the vectors that one call of the kernel makes, so that they stay in the cache.
+MOST_SAMPLE_LANES = 16  # Each visits the interpreter at every site, so more would only queue there.
+LEAST_SORTED_BOND = 256  # On a narrower bond, sorting vectors by sector costs more than it saves.
+RESCALE_EVERY_SITES = 8  # A shot's vector shrinks by the root of each outcome's probability.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
+
+_ZERO_AND_ONE = weights_of([[1, 0], [0, 0]]), weights_of([[0, 0], [0, 1]])
 
 
 class Lane(Protocol):
@@ -226,40 +231,40 @@ def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     return lanes
 
 
-def _draw(
-    vectors: Array, sites: Sequence[Resting], chances: Array, threads: int, is_weighted: bool
-) -> tuple[Array, Array, Array]:
-    """Carry rows of vectors over the sites, as `Contractions.draw` does, with chances by site and row.
+def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Array]:
+    """Row vectors as a tensor with these sectors, and the place of each vector among its rows.
 
-    Returns the new vectors; and by site and row, the bits drawn and the lengths before rescaling.
+    With a symmetry each vector lies in one sector. Sorted by that, few of them meet each block of a site.
     """
-    rows, more = BlockTensor.of_matrix(vectors), []
-    widest_bond = max(max(resting.site.tensor.shape) for resting in sites)
-    sites_in_a_call = max(1, CALL_BYTES // (16 * widest_bond * len(vectors)))
-    for start in range(0, len(sites), sites_in_a_call):
-        work, carried = Contractions(), cast(Operand, rows)
-        for resting, own_chances in zip(
-            sites[start : start + sites_in_a_call], chances[start:], strict=False
-        ):
-            half = resting.halves[RIGHT] if is_weighted else None
-            carried = work.draw(carried, resting.site.tensor, half, _frame_weights(resting.axis), own_chances)
-        results = work.run(threads)
-        rows = results.tensor(-1)
-        more.append(results.more)
-    bits, lengths = np.concatenate(more).reshape(len(sites), 2, -1).swapaxes(0, 1)
-    return rows.data.reshape(len(vectors), -1), bits, lengths
+    shape = len(vectors), 2, sum(sizes)
+    if len(sizes) == 1 or sum(sizes) < LEAST_SORTED_BOND:
+        return BlockTensor(shape, _unsorted_table(len(vectors), sizes), vectors.ravel()), np.arange(
+            len(vectors)
+        )
+    lives_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
+    homes = lives_in.argmax(axis=1)
+    order = np.argsort(homes, kind="stable")
+    _, firsts, counts = np.unique(homes[order], return_index=True, return_counts=True)
+    has_block = np.logical_or.reduceat(lives_in[order], firsts, axis=0)
+    has_block[0, 0] |= not has_block.any()
+    places = tuple((group, 0, sector) for group, sector in np.argwhere(has_block).tolist())
+    data = vectors[order][has_block.repeat(counts, axis=0).repeat(sizes, axis=1)]
+    return BlockTensor(shape, Pattern(tuple(counts.tolist()), sizes, places).table(), data), order.argsort()
 
 
-def _draw_bytes(row_count: int, step: Step) -> int:
-    """Each row is carried through both outcomes before one is drawn, and has a few numbers for each site."""
-    vector_bytes, site_count = 16 * step.widest_bond * row_count, len(step.sites)
-    scratch_bytes = 11 * vector_bytes + 64 * step.widest_bond**2
-    return scratch_bytes + min(CALL_BYTES, site_count * vector_bytes) + 64 * row_count * site_count
+@lru_cache(maxsize=256)
+def _unsorted_table(rows: int, sizes: tuple[int, ...]) -> bytes:
+    return Pattern((rows,), sizes, tuple((0, 0, sector) for sector in range(len(sizes)))).table()
 
 
 @lru_cache(maxsize=1024)
-def _frame_weights(axis: Axis) -> bytes:
-    return weights_of(frame_matrices(np.array([axis]))[0])
+def _to_users_frame(axis: Axis) -> bytes:
+    return turning_weights(frame_matrices(np.array([axis]))[0])
+
+
+def _taken(branches: BlockTensor, places: Array, bits: Array) -> Array:
+    """Of each vector's two branches, the one in which the qubit has its bit."""
+    return np.asarray(branches.data.reshape(-1, branches.shape[2]).take(2 * places + bits, axis=0))
 
 
 class SampleLane:
@@ -272,8 +277,25 @@ class SampleLane:
         drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
         stream = np.random.PCG64([self._batch, self._seed]).advance(sites[0].site.index * self._shots)
         chances = np.random.Generator(stream).random((len(sites), self._shots))
-        vectors, bits, _ = _draw(vectors, sites, chances, threads, is_weighted=True)
-        return replace(cargo, arrays=(np.append(drawn, np.packbits(bits > 0, axis=1)), vectors))
+        bits = np.empty(chances.shape, bool)
+        for at, resting in enumerate(sites):
+            vectors, bits[at] = self._draw(vectors, resting, chances[at], threads)
+        return replace(cargo, arrays=(np.append(drawn, np.packbits(bits, axis=1)), vectors))
+
+    def _draw(self, vectors: Array, resting: Resting, chances: Array, threads: int) -> tuple[Array, Array]:
+        """It makes few calls on large arrays, as each lets go of the interpreter and must queue for it."""
+        site, turn, work = resting.site.tensor, _to_users_frame(resting.axis), Contractions()
+        rows, places = _in_blocks(vectors, site.pattern.left_sizes)
+        branches, closed = (work.rows_through(rows, each, turn) for each in (site, resting.halves[RIGHT]))
+        for value in _ZERO_AND_ONE:
+            work.join_halves(branches, closed, value, self._shots)
+        results = work.run(threads)
+        zero, one = (np.maximum(weights[places], 0) for weights in results.diagonals.reshape(2, -1))
+        bits = chances * (zero + one) < one
+        vectors = _taken(results.tensor(branches), places, bits)
+        if resting.site.index % RESCALE_EVERY_SITES == 0:
+            _normalise_rows(vectors)
+        return vectors, bits
 
     def finish(self, cargo: Cargo) -> bytes:
         return cargo.arrays[0].tobytes()
@@ -290,12 +312,13 @@ class SampleLane:
         return 16 * bond * self._shots
 
     def workspace_bytes(self, step: Step) -> int:
-        return _draw_bytes(self._shots, step)
+        """Each shot is carried through both outcomes before one is drawn."""
+        return 10 * self.cargo_bytes(step.widest_bond + len(step.sites) // 8) + 64 * step.widest_bond**2
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
     """Batches that can follow one another down the chain. Their size depends on nothing but the shots."""
-    size = min(max(128, math.ceil(shots / 32)), 4096)
+    size = min(max(128, math.ceil(shots / MOST_SAMPLE_LANES)), 4096)
     starts = range(0, shots, size)
     return [SampleLane(site_count, min(size, shots - start), seed, at) for at, start in enumerate(starts)]
 
@@ -326,11 +349,13 @@ class AmplitudeLane:
     def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
         count = len(self._strings)
         logs, vectors = cargo.arrays or (np.zeros(count), np.ones((count, 1), complex))
-        bits = self._bits[:, sites[0].site.index : sites[-1].site.index + 1].T
-        certain_chances = np.where(bits, -1.0, 2.0)  # Below every probability, or above.
-        vectors, _, all_lengths = _draw(vectors, sites, certain_chances, threads, is_weighted=False)
-        for resting, own_lengths in zip(sites, all_lengths, strict=True):
-            lengths = own_lengths * math.sqrt(resting.crossed[LEFT].factor)  # The factors make 1 / <psi|psi>.
+        for resting in sites:
+            site, work = resting.site.tensor, Contractions()
+            rows, places = _in_blocks(vectors, site.pattern.left_sizes)
+            branches = work.rows_through(rows, site, _to_users_frame(resting.axis))
+            vectors = _taken(work.run(threads).tensor(branches), places, self._bits[:, resting.site.index])
+            # The factors make up 1 / <psi|psi>.
+            lengths = _normalise_rows(vectors) * math.sqrt(resting.crossed[LEFT].factor)
             logs = logs + np.array([math.log(length) if length else -math.inf for length in lengths.tolist()])
         return replace(cargo, arrays=(logs, vectors))
 
@@ -354,9 +379,17 @@ class AmplitudeLane:
         return 16 * bond * len(self._strings)
 
     def workspace_bytes(self, step: Step) -> int:
-        return _draw_bytes(len(self._strings), step)
+        return 8 * self.cargo_bytes(step.widest_bond) + 64 * step.widest_bond**2
 
 
 def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:
     starts = range(0, len(strings), LANE_AMPLITUDES)
     return [AmplitudeLane(site_count, strings[start : start + LANE_AMPLITUDES]) for start in starts]
+
+
+def _normalise_rows(vectors: Array) -> Array:
+    """Scale each row to length 1 in place, unless it is zero. Returns the old lengths."""
+    parts = vectors.view(float)
+    lengths = np.sqrt(np.einsum("kb,kb->k", parts, parts))
+    parts *= 1 / np.where(lengths > 0, lengths, 1)[:, None]
+    return np.asarray(lengths)

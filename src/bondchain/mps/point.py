@@ -171,7 +171,6 @@ class Plan:
             state_digest=state_digest(found[Topic.DIGESTS]) if is_final else "",
             kernel_cpu_s=total(columns["cpu_s"]) if is_final else 0.0,
             critical_path_s=max(columns["path_s"]) if is_final else 0.0,
-            reading_cpu_s=findings.cpu_s,
         )
 
     def _lane_answers(self, findings: Sequence[bytes]) -> tuple[list[Array], dict[str, Amplitude], list[str]]:

@@ -133,6 +133,7 @@ class Reader:
             outcome = self._decide(reading.plan.point(layer, payload))
         else:
             outcome, point = Outcome(), reading.plan.point(layer, payload)
+            point = replace(point, reading_cpu_s=payload.cpu_s + kernel.cpu_s() - began_s)
         pieces += [Piece(layer, purpose, index, walker) for index, walker in outcome.walkers]
         return Done(outcome, pieces, kernel.cpu_s() - began_s, point)
 

@@ -176,6 +176,7 @@ class Piece(Struct, frozen=True, eq=False, gc=False):
     purpose: Purpose
     site: int
     payload: Payload
+    cpu_s: float = 0.0  # Of the steps that led to it, as far as no findings have reported that yet.
 
     @property
     def nbytes(self) -> int:

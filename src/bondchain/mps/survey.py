@@ -144,7 +144,9 @@ class Surveyor:
         start, work = sites[0].site.index, Contractions()
         read = [resting for resting in sites if resting.site.index in self.qubits]
         wanted, by_state = UPPER_TRIANGLE if self._flips_qubits else IDENTITY, bool(self._probed_bonds)
-        densities = [work.join_halves(*resting.halves, wanted, by_state) for resting in read]
+        densities = [
+            work.join_halves(*each.halves, wanted, by_state * len(each.site.schmidt)) for each in read
+        ]
         pair_joins, opened = [], list[int]()
         for resting in read:
             if opened:
@@ -158,7 +160,7 @@ class Surveyor:
             rows = np.zeros((len(read), 12))
             rows[:, :8] = results.numbers[densities].view(float).reshape(-1, 8)
             rows[:, 8:11] = [resting.axis for resting in read]
-            rows[:, 11] = _reweightings(read, results.more) if by_state else 0
+            rows[:, 11] = _reweightings(read, results.diagonals) if by_state else 0
             outcome.findings.append(Finding(Topic.QUBITS, start, len(read), rows.tobytes()))
         if pair_joins:
             joined = results.numbers[np.array(pair_joins)]

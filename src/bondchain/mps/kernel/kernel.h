@@ -100,9 +100,9 @@ typedef struct {
     bool is_warm;      /* Some component had a warm split. */
 } Outcome;
 
-enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, DRAWN = 64 };
+enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, FILLED = 64 };
 typedef struct {
-    int64_t a, b, c, how, more; /* The last is where its further numbers lie, counted from its first eight. */
+    int32_t a, b, how, more; /* The last is where its further numbers lie, counted from its first eight. */
     double factor, weights[2][2][2][2];
 } Contraction; /* As environment.py packs it. */
 
