@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.error_bars import smaller_cap
 from bondchain.mps.ladder import Ladder
+from bondchain.protocol.files import is_old_name
 from bondchain.protocol.ledger import (
     UNFINISHED,
     Changes,
@@ -142,6 +143,11 @@ def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
     if (run := ledger.find(spec.owner, spec.key)) is None:
         return Draft(Run(f"r{ledger.cluster.last_run + 1}", spec, wall_s), Saved(), wall_s)
     draft = Draft(run, ledger.saved[run.id], wall_s)
+    if is_old_name(run.spec.inputs.program):
+        raise Refused(
+            f"run {run.id} has the same key or folder, and was submitted to an earlier release.\n"
+            "  To fix: give this run its own --dir or --key. What the old one has saved can still be read."
+        )
     if spec.ladder and _is_same_circuit_and_request(run.spec, spec):
         _check_can_give_error_bars(draft, spec.ladder)
     if not (_is_same_circuit_and_request(run.spec, spec) and _asks_for_no_less(run.spec, spec)):
