@@ -155,6 +155,7 @@ class Cluster:
         self.layout: Layout | None = None
         self.now_s, self.horizon, self.layout_count, self.moved_sites = 0.0, 0, 0, 0
         self.holders, self.arrives_s = np.full(case.qubits, -1), np.zeros(case.qubits)
+        self.reported_ticks = np.zeros(case.qubits, int)
         self.spent_s = np.zeros(case.qubits)  # On each bond's gate under way.
         self.debts_s, self.joins_s = np.zeros(case.machines), np.full(case.machines, np.inf)
         self.sending_until_s, self.receiving_until_s = [0.0] * case.machines, [0.0] * case.machines
@@ -191,7 +192,10 @@ class Cluster:
             if old:
                 self.moved_sites += sum(old.owner(at) != move.layout.owner(at) for at in range(case.qubits))
         self.orders.append((self.now_s + COMMIT_S, move and move.layout, progress.horizon))
-        reported = np.flatnonzero((self.holders + tick) % round(SHORTEST_REPORT_S / TICK_S) == 0)
+        period = round(SHORTEST_REPORT_S / TICK_S)
+        reported = np.flatnonzero((self.holders + tick) % period == 0)
+        self.reported_ticks[reported] = tick
+        progress.is_reported = self.reported_ticks > tick - period
         progress.layers[reported] = self.sites.layers[reported]
         progress.bonds[reported], progress.fills[reported] = self.sites.bonds[reported], case.fill
 

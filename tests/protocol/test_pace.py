@@ -45,3 +45,11 @@ def test_while_bonds_grow_the_time_left_is_only_a_lower_limit():
 
 def test_nothing_is_claimed_before_any_work_has_been_seen():
     assert paced(lambda _: 2, lambda _: 0, 3).left_s is None
+
+
+def test_a_site_that_no_report_caught_is_not_taken_to_lag():
+    progress = Progress(6, 0, (), 0.0)
+    progress.layers[:], progress.horizon = [300, 301, 40, 41, 304, 305], 1000
+    assert progress.chain().layers[2] == 40
+    progress.is_reported[2:4] = False
+    assert progress.chain().layers.tolist() == [300, 301, 302, 303, 304, 305] and progress.slowest == 40

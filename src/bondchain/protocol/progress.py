@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from bondchain.mps.cost import site_bytes
+from bondchain.mps.site import Array
 from bondchain.protocol.balancer import Chain
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Shard
@@ -31,6 +32,7 @@ class Progress:
         self.clocks = np.zeros(site_count, np.int64)
         self.reached = np.full(site_count, start_layer)
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
+        self.is_reported = np.full(site_count, True)  # In the newest report of some node.
         self.bonds = np.ones(site_count + 1, np.int64)
         self.fills = np.ones(site_count)
         self.precision_costs = np.ones(site_count)
@@ -71,7 +73,20 @@ class Progress:
         return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills).sum())
 
     def chain(self) -> Chain:
-        return Chain(self.layers, self.bonds, self.horizon, self.fills, self.precision_costs)
+        return Chain(self._likely_layers(), self.bonds, self.horizon, self.fills, self.precision_costs)
+
+    def _likely_layers(self) -> Array:
+        """A site that crosses a cut to and fro is often in no report, and would seem to lag.
+
+        It has probably kept up with the nearest sites that are in one.
+        """
+        reported, missing = np.flatnonzero(self.is_reported), np.flatnonzero(~self.is_reported)
+        if not 0 < len(missing) < len(reported):
+            return self.layers
+        guesses = np.interp(missing, reported, self.layers[reported]).astype(np.int64)
+        layers = self.layers.copy()
+        layers[missing] = np.maximum(layers[missing], np.minimum(guesses, self.horizon - 1))
+        return layers
 
     def absorb(self, reports: dict[str, RunReport], now_s: float) -> None:
         """A site is in two reports if it moved between them; the higher clock is the later one."""
@@ -79,6 +94,8 @@ class Progress:
         self._absorbed = reports
         if fresh:
             self._reading_done |= {name: report.reading_done for name, report in reports.items()}
+            self.is_reported[:] = False
+            self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
             rows = np.concatenate([report.sites for report in fresh])
             order = np.argsort(rows[:, 1], kind="stable")
             order = order[rows[order, 1] >= self.clocks[rows[order, 0]]]
