@@ -195,6 +195,24 @@ def test_a_run_that_nothing_cuts_is_right_to_rounding_and_can_be_continued(model
     assert len(load_state(tmp_path / "state")) == QUBITS
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_a_state_can_be_continued_after_the_strongest_warm_gates_among_strong_ones(seed, tmp_path):
+    rng = np.random.default_rng(seed)
+    gates = [
+        (
+            layer,
+            bond,
+            expm(-1j * rng.choice([0.14, 0.14, 0.7]) * np.kron(X, Z))
+            @ np.kron(*unitary_group.rvs(2, 2, rng)),
+        )
+        for layer in range(20)
+        for bond in range(layer % 2, 7, 2)
+    ]
+    result, sites = run_reference(program_of(8, gates), Truncation(16, 0))
+    save_state(tmp_path / "state", sites)
+    assert result.counts.warm_gates > 0 and len(load_state(tmp_path / "state")) == 8
+
+
 def test_an_unknown_update_is_refused():
     with pytest.raises(BadInput, match="update cannot be"):
         run("dense", 2, Truncation(4, update="cold"))

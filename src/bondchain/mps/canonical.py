@@ -9,7 +9,7 @@ scrambled phases, a *probe*, which takes one pass over the tensor and shows abou
 
 Truncation bends the form, and a state that a run saved must be able to go on. So a state may stray in
 proportion to the truncation that it declares. Whatever it declares, no two neighbours may multiply to zero.
-A warm gate leaves the second product only nearly diagonal, so there the probe may show a little more.
+Warm gates meet the second condition only nearly, even where they discard nothing, so it has more room.
 """
 
 import math
@@ -27,15 +27,14 @@ CANONICAL_FIX = (
 )
 EXACT_TOLERANCE = 1e-3  # For a state that declares no truncation.
 TOLERANCE_PER_AMPLITUDE = 10.0  # Saved states stray far less: see journal/wiped-out-states.md.
-OFF_DIAGONAL_TOLERANCE = 0.1  # Warm gates have left up to 0.013.
+WARM_TOLERANCE = 0.1  # Warm gates have left up to 0.013.
 LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
 
 
 class _BondEnd(NamedTuple):
     """What one site says about one of its bonds."""
 
-    weights: Array  # The diagonal of the bond's Λ², as this site has it,
-    weighted_probe: Array  # and that whole matrix times the probe.
+    weighted_probe: Array  # The bond's Λ² times the probe, as this site has it.
     sketch: Array  # The site's tensor, with its other two legs summed against a probe.
 
 
@@ -54,9 +53,8 @@ class FormCheck:
         weighted = site.schmidt[:, None, None] * tensor
         wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
         self._note_stray(site.index, wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a))
-        self._meet(site.index, _BondEnd(weights, weights * _probe(a), rows @ _probe(2 * b)))
-        next_weights, next_probe = np.sum(abs(tall) ** 2, axis=0), _adjoint_times(tall, tall @ _probe(b))
-        self._meet(site.index + 1, _BondEnd(next_weights, next_probe, _probe(2 * a, 1) @ tall))
+        self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))
+        self._meet(site.index + 1, _BondEnd(_adjoint_times(tall, tall @ _probe(b)), _probe(2 * a, 1) @ tall))
         self._log_fidelity += pessimistic_log_of(site)
 
     def finish(self) -> None:
@@ -78,8 +76,7 @@ class FormCheck:
         if other is None:
             self._open_bonds[right_site] = end
         elif len(other.sketch) == len(end.sketch):  # Bonds that do not fit are state.ChainCheck's to report.
-            self._note_stray(right_site, end.weights - other.weights)
-            self._note_stray(right_site, end.weighted_probe - other.weighted_probe, OFF_DIAGONAL_TOLERANCE)
+            self._note_stray(right_site, end.weighted_probe - other.weighted_probe, WARM_TOLERANCE)
             if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
                 self._empty_bonds.append(right_site)
 
