@@ -18,6 +18,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from workloads import DEFAULT_LAYERS, EDGE_FIELD, FREE_FERMIONS, Hop
 
 
@@ -31,22 +32,21 @@ def exact_z(name: str, qubits: int, layers: int, seed: int) -> np.ndarray:
 
 
 def after_kicks(qubits: int, gates: Iterator[list[Hop]], breaks_parity: bool) -> np.ndarray:
-    def turn(first_rows: np.ndarray, angles: np.ndarray) -> None:
-        cos, sin = np.cos(angles)[:, None], np.sin(angles)[:, None]
-        first, second = orbitals[first_rows], orbitals[first_rows + 1]
-        orbitals[first_rows], orbitals[first_rows + 1] = (
-            cos * first + sin * second,
-            cos * second - sin * first,
-        )
+    def turn(start: int, angles: np.ndarray) -> None:
+        """Mix row `start` with the next, and so on with every fourth row."""
+        cos, sin = np.cos(angles), np.sin(angles)
+        rotations = np.stack([cos, sin, -sin, cos], axis=1).reshape(-1, 2, 2)
+        pairs = sliding_window_view(orbitals.view(float), 2, axis=0, writeable=True)[start::4][: len(angles)]
+        pairs.swapaxes(1, 2)[:] = rotations @ pairs.swapaxes(1, 2)
 
     # The start state pairs the operators off: across the bonds in |+...+>, and within each qubit in |0...0>.
     rows, start = np.eye(2 * qubits + 1), 0 if breaks_parity else 1
     orbitals = (rows[start:-1:2] + 1j * rows[start + 1 :: 2]).T.copy()
     for layer, kicks in enumerate(gates):
-        (t, p), lefts = np.array(kicks).T, np.arange(layer % 2, qubits - 1, 2)
-        turn(np.array([0]), np.array([EDGE_FIELD * breaks_parity]))
-        turn(2 * lefts + 1, p)
-        turn(2 * lefts + 2, t)
+        t, p = np.array(kicks).T
+        turn(0, np.array([EDGE_FIELD * breaks_parity]))
+        turn(2 * (layer % 2) + 1, p)
+        turn(2 * (layer % 2) + 2, t)
     return np.sum(orbitals[1::2].conj() * orbitals[2::2], axis=1).imag
 
 

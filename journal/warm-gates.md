@@ -45,12 +45,25 @@ would change only in second order changes in first. That is our reading; what we
 | None, but the guess includes the other qubit's mean field | 1.9e-7 | 7.0e-7 |
 
 So 2 to 8 of the heaviest states of a sector get a second step. That costs 10% of a warm gate at bond 32, 6% at 64 and 2% at 256. One sweep of Jacobi's
-rotations among them cuts the overlaps that remain from about 3e-3 to 1e-4. In `echo` they still reach 0.013, so the check of a start state allows for that.
+rotations among them cuts the overlaps that remain from about 3e-3 to 1e-4. Under the strongest warm gates they still reach 0.05, so the check of a start state allows for that.
 
 **3. The lightest states lag, once steps are not tiny.** On `disordered`, with steps of 0.1, the error was as before but bonds grew by 31%, and the gain was gone.
 We guessed that tiny weights were not resolved, and so not trimmed. But an eigenproblem for the lightest eight states did nothing, one for all states little, and so did
-a full gate in every six. A second step for the lightest eight left 7%. At a fixed cap it took the discarded weight from 1.64 times the full update's to 1.2. It costs very weak gates
-10% and gains them nothing, so it depends on the gate's strength.
+a full gate in every six. A second step for the lightest eight left 7%. At a fixed cap it took the discarded weight from 1.64 times the full update's to 1.2.
+
+At first we spared very weak gates this step, since on three circuits it gained them nothing. Fresh seeds and 3,000 layers showed otherwise. Each row is
+15 runs of the three `steps` circuits at caps of 24 to 64, or 5 of those runs for the last three rows. Against the full update, on one core:
+
+| The second step for the tail | Speed | R.m.s. error | Discarded |
+|---|---|---|---|
+| Never (commit 0cdf214) | 1.52 to 1.86 | 1.01 to 1.48 | 1.12 to 1.78 |
+| **Always** | 1.25 to 1.50 | 0.86 to 1.16 | 0.96 to 1.25 |
+| In every second gate | 1.57 to 1.63 | 1.12 to 1.35 | 1.08 to 1.27 |
+| In every fourth | 1.65 to 1.72 | 1.15 to 1.48 | 1.11 to 1.41 |
+| For four states | 1.48 to 1.56 | 1.12 to 1.29 | 1.09 to 1.16 |
+
+The first row is probably the quicker even at equal error, as the error falls steeply with the cap. But a default must not come so near to 1.5 times the
+error on circuits that we chose ourselves, so we gave up a fifth of the speed at these small bonds. It costs less at large ones.
 
 ## The rest of the design
 
@@ -60,7 +73,7 @@ a full gate in every six. A second step for the lightest eight left 7%. At a fix
 - **Each sector chooses for itself.** One with fewer than four states, or one that is new, is split in full. Then all are truncated together, as always.
 - **A failed try makes its bond cautious,** in proportion to the gate's strength. So in `echo` the weak layers stay warm while the strong ones stop trying.
   Trying gates up to four times as strong as now slowed `front` by 13%, and sped up nothing.
-- **It is in C,** though it is nearly all products. A gate at bond 64 takes 0.4 ms, and runs inside the kernel's loop.
+- **It is in C,** though it is nearly all products. A gate at bond 64 takes half a millisecond, and runs inside the kernel's loop.
 
 ## Single precision lost
 

@@ -36,13 +36,13 @@ def one_gate(a, m, b, cap, decay=0.99, cutoff=1e-14, matrix=None, scale=1.0, pre
     return outcome((left, right, matrix), cap, cutoff, precision)
 
 
-def warm_gate(bond, cap, cutoff=1e-14, angle=1e-4):
+def warm_gate(bond, cap, cutoff=1e-14):
     """The middle bond's weights fade, and the gate is the identity but for a little."""
     fading = np.cumprod(np.full(bond, 1 - 4 / bond))
     left = dense_site(0, noise(bond, 2, bond, seed=1) * fading, np.ones(bond))
     right = dense_site(1, noise(bond, 2, bond, seed=2), np.ones(bond))
     return outcome(
-        (left, right, np.eye(4) * (1 - 10 * angle**2) + angle * noise(4, 4) * (1 - np.eye(4))),
+        (left, right, np.eye(4) + 1e-4 * noise(4, 4)),
         cap,
         cutoff,
         update="auto",
@@ -90,7 +90,6 @@ ROUTES = {
     "single: Z2": lambda: outcome(charged_gate((180, 177), modulus=2), cap=357, precision="auto"),
     "warm: at the cap": partial(warm_gate, 41, cap=41),
     "warm: with spare vectors": partial(warm_gate, 70, cap=100, cutoff=1e-6),
-    "warm: with a step for the tail": partial(warm_gate, 41, cap=41, angle=5e-3),
     "warm: on threads": partial(warm_gate, 300, cap=300),
     "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
 }

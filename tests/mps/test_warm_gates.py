@@ -17,7 +17,7 @@ from bondchain.mps.request import Request
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.state import load_state, save_state
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.mps.update import effective_rank, may_be_warm, split_warm, stands_warm
+from bondchain.mps.update import may_be_warm, split_warm, stands_warm
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
@@ -78,7 +78,7 @@ def test_the_kernel_follows_the_rule(bond, angle):
     left, right, matrix = weak_gate(bond, angle)
     turn = max(matrix.reshape(2, 2, 2, 2)[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
     guess = (left.schmidt[:, None, None] * (turn @ left.tensor.dense())).reshape(2 * bond, bond)
-    expected = split_warm(after(left, right, matrix), guess, effective_rank(matrix) - 1)
+    expected = split_warm(after(left, right, matrix), guess)
 
     _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
     assert new.warm_gates == stands_warm(expected, bond, 1e-14) == 1

@@ -27,7 +27,7 @@ make it about as good as the SVD's choice (journal/warm-gates.md):
 - Later gates take the bond's states for Schmidt vectors. That matters for the few heaviest ones, the *head*,
   which therefore get a second step, and are rotated apart.
 - A step is slowest to find the lightest states, the *tail*, since the lost directions are nearly as heavy.
-  Unless the gate is very weak, they get a second step too.
+  They get a second step too.
 - Below the cap a bond must be able to grow. A few *spare* vectors start as noise, and stay if the cutoff
   needs them.
 """
@@ -44,7 +44,7 @@ from bondchain.mps.tensor import Array
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
 HEAD_STATES = 8
-TAIL_STRENGTH = 1e-3
+TAIL_STATES = 32
 LOST_PER_KEPT = 0.25
 
 
@@ -137,7 +137,7 @@ class WarmSplit(NamedTuple):
     typical_lost: float  # The mean of the lost directions' weights, each counted in proportion to itself.
 
 
-def split_warm(weighted: Array, guess: Array, strength: float, spare: int = 0) -> WarmSplit:
+def split_warm(weighted: Array, guess: Array, spare: int = 0) -> WarmSplit:
     """Split one component of the weighted pair. `guess` holds its old left vectors, turned by the gate."""
 
     def step(left: Array) -> Array:
@@ -148,10 +148,9 @@ def split_warm(weighted: Array, guess: Array, strength: float, spare: int = 0) -
     better_head = weighted @ step(guess[:, :head])
     rotation = np.linalg.svd(weighted.conj().T @ better_head, full_matrices=False).Vh  # By Jacobi's method.
     vectors = step(np.hstack([better_head @ rotation.conj().T, guess[:, head:], noise]))
-    if strength > TAIL_STRENGTH:
-        tail = min(32, 8 + vectors.shape[1] // 64 * 8)
-        better_tail = weighted.conj().T @ (weighted @ vectors[:, -tail:])
-        vectors = np.linalg.qr(np.hstack([vectors[:, :-tail], better_tail])).Q
+    tail = min(TAIL_STATES, 8 + vectors.shape[1] // 64 * 8)
+    better_tail = weighted.conj().T @ (weighted @ vectors[:, -tail:])
+    vectors = np.linalg.qr(np.hstack([vectors[:, :-tail], better_tail])).Q
     kept = weighted @ vectors
     weights = np.sum(abs(kept) ** 2, axis=0)
     order = np.argsort(-weights, kind="stable")

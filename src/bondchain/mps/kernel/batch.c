@@ -92,7 +92,7 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings 
     double strength = MAX(effective_rank(matrix) - 1, WEAKEST);
     *caution *= 0.96;
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
-    settings.warm_strength = strength;
+    settings.is_warm = true;
     Outcome out = apply_gate(left, right, matrix, settings);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
     return out;

@@ -182,8 +182,8 @@ static bool weigh_component(Work *work, Gate *g, Size k) {
     Split *s = &g->parts[k].split;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     Work before = *work; /* A guess that is given up must leave all the memory for the full split. */
-    Size old_count = !IS_SINGLE && g->settings.warm_strength ? guess_left(work, g, k, s) : 0;
-    if (old_count) return split_warm(work, s, old_count, g->settings.warm_strength), isfinite(s->rest);
+    Size old_count = !IS_SINGLE && g->settings.is_warm ? guess_left(work, g, k, s) : 0;
+    if (old_count) return split_warm(work, s, old_count), isfinite(s->rest);
     return *work = before, find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 
@@ -223,7 +223,7 @@ static bool choose_kept(Gate *g) {
 
     /* A warm split can add only a few states. So it must be within the cutoff, or have no room for more. */
     bool is_within_cutoff = tail <= cutoff * total;
-    if (g->settings.warm_strength && !is_within_cutoff && kept < largest_bond(g)) return false;
+    if (g->settings.is_warm && !is_within_cutoff && kept < largest_bond(g)) return false;
     g->lost_limit = is_within_cutoff ? INFINITY : LOST_PER_KEPT * last;
 
     /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
@@ -339,7 +339,7 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};
     const Component *first = g.plan.components;
     g.out.is_by_blocks = g.plan.count && (first->rows < 2 * left.left || first->columns < 2 * right.right);
-    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.warm_strength ? BY_GRAM : BY_ROTATIONS;
+    Route found = NO_ROUTE_PASSED, last = IS_SINGLE || settings.is_warm ? BY_GRAM : BY_ROTATIONS;
     for (Route route = BY_GRAM; route <= last && found == NO_ROUTE_PASSED && !g.out.is_wiped_out; route++)
         found = run_route(&g, route);
     free(g.plan.strips);

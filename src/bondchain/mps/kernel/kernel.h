@@ -86,7 +86,7 @@ typedef struct {
     double cutoff;
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
-    double warm_strength;   /* If not 0, start from the old basis, which may fail. See try_warm. */
+    bool is_warm;           /* Components start from the old basis, where they can. That may fail. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;

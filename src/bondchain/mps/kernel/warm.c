@@ -1,10 +1,10 @@
 /* A warm split: one step of subspace iteration from the bond's old vectors, with no eigenproblem. update.py
  * has the rule and its reasons, and the same constants. */
 
-#define WARM_FROM 4        /* States. A smaller sector is split in full. */
-#define HEAD_STATES 8      /* So many of a sector's heaviest states, at most, get a second step, */
-#define HEAD_WEIGHT 1e-3   /* if the sector has this much of the weight. */
-#define TAIL_STRENGTH 1e-3 /* After a stronger gate, the lightest states get a second step too. */
+#define WARM_FROM 4      /* States. A smaller sector is split in full. */
+#define HEAD_STATES 8    /* So many of a sector's heaviest states, at most, get a second step, */
+#define HEAD_WEIGHT 1e-3 /* if the sector has this much of the weight. */
+#define TAIL_STATES 32   /* And so do so many of its lightest, at most. */
 #define LOST_PER_KEPT                                                                                        \
     0.25 /* A typical lost direction may weigh so much of the lightest state that is kept. */
 
@@ -45,19 +45,19 @@ static void iterate(Work work, const Split *s, Matrix all, Size start, Size stop
 }
 
 /* The first `old_count` columns of `s->left` hold the guess. The others are spare, for the bond to grow. */
-static void split_warm(Work *room, Split *s, Size old_count, double strength) {
+static void split_warm(Work *room, Split *s, Size old_count) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
     Size head = s->weight > HEAD_WEIGHT ? MIN(HEAD_STATES, 2 + old_count / 32) : 0;
+    Size tail = MIN(count, MIN(TAIL_STATES, 8 + count / 64 * 8));
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
     Work work = *room;
     Matrix rows = take_matrix(&work, count, n);
-    if (head) iterate(work, s, rows, 0, head, head, 0);
+    if (head && count > tail) iterate(work, s, rows, 0, head, head, 0);
     iterate(work, s, rows, 0, count, old_count, head);
-    if (strength > TAIL_STRENGTH)
-        iterate(work, s, rows, MAX(0, count - MIN(32, 8 + count / 64 * 8)), count, 0, 0);
+    iterate(work, s, rows, count - tail, count, 0, 0);
     Size *origins = sort_columns(&work, s->left, s->row_weights, s->weights);
     for (Size j = count - 1; j >= 0; j--)
         scale_into(n, at(s->vectors, 0, j), 1, at(rows, origins[j], 0)), s->rest += s->weights[j];
