@@ -30,6 +30,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 |---|---|
 | [readout.md](readout.md) | Read the true state, in small steps that travel like sites |
 | [stretches.md](stretches.md) | Read all stretches of the chain at once, and check every seam |
+| [native-readings.md](native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
 | [sampling.md](sampling.md) | Samples in batches that follow one another down the chain |
 | [outcomes.md](outcomes.md) | Where the measurement map lives, and how a run gets its seed |
 | [series.md](series.md) | What a point of a time series means, and what it costs |

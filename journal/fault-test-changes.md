@@ -45,7 +45,7 @@ as strict as before. New faults and new tests need no entry.
 | "garbage on every port" | Every port gets the same raw garbage, ZeroMQ's greetings included, and the test expects one port for each node. The coup is tried with no certificate, with another authority's and with a mere node's, where it was tried with no CURVE key and a foreign one. The same nonsense and oversized frames go to each service of every node and coordinator, with a packet whose dtype is bad; a node must still give an empty answer to a bad file name. New: a node claims a later term, and a machine's certificate is tried on the store. The control sends the coup with a coordinator's certificate | [ZeroMQ and our handshake are gone](tls.md) | Not yet checked |
 | The campaign's `NODE_PORTS` | A machine's second node listens on 7501, not 7502. They only tell the two nodes apart | A node has one port | Not yet checked |
 | The simulator's poison in a reading (`harm.py`) | It strikes any step whose sites include the poisoned one, where it struck a step that began there | [A step now takes many sites](native-readings.md), on short chains too. Those had one step for each site, so the two conditions were the same | Not yet checked |
-| The simulator's seeds | Each takes from its number, with no draw, the most sites in a step of a reading: 1 to 5, or 64. The clock of readings reads 0, and `untimed` clears `reading_cpu_s`. A reading has fewer steps, so stories differ. `test_pieces.py`, whose 40 seeds had short batches, is gone with the batches | Short chains must reach the code that splits a reading, and a seed must replay | Not yet checked |
+| The simulator's seeds | Each takes from its number, with no draw, the most sites in a step of a reading: 1 to 5, or 64. The knob `READING_BYTES_PER_NODE` is now `READING_BYTES_PER_CORE`. The clock of readings reads 0, and `untimed` clears `reading_cpu_s`. A reading has fewer steps, so stories differ. `test_pieces.py`, whose 40 seeds had short batches, is gone with the batches | Short chains must reach the code that splits a reading, and a seed must replay | Not yet checked |
 | `test_moved_readings.py`, and the campaign's "drain a machine during a reading" | Both are new. The campaign's nodes also load the trap `readout`. With one more kind in the deck, a campaign's seed deals other faults | A move during a reading sent a copy of each site for every lane: 35 in the new test | They only add; not yet checked |
 | The simulator's nodes | Each claims a drawn link, from 10 µs to 1 s and from 1 kB/s to 10 GB/s, or none. It is drawn apart from the world's chance, so a seed deals the faults that it did | [The balancer now plans from links](measured-links.md) | Not yet checked |
 | The simulator's nodes (`NodeProcess._tick`), and its fault "slow machine" | A task's CPU time adds up as it runs, where it was 0.01 s a tick and the rest at its end. The fault now starves the machine: its tasks take as long as before, but show that much less CPU time. Ticks say how long a sync takes on a slowed disk, and standings give the free room | Nodes now [measure these](stalls.md), and the old account made every long gate look starved. No draw, limit or duration changed | Not yet checked |

@@ -1,5 +1,6 @@
 # Read the true state, in small steps that travel like sites
 
+The steps, the tree of findings and the pairs described here are superseded by [native-readings.md](native-readings.md).
 Long chains are now read in [stretches](stretches.md), all at once. The two sweeps described here remain for short chains, small bonds and `--exact-readout`.
 
 ## The problem

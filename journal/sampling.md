@@ -5,6 +5,8 @@
 A sample is drawn qubit by qubit, each given the ones before. Shot by shot, that is a vector times a matrix at
 every site, which leaves a core waiting on memory. And the samples must not depend on where the cuts are.
 
+How random numbers are drawn, and the number of batches, have since changed: see [native-readings.md](native-readings.md#samples).
+
 ## The design
 
 A batch of shots is a lane (see [readout.md](readout.md)) that carries one left vector for each shot, so a site

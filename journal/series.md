@@ -38,7 +38,7 @@ run, and requires four restarts, none of them from gate 0.
 
 ## The cost
 
-`benchmarks/series.py`: 1,500 qubits at bond 64, all 2,999 ⟨Z⟩ and neighbouring ⟨ZZ⟩ every 100 layers, against one ⟨Z⟩ at
+`benchmarks/series.py lab`, before [native readings](native-readings.md): 1,500 qubits at bond 64, all 2,999 ⟨Z⟩ and neighbouring ⟨ZZ⟩ every 100 layers, against one ⟨Z⟩ at
 the end. Whole runs of 400 layers on six nodes, in turn, on a shared host with a load of 16 to 32.
 
 | Seed | Wall, without | with | CPU in gates, without | with | Added wall time | The same, for equal gate speed |

@@ -99,7 +99,7 @@ takes 9.7. Before the changes below, on a busy host, both took more than twice a
   wire of theirs was broken already. It now passes over those.
 - **A task for each step of a reading** cost about as much as the step. Collecting the steps that are ready would not help, as in a
   sweep each makes the next one ready. So a task takes all that waits in a window of 32 sites, and follows the steps
-  (`protocol/pieces.py`). With 81 points at bond 4 on one busy node, a job's CPU time fell from 11.0 and 12.8 s to 8.8 and 10.6 s;
+  (since replaced: see [native-readings.md](native-readings.md)). With 81 points at bond 4 on one busy node, a job's CPU time fell from 11.0 and 12.8 s to 8.8 and 10.6 s;
   0.1 took 9.8 and 9.0 s. After a failure there, the steps run one at a time, so blame still finds the site.
 - Smaller ones, not timed one by one: two products and not four to cross a site without sectors; no look at the free memory for a
   run under 4 MiB; a dictionary in place of a sort for a few gates; and bytecode written by `make setup`. The table leaves the

@@ -123,6 +123,8 @@ single precision, is 2.4 s. Seams, lanes and up to two environments of 8 MB on a
 
 ## Blocks
 
+*Superseded: the kernel now goes through the blocks. See [native-readings.md](native-readings.md).*
+
 Sites, halves and environments are dictionaries of blocks, and one set of loops serves all cases: an X inside a string, or
 a broken symmetry, merely puts blocks off the diagonal. Schmidt values are found sector by sector. A shot lives in one
 sector, so in sampling each block meets only its own shots. A bond whose sectors hold fewer than 8 states on average is

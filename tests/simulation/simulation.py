@@ -42,7 +42,7 @@ KNOBS = {
     "coordinator.COMMIT_BYTES": [1],
     "dispatch.WANTS_PER_ORDER": [4],
     "ledger.HISTORY_LENGTH": [20],
-    "progress.READING_BYTES_PER_NODE": [0],
+    "progress.READING_BYTES_PER_CORE": [0],
     "scheduler.TURN_S": [2.0, 5.0],
     "snapshots.GATHER_S": [0.1],
     "snapshots.SHARD_BYTES": [300],

@@ -120,23 +120,20 @@ class Conductor:
         progress.work.advance(self._roster.clock.now_s, self.trouble is None, progress.slowest)
         if _has_loaded(run.plan, reports):
             self._pace.observe()
-        self._revise_run_ahead(run.plan)
+        nodes = self._roster.nodes
+        owners = [nodes[name].identity for name in run.plan.layout.by_node if name in nodes]
+        needed_from = self._checkpoints.lowest_needed_layer(run.plan, progress)
+        self.run_ahead.revise(owners, progress.work.layers_per_s, progress.state_bytes, needed_from)
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
         if not self._suspending:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
                 unsaved,
-                len(run.plan.members),
+                sum(node.threads for node in owners),
                 self.run_ahead.most_lead_layers,
             )
         if self.timeline.due(wall_s):
             self.timeline.add(self._frame(run.plan))
-
-    def _revise_run_ahead(self, plan: Plan) -> None:
-        progress, nodes = self.progress, self._roster.nodes
-        owners = [nodes[name].identity for name in plan.layout.by_node if name in nodes]
-        needed_from = self._checkpoints.lowest_needed_layer(plan, progress)
-        self.run_ahead.revise(owners, progress.work.layers_per_s, progress.state_bytes, needed_from)
 
     def horizon(self, plan: Plan) -> int:
         return self.progress.horizon if plan.attempt == self._attempt else 0

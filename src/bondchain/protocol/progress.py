@@ -16,7 +16,7 @@ RATE_WINDOW_S = 0.25
 RUN_AHEAD_S = 10.0  # A crash may lose this much more, as a checkpoint is named ahead of the fastest site.
 RUN_AHEAD_LAYERS = 128, 512  # Fewer let a hot spot stall the chain, and more gain nothing.
 LEAST_RUN_AHEAD_S = 1.0  # Whatever was asked: layers of small gates pass faster than orders come.
-READING_BYTES_PER_NODE = 24 * 2**20  # For readings under way, beyond the first two.
+READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first two.
 
 
 class Progress:
@@ -118,13 +118,13 @@ class Progress:
             self._hoped_layers_per_s = (self._hoped_layers_per_s + latest) / 2
 
     def advance_horizon(
-        self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], node_count: int, most_layers: int
+        self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], core_count: int, most_layers: int
     ) -> None:
         """Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory."""
         useful = int(np.clip(self._hoped_layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
         ahead = run_ahead_layers or min(useful, most_layers)
         ahead = max(ahead, int(self._hoped_layers_per_s * LEAST_RUN_AHEAD_S))
-        spare = min(64, 1 + READING_BYTES_PER_NODE * node_count // self.state_bytes)
+        spare = min(64, 1 + READING_BYTES_PER_CORE * core_count // self.state_bytes)
         limit = unsaved_readings[min(spare, len(unsaved_readings) - 1)]
         wanted = min(self.slowest + ahead, limit)
         if wanted == limit or wanted - self.horizon >= ahead // 8:  # Each step costs a message to every node.
