@@ -9,8 +9,8 @@ researchers submit most of the work, arrivals peak half way, and there a node an
 Each run has its own circuit, and its digest is compared with the one-node reference's. Leave four cores free.
 
 With --steady, ten machines in network namespaces are always busy with large runs, and a small run arrives
-every 1.5 s. After a calm time, the campaign's single faults strike, one of each kind. It needs what
-`make faults` needs.
+every 1.5 s. After a calm time, the campaign's single faults strike, one of each kind, and each outlasts the
+grace period. It needs what `make faults` needs, and 16 cores.
 """
 
 import argparse
@@ -63,7 +63,7 @@ FAULT_LASTS_S = 10.0  # Then the killed coordinator is started again.
 
 STEADY_MACHINES = ("c0", "c1", "c2", *(f"m{k}" for k in range(10)))
 GRACE_S, SMALL_EVERY_S = 10.0, 1.5
-LARGE, SMALL = (64, 1000, 128), (32, 220, 32)  # Qubits, layers and cap: about 60 s and 0.3 s on one core.
+LARGE, SMALL = (64, 600, 128), (32, 220, 32)  # Qubits, layers and cap: about 90 s and 0.5 s on one core.
 SINGLE_FAULTS = [
     *("kill a node", "kill a machine", "pause a machine", "cut off a machine", "cut one link", "full disk"),
     *("kill the leader", "a nearly full leader", check.STARVED, check.SLOW_DISK, check.WORKERS_CUT),
@@ -368,7 +368,8 @@ def steady(args: argparse.Namespace, folder: Path, references: ProcessPoolExecut
         try:
             time.sleep(args.seconds)
             calm_until = time.time()
-            nemesis.campaign(len(kinds) * args.faults, kinds)
+            if args.faults:
+                nemesis.campaign(len(kinds), kinds, least_s=1.6 * GRACE_S)
         finally:
             load.stop.set()
         for task in tasks:
@@ -382,7 +383,9 @@ def steady(args: argparse.Namespace, folder: Path, references: ProcessPoolExecut
     for fault, end in zip(faults, ends, strict=False):
         name = f"{fault['fault']}, {fault['time'] - fault['began']:.0f} s"
         print(f"| {name} | {load.describe(fault['began'] - 1, end - 1)} |")
-    print(f"| All faults | {load.describe(calm_until - 1, math.inf)} |", flush=True)
+    if faults:
+        print(f"| All faults | {load.describe(calm_until - 1, math.inf)} |")
+    sys.stdout.flush()
     assert all(digest == right[path].result() for path, digest in load.digests), "a run has a wrong answer"
     print("all answers equal the reference's")
 

@@ -49,7 +49,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_moved_readings.py`, and the campaign's "drain a machine during a reading" | Both are new. The campaign's nodes also load the trap `readout`. With one more kind in the deck, a campaign's seed deals other faults | A move during a reading sent a copy of each site for every lane: 35 in the new test | They only add; not yet checked |
 | The simulator's nodes | Each claims a drawn link, from 10 µs to 1 s and from 1 kB/s to 10 GB/s, or none. It is drawn apart from the world's chance, so a seed deals the faults that it did | [The balancer now plans from links](measured-links.md) | Not yet checked |
 | The simulator's nodes (`NodeProcess._tick`), and its fault "slow machine" | A task's CPU time adds up as it runs, where it was 0.01 s a tick and the rest at its end. The fault now starves the machine: its tasks take as long as before, but show that much less CPU time. Ticks say how long a sync takes on a slowed disk, and standings give the free room | Nodes now [measure these](stalls.md), and the old account made every long gate look starved. No draw, limit or duration changed | Not yet checked |
-| The campaign | Four new kinds of fault (a starved machine, a slow disk, workers cut off from each other, a nearly full leader), so a seed deals other faults than before. A fault's line names the workers that it was aimed at, for the new check `reasons_fit_the_faults`. Every fsync of a node looks for the trap "slow disk". The nemesis takes the number of nodes on a machine from the cluster, which is two as before | New faults, and a benchmark that uses them | Not yet checked |
+| The campaign | Four new kinds of fault (a starved machine, a slow disk, workers cut off from each other, a nearly full leader), so a seed deals other faults than before. A fault's line names the workers that it was aimed at, for the new check `reasons_fit_the_faults`. Every fsync of a node looks for the trap "slow disk". The nemesis takes the number of nodes on a machine from the cluster, which is two as before, and can be given a least duration, which the campaign does not use | New faults, and a benchmark that uses them | Not yet checked |
 | The planted bug "a silent machine taken for an empty one" | The same fault, written for the new text of `Roster.has` | That line now names revoked machines too | Not yet checked |
 | The campaign | A new kind of fault, a flood of connections, so a seed deals other faults than before | [A new fault](tls.md) | Not yet checked |
 | `test_stalls.py`, "nobody can fetch" and "waits for a disk" | The fault strikes as soon as the node has loaded, and not 0.5 s after the plan | The run became so quick that it was over before the fault, and the test waited in vain for a pause. The assertions and limits are the same | Not yet checked |

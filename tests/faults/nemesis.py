@@ -107,7 +107,7 @@ class Nemesis:
             CONTROL: lambda: iter([None]),
         }
 
-    def campaign(self, count: int, only: Sequence[str] = ()) -> None:
+    def campaign(self, count: int, only: Sequence[str] = (), least_s: float = 0.0) -> None:
         """Deal the faults like cards, so that each kind comes about equally often."""
         self.wait_until_well({})
         for machine in self._cluster.hosts:
@@ -115,10 +115,10 @@ class Nemesis:
         deck: list[str] = []
         while count:
             deck = deck or self._random.sample(kinds := list(only or self.faults), len(kinds))
-            self._strike(name := deck.pop())
+            self._strike(name := deck.pop(), least_s)
             count -= name != CONTROL
 
-    def _strike(self, name: str) -> None:
+    def _strike(self, name: str, least_s: float) -> None:
         lasts_s, self._damages = self._random.uniform(0.2, 1.7 * self._cluster.config.grace_s), []
         if self._random.random() < LONG_SHARE:
             lasts_s += LONG_S
@@ -129,7 +129,7 @@ class Nemesis:
         began = time.time()
         try:
             with contextmanager(lambda: harm)():
-                while time.time() < began + lasts_s:
+                while time.time() < began + max(lasts_s, least_s):
                     time.sleep(0.05)
                     for disk in self._full:
                         namespaces.fill(disk)
