@@ -50,9 +50,28 @@ stuck nodes are not in it, since they say so themselves for as long as it lasts.
 `python -m benchmarks.busy_queue --steady`: three coordinators and ten machines of one core in network namespaces, on 16 cores of a quiet EPYC
 host, with a grace period of 10 s. Three owners always have a run of 64 qubits at bond 128, and a run of about 0.5 s arrives every 1.5 s.
 A small run is timed from submission to answer. A large run's loss is its longest standstill, less the work that was unsaved when it began.
-Each fault struck once, at a machine drawn at random, for 16 to 27 s. All answers of these runs equalled the reference's.
+Each fault struck once, at a machine drawn at random, for 16 to 27 s. Each column is six clusters with seeds of their own, and the two were
+not run alternately. All their answers equalled the reference's.
 
-FIGURES
+| | 23a2faa | Now | Goal |
+|---|---|---|---|
+| Small runs in calm: median; 99th percentile, which of 22 runs a cluster is nearly the worst | 1.2-1.5 s; 1.4-1.8 s | 1.2-1.3 s; 1.8-2.3 s | 3 s |
+| The slowest small run: workers cut off from each other | 27.7 s | 1.3 s | 20 s |
+| ... a slow disk | 10.9 s | 3.3 s | 20 s |
+| ... the nine other faults | 4.4 s | 4.0 s | 20 s |
+| Large runs' worst loss: a machine killed, paused, cut off | 7.8, 9.4, 8.6 s | 13.9, 11.4, 11.8 s | 15 s |
+| ... a starved machine; one link cut | 0.5 s; 0.2 s | 8.5 s; 6.6 s | 15 s |
+| ... workers cut off from each other | 33.5 s | **19.7 s** | 15 s |
+
+This load is kinder than the one that gave 31 s and 67 s: the old code meets the goal for calm on it too, and its slowest runs are quicker than
+ours, probably because a large run now shares its node for some seconds before it makes way. A silent machine costs 2.5 s more than it did, by design.
+The row for a starved machine and a cut link is one sample each, and depends on whether a large run was using them; we did not look further.
+Three earlier clusters with faults of random length gave 7.4 s at worst for a small run, and 24.7 s for a large one with the workers apart; most of that
+trial was stopped before it had checked its answers.
+
+A machine drawn at random is seldom the one that small runs are on. So we also aimed six faults at that one, once, on a crowded host. The slowest small run
+took 14 to 15 s where its machine fell silent, and 10 s on a slow disk. But one took 29.5 s: it waited out a full disk that it could not load through, and
+then met the next fault. Such an attempt is now given up at once, as on a slow disk; that was checked in the simulator, and not timed again.
 
 ## What is left
 - With the workers apart, a large run does its unsaved work again on one machine where it had three, and so misses the goal of the grace

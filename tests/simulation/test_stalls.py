@@ -154,6 +154,15 @@ def test_a_slow_machine_is_named_and_gets_no_more_small_runs(ailment, victim):
         assert max(seconds_for_small_runs(cluster, owners, depth=24) for _ in range(3)) < 3
 
 
+def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
+    with scene(machine_count=4, grace_s=GRACE_S) as cluster:
+        cluster.submit(qubit_count=2, depth=100)
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
+        cluster.machine_of[name].volume.full = True
+        cluster.until(lambda: cluster.run.phase == "done", within_s=5)
+        assert cluster.run.restart_count == 1
+
+
 def test_a_leader_whose_disk_is_nearly_full_lets_one_with_room_lead():
     with scene(coordinator_count=3, grace_s=GRACE_S) as cluster:
         cluster.submit(depth=3000)

@@ -99,15 +99,16 @@ class Watch:
     def check_loading(
         self, plan: Plan, reports: dict[str, RunReport], progress: Progress, workers: list[Worker]
     ) -> Trouble | None:
-        """A small state that is still loading through a slow disk is loaded sooner elsewhere."""
+        """A small state that is still loading through a slow or failing disk is loaded sooner elsewhere."""
         roster = self._roster
         if progress.state_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
             return None
         for name, member in plan.members.items():
             if member.loads[1] and name in reports and not reports[name].loaded:
                 machine = roster.nodes[name].identity.machine
-                if roster.backoff.holds(machine, Why.SLOW_DISK) and all(w.name != name for w in workers):
-                    return Trouble(f"the disk of {machine} is slow", give_up=True)
+                for why, ailment in (Why.DISK_FAILED, "failing"), (Why.SLOW_DISK, "slow"):
+                    if roster.backoff.holds(machine, why) and all(each.name != name for each in workers):
+                        return Trouble(f"the disk of {machine} is {ailment}", give_up=True)
         return None
 
     def _machines_of(self, names: tuple[str, ...]) -> str:
