@@ -52,8 +52,19 @@ coordinator's main thread then queues for the lock behind all of them. With 1,00
 took up to 300 of them for silent at any moment (8433b58). With one thread that reads all streams (`peers.Inbox`) it uses 0.45 and misses none; over ZeroMQ
 it used 0.52. Nodes keep a thread for each stream, since a large site then arrives in one call.
 
-A job on those 1,000 nodes, with only seven cores among them, finished its gates but not its reading in four minutes: the node that gathers a reading is called by
-hundreds, and was taken for cut off. We did not try ZeroMQ under the same crowding.
+On 32 cores, with the transport as it now is put on top of 8433b58, and in turn with 8234473 (`benchmarks/many_nodes.py --layers 60`):
+
+| 1,000 nodes | Before | TLS |
+|---|---|---|
+| The job, s | 48.6, 29.6, 25.3 | 28.0, 27.7, 26.0 |
+| The coordinator's share of a core | 27, 28, 28% | 25, 25, 23% |
+| Until all nodes answer, s | 12.6, 6.4, 9.1 | 19.2, 15.0, 14.8 |
+
+No run paused or restarted. Starting is slower. In the same runs a job of almost no gates on 32 nodes took 1.9 to 3.7 s, against 1.9 to 2.9
+before, with medians of 2.60 and 2.46; the host was noisier than for the first table.
+
+With only seven cores for the 1,000 nodes, a job finished its gates but not its reading in four minutes. The node that gathers a reading is called by
+hundreds, and was taken for cut off. We did not try the old streams under the same crowding.
 
 ## Who may say what
 - **Two authorities.** etcd admits any client that its authority has signed. Had machines' certificates come from the existing one, every node could have written to the store.
