@@ -96,9 +96,9 @@ def test_after_a_connection_breaks_in_a_packet_later_ones_arrive_whole():
     raise AssertionError("nothing arrived")
 
 
-def is_delivered(sender: Trust, pieces: list[memoryview]) -> bool:
+def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**30) -> bool:
     arrived = SimpleQueue()
-    caller = call(sender, listen(partial(receive_messages, arrived.put)), SERVICE, 60)
+    caller = call(sender, listen(partial(receive_messages, arrived.put, most_bytes=most_bytes)), SERVICE, 60)
     with caller.socket, suppress(OSError):
         for piece in pieces:
             caller.write(piece)
@@ -155,6 +155,11 @@ def test_a_malformed_array_ends_only_its_stream(array, monkeypatch):
     site = message["packet"]["parcel"]["site"]
     site["schmidt" if isinstance(site, dict) else 2] = array
     assert not is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))]) and not crashes
+
+
+@pytest.mark.parametrize("bond", [60, 100])
+def test_a_message_that_is_too_large_is_refused(bond):
+    assert not is_delivered(SENDER, FrameWriter().pieces(envelope(1, bond)), most_bytes=100_000)
 
 
 def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():

@@ -3,6 +3,7 @@
 Those are sent from where they lie, which is safe because sites are immutable, and received in place.
 """
 
+import math
 from typing import Any
 
 import msgspec
@@ -40,17 +41,21 @@ class FrameWriter:
 
 class FrameReader:
     def __init__(self, stream: Stream, most_bytes: int) -> None:
-        self.stream, self._most_bytes = stream, most_bytes
+        self.stream, self._most_bytes, self._room_bytes = stream, most_bytes, 0
         self._decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
             Message, dec_hook=self._read_array
         )
 
     def read(self) -> Message:
         """Raises OSError if the stream ends. Bytes that are no message may raise any exception."""
+        self._room_bytes = self._most_bytes
         return self._decoder.decode(self.stream.receive(self._most_bytes))
 
     def _read_array(self, _: type, description: Any) -> np.ndarray:
         dtype, shape, inline = description
+        self._room_bytes -= math.prod(map(int, shape)) * _NUMBER_TYPES[dtype].itemsize
+        if self._room_bytes < 0:
+            raise ValueError("its arrays are too large")
         array = np.empty(shape, _NUMBER_TYPES[dtype])
         if inline is None:
             self.stream.receive_into(_bytes_of(array))

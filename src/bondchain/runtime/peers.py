@@ -23,7 +23,7 @@ from bondchain.runtime.stream import HandshakeError, Stream, Trust, call
 from bondchain.runtime.supervisor import crash_on_error
 
 SERVICE = b"messages"
-LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**32, 2**26  # Of the frame, without a packet's large arrays.
+LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
 QUEUED_PACKETS = 8192  # More than the sites that a migration sends at once.
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
@@ -55,9 +55,11 @@ def may_hear(receiver: Holder, message: Message) -> bool:
             return True
 
 
-def receive_messages(deliver: Callable[[Message], object], stream: Stream) -> None:
+def receive_messages(
+    deliver: Callable[[Message], object], stream: Stream, most_bytes: int = LARGEST_PACKET_BYTES
+) -> None:
     """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
-    reader = FrameReader(stream, LARGEST_PACKET_BYTES)
+    reader = FrameReader(stream, most_bytes)
     while True:
         deliver(_next_message(reader))
 
