@@ -26,7 +26,9 @@ __all__ = ["Balancer", "Chain", "Move", "Worker"]
 
 HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
 CALM_PAUSES = 4  # While little changes, it thinks this many times less often.
-COMMIT_S = 0.03  # What any move costs, however few sites travel.
+# What any move costs, however few sites travel: every node calls its sites back, and the swings fall out of
+# step. Between machines that takes several times as long as on one host, so it grows with the links' delay.
+COMMIT_S, COMMIT_DELAYS, LONGEST_COMMIT_S = 0.02, 300, 0.2
 MOVE_DELAY_S = 0.15  # From the reports that call for a move to its effect.
 ANNOUNCE_S = 1e-6  # Times the square of the nodes: each is sent the whole layout.
 STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would last this long.
@@ -171,7 +173,8 @@ class Balancer:
         slowdown = options.present.pace_s / options.best.pace_s
         gain = 1 - 1 / slowdown - NOISE
         self._regret_s = max(0.0, self._regret_s + gain * elapsed_s)
-        commit_s = COMMIT_S + ANNOUNCE_S * node_count**2
+        commit_s = min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
+        commit_s += ANNOUNCE_S * node_count**2
         if gain <= 0 or self._regret_s < commit_s:
             return None
         # The imbalance will probably last as long again as it has, unless the run ends first.

@@ -46,7 +46,7 @@ class LinkSpeed(Struct, frozen=True):
 
 # A cluster that has only just started is most likely on one host. If not, sites are still small and cheap to
 # gather when the truth is known.
-UNMEASURED_LINK = LinkSpeed(1e-4, 1e9)
+UNMEASURED_LINK = LinkSpeed(3e-5, 1e9)
 
 
 def typical_link(links: Iterable[LinkSpeed | None]) -> LinkSpeed:

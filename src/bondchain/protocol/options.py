@@ -37,8 +37,9 @@ NOISE = 0.03  # A predicted gain below this counts for nothing.
 RESERVE_SITES = 32  # Spare nodes take ranges of no fewer sites, whose cuts can still swing widely.
 RESERVE_CORES_PER_GATE = 4  # And no more cores than this for each further gate that can run at once.
 TRAVEL_PER_CPU = 2  # A site that moves holds up its gates for so many times the CPU time of sending it.
-# Other gates go on while sites are on a link. That hides a wait of up to this share of the time left.
-HIDDEN_SHARE = 0.25
+# Other gates go on while sites are on a link. That hides a wait of up to so many layers, and no more than
+# this share of the time left.
+HIDDEN_LAYERS, HIDDEN_SHARE = 4, 0.25
 NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node.
 
 Row = list[int]  # Workers, by their place in the list of all, in the order in which they hold the chain.
@@ -216,7 +217,8 @@ class Options:
         owners = np.repeat(row, np.diff(cuts))
         cpu_s = self._sent_and_received(owners, self._transfers_s).sum(axis=0).max()
         link_s = self._sent_and_received(owners, self._links_s).max()  # A link works both ways at once.
-        travel_s = float(TRAVEL_PER_CPU * cpu_s + max(0.0, link_s - HIDDEN_SHARE * forecast.left_s))
+        hidden_s = min(HIDDEN_LAYERS * forecast.span_s / forecast.layers, HIDDEN_SHARE * forecast.left_s)
+        travel_s = float(TRAVEL_PER_CPU * cpu_s + max(0.0, link_s - hidden_s))
         is_overfull = self._fullness(row, cuts) > OVERFULL
         return Option(
             names, cuts, chosen.tolist(), pace_s, travel_s, waits_for_links, row[slowest], is_overfull
