@@ -40,6 +40,8 @@ runs at once on 1,000 nodes took 0.25 s.
   quarter of the cluster, and only for its first five minutes; after that its real size counts.
 - **Priorities order one owner's runs**, and never take from another owner.
 
+Changes to a running run's nodes are now delayed: see [measured-links.md](measured-links.md#small-runs-beside-a-large-one).
+
 ## Limits
 Past use lives in the leader's memory, so a failover forgets it; shares are then equal until it builds up again. Runs with
 no arithmetic yet all go to the largest group of like nodes, even if a smaller group is idle.

@@ -17,6 +17,8 @@ Two structures were considered. Only the second was built, so this choice is arg
 The policy is a pure function of saved points, and always walks up from the first cap. That one property gives four things:
 a leader that judges late decides as the reference does; a new leader needs no state; a rung whose points are lost is simply
 asked for again; and a run can be extended with more caps or a smaller tolerance, since old rungs are only a cache.
+A cap that was run by itself has no probes, so a ladder whose bars would rest on it is refused. Running that cap again would cost as much as
+a new run, and would throw away a saved result.
 The verdict is also stored, so that fetching a result does not repeat floating-point decisions on another machine.
 
 ## Sharing layers without changing bits
