@@ -30,7 +30,6 @@ def test_gates_and_products_that_contend_for_cores_keep_their_bits(cores, worker
     def work(seed):
         rng = random.Random(seed)
         for _ in range(8):
-            kernel.allow_slack(rng.choice([0.0, 0.0, 0.001, 1.0]))
             kernel.hold_core(rng.choice([0, cores]))
             number = rng.randrange(len(GATES))
             assert bits(apply_gate(*GATES[number], 0, Truncation(200), cores)) == alone(number)
@@ -57,23 +56,6 @@ def test_a_thread_gets_no_core_while_all_are_held():
     kernel.hold_core(0)
     other.join()
     assert has_core.is_set() and not got_one_early
-
-
-def test_a_thread_with_slack_hands_its_core_to_urgent_work_in_the_middle_of_its_own():
-    has_run = threading.Event()
-
-    def urgent():
-        kernel.allow_slack(0.0)
-        kernel.hold_core(1)
-        has_run.set()
-        kernel.hold_core(0)
-
-    kernel.allow_slack(1e6)
-    kernel.hold_core(1)
-    threading.Thread(target=urgent, daemon=True).start()
-    while not has_run.is_set():
-        kernel.hold_core(1)  # As between two tasks of a gate. This thread never lets go by itself.
-    kernel.hold_core(0)
 
 
 def test_the_path_counts_shared_work_as_spread_over_the_pool():

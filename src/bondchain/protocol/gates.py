@@ -4,8 +4,8 @@ Most gates run in the native loop (mps/tiles.py). Each site goes in with the lay
 again: the next checkpoint, reading or horizon, and the layers at which its bonds pass to another node. A task
 is then one thread's stay in the loop, and its result is the sites that have come out meanwhile.
 
-Two kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory, and may
-borrow cores. A gate in the layers where the run has just failed runs alone, so that another failure names it.
+Two kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory.
+A gate in the layers where the run has just failed runs alone, so that another failure names it.
 
 Python knows a site in the loop only as it was when it went in. So that reports stay fresh, each tick calls
 some of the sites back, and they go in again.
@@ -36,9 +36,6 @@ LONGEST_GATHER_S = 0.003
 THREADS_PER_GATE = 4  # For each gate that is ready or under way, as one gate soon makes others ready.
 TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back, and how many in one tick.
 
-CRITICAL_LAG = 16  # A gate that is this many steps behind the node's foremost site holds up the run.
-LEAST_SLACK_S = 0.05
-
 
 class Gates:
     def __init__(
@@ -65,7 +62,6 @@ class Gates:
         self._is_loop_moving = False  # The last thread that came out of it had run a gate.
         self._widest = 0  # The loop's tasks ask for the memory of a gate on bonds of this size.
         self._lowest_layer, self._highest_stop = NEVER, 0  # All gates in the loop lie between these.
-        self._front_clock = 0
         self._gate_s = 0.0  # What a gate in the loop has lately taken.
         self._next_called_back = 0
         self._follow(plan.layout)
@@ -109,7 +105,6 @@ class Gates:
         stops = {layer: next_stop(layer) for layer in {traveller.layer for traveller in others.values()}}
         self._lowest_layer = min(self._lowest_layer, *stops)
         self._highest_stop = max(self._highest_stop, *stops.values())
-        self._front_clock = max(self._front_clock, *(each.site.clock for each in travellers))
         bonds = [max(each.site.tensor.shape) for index, each in others.items() if index not in alone]
         # Leave room for the bonds to double before their sites have to come out.
         self._widest = max(self._widest, min(2 * max([16, *bonds]), WIDEST_IN_TILES))
@@ -216,7 +211,6 @@ class Gates:
             done,
             self._fail,
             STAY_S,
-            LEAST_SLACK_S,
             memory_bytes=workspace_bytes(widest, widest, self._truncation.cutoff),
             spot=Spot(self._run, "gates", self._sites.start, self._sites.stop - 1, *layers),
         )
@@ -241,13 +235,6 @@ class Gates:
             done,
             self._fail,
             cost_s,
-            0.0 if self._is_urgent(bond, layer, left.clock) else max(cost_s, LEAST_SLACK_S),
             memory_bytes=workspace_bytes(left.tensor.shape[0], right.tensor.shape[2], truncation.cutoff),
             spot=Spot(self._run, "gates", bond, bond + 1, layer, layer),
         )
-
-    def _is_urgent(self, bond: int, layer: int, clock: int) -> bool:
-        """Whether other tasks should lend it their cores: a neighbour waits for it, or the whole run does."""
-        next_bonds = range(max(0, bond - 1), min(bond + 2, self._program.site_count))
-        is_at_cut = any(each not in self._layout.bonds(self._name, layer + 1) for each in next_bonds)
-        return is_at_cut or self._front_clock - clock >= CRITICAL_LAG

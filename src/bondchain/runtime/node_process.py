@@ -179,10 +179,7 @@ class NodeProcess:
             if task is None:
                 kernel.hold_core(0)
                 task = self._tasks.get()
-                kernel.allow_slack(task.slack_s)
                 kernel.hold_core(len(self._workers))
-            else:
-                kernel.allow_slack(task.slack_s)
             task = self._feed(self._perform(task), as_worker=True)
 
     def _do_job(self, job: Job) -> None:

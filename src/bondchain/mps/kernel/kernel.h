@@ -32,7 +32,7 @@ Size piece_size(Work work, Size total, Size least, Size most); /* So that each f
 void touch_pages(Work work, void *start, Size bytes); /* Or tasks would all wait for the same page faults. */
 void await(_Atomic Size *progress, Size least);       /* Of an earlier task, which shares nothing. */
 EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
-EXPORT void drop_core(void), set_slack(double slack_s);
+EXPORT void drop_core(void);
 EXPORT Times thread_times(void);
 double monotonic_s(void);
 

@@ -1,13 +1,9 @@
 /* Each thread's scratch memory, and the one pool of cores that all gates and products of a process share.
  *
  * A thread computes only while it holds a core, so the process never uses more cores than it has. What wants
- * a core stands in one line, earliest due first: threads, and the tasks that a gate has offered with share().
- * A core that falls free goes to the head of the line, and a helper thread comes along if tasks stand there.
- * So whenever a core has nothing of its own to do, it helps a gate that is already running.
- *
- * Urgent work is due when it begins, and other work after its slack. Between tasks, a thread gives its core
- * to whatever is due sooner. Only urgent work gets helpers that way: other work must do with idle cores.
- * Since urgent work that begins later is due later, nothing waits for ever.
+ * a core stands in one line: first threads, and then the tasks that gates have offered with share(). A core
+ * that falls free goes to the head of the line, and a helper thread comes along if tasks stand there. So
+ * whenever a core has nothing of its own to do, it helps a gate that is already running.
  */
 #define _GNU_SOURCE
 #include <pthread.h>
@@ -21,12 +17,10 @@
 #define PRODUCT_DOUBLES (1 << 16)
 #define HUGE_PAGE_BYTES (2 << 20)
 #define SPIN_S 200e-6 /* A gate's next tasks often come sooner than a sleeping thread could be woken. */
-#define WHEN_IDLE_S 1e9
 
 /* A place in the line: `thread` wants a core for itself, or helpers for those tasks that have not started. */
 typedef struct Claim {
     struct Claim *next;
-    double due_s;
     struct Thread *thread;
     Task *task;
     void *job;
@@ -37,8 +31,8 @@ typedef struct Claim {
 typedef struct Thread {
     pthread_cond_t wake;
     _Atomic bool has_core;
-    bool is_urgent, is_in_task;
-    double due_s, *scratch;
+    bool is_in_task;
+    double *scratch;
     Size scratch_bytes, task_doubles;
     unsigned long float_mode;
     double spun_s, helped_s, spared_s; /* CPU time: in waiting, of its helpers, and off the critical path. */
@@ -49,7 +43,7 @@ typedef struct Thread {
 
 static struct Pool {
     pthread_mutex_t lock;
-    Claim *_Atomic line;
+    Claim *line;
     Thread *idle;
     _Atomic int cores, busy;
     int helper_count, large_count; /* The last counts threads whose scratch is too large to keep. */
@@ -108,16 +102,15 @@ static bool make_room(Thread *thread, Size doubles) {
 /* ---- The line. These functions are called, and return, with the lock held. ---- */
 
 static void join_line(Claim *claim) {
-    Claim *before = NULL, *after = pool.line;
-    while (after && after->due_s <= claim->due_s) before = after, after = after->next;
-    claim->next = after;
-    before ? (before->next = claim) : (pool.line = claim);
+    Claim **place = &pool.line;
+    while (*place && (claim->task || !(*place)->task)) place = &(*place)->next;
+    claim->next = *place, *place = claim;
 }
 
 static void leave_line(Claim *claim) {
-    Claim *before = pool.line;
-    while (before != claim && before->next != claim) before = before->next;
-    before != claim ? (before->next = claim->next) : (pool.line = claim->next);
+    Claim **place = &pool.line;
+    while (*place != claim) place = &(*place)->next;
+    *place = claim->next;
 }
 
 static Size next_index(Claim *claim) {
@@ -161,12 +154,6 @@ static void wait_for_core(void) {
     self.spun_s += useful_s() - began_s;
 }
 
-static void take_turn(void) {
-    if (self.has_core && !(pool.line && pool.line->due_s < self.due_s)) return;
-    Claim claim = {.due_s = self.due_s, .thread = &self};
-    join_line(&claim), wait_for_core();
-}
-
 static void *help(void *unused) {
 #ifdef __linux__
     pthread_setname_np(pthread_self(), "helper");
@@ -176,7 +163,6 @@ static void *help(void *unused) {
         self.next_idle = pool.idle, pool.idle = &self; /* On top, so that it may well go on itself. */
         wait_for_core();
         Claim *claim = self.claim;
-        self.due_s = claim->thread->due_s, self.is_urgent = claim->thread->is_urgent;
         self.task_doubles = claim->task_doubles;
         pthread_mutex_unlock(&pool.lock);
         double began_s = thread_times().cpu_s;
@@ -184,7 +170,7 @@ static void *help(void *unused) {
         double took_s = thread_times().cpu_s - began_s;
         pthread_mutex_lock(&pool.lock);
         claim->helped_s += took_s;
-        if (++claim->done > claim->count) claim->task = NULL, claim->due_s = self.due_s, join_line(claim);
+        if (++claim->done > claim->count) claim->task = NULL, join_line(claim);
     }
     return NULL;
 }
@@ -199,11 +185,10 @@ void share(Work work, Size count, Task *task, void *job) {
     }
     bool is_outermost = !self.is_in_task;
     double began_s = is_outermost ? thread_times().cpu_s : 0;
-    double due_s = self.due_s + (self.is_urgent ? 0 : WHEN_IDLE_S);
-    Claim claim = {NULL, due_s, &self, task, job, count, self.task_doubles};
+    Claim claim = {NULL, &self, task, job, count, self.task_doubles};
     self.is_in_task = true;
     pthread_mutex_lock(&pool.lock);
-    for (join_line(&claim); claim.started < count; claim.done++, take_turn()) {
+    for (join_line(&claim); claim.started < count; claim.done++) {
         Size index = next_index(&claim);
         hand_out_cores();
         pthread_mutex_unlock(&pool.lock);
@@ -218,7 +203,7 @@ void share(Work work, Size count, Task *task, void *job) {
 }
 
 Size piece_size(Work work, Size total, Size least, Size most) {
-    Size hands = !work.may_share ? 1 : self.is_urgent ? pool.cores : 1 + MAX(0, pool.cores - pool.busy);
+    Size hands = !work.may_share ? 1 : 1 + MAX(0, pool.cores - pool.busy);
     return MIN(most, DIVIDE_UP(total, hands * least) * least);
 }
 
@@ -234,19 +219,17 @@ void await(_Atomic Size *progress, Size least) {
     self.spun_s += useful_s() - began_s;
 }
 
-void set_slack(double slack_s) { self.due_s = monotonic_s() + slack_s, self.is_urgent = !slack_s; }
-
 bool take_core(int cores) {
-    bool had_none = !self.has_core;
-    if (!self.due_s) set_slack(1);
+    if (self.has_core) return false;
+    Claim claim = {.thread = &self};
     pthread_mutex_lock(&pool.lock);
     pool.cores = cores;
     /* A helper may wait inside its task, so there are more helpers than cores. Fewer only cost time. */
     for (pthread_t id; pool.helper_count < 2 * (cores - 1) && !pthread_create(&id, NULL, help, NULL);)
         pthread_detach(id), pool.helper_count++;
-    take_turn();
+    join_line(&claim), wait_for_core();
     pthread_mutex_unlock(&pool.lock);
-    return had_none;
+    return true;
 }
 
 void drop_core(void) {
