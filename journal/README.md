@@ -46,6 +46,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [exchange.md](exchange.md) | Four ways to cross a cut, and cheaper bytes |
 | [batches-and-memory.md](batches-and-memory.md) | Batches of small gates, and where a node's memory went |
 | [threads-or-nodes.md](threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |
+| [tiles.md](tiles.md) | Cuts that swing, and tiles: planned in Python, or in a native loop |
 | [default-shape.md](default-shape.md) | The default shape, and rows that threads share |
 | [threads-in-a-gate.md](threads-in-a-gate.md) | Threads in one gate |
 | [pool.md](pool.md) | One pool of cores for all gates of a node, and what the clocks mean |

@@ -1,5 +1,7 @@
 # Batches of small gates, and where a node's memory went
 
+*Batches are superseded by [tiles](tiles.md).*
+
 Threads now also [share a long row](default-shape.md) of small gates, and sites travel over [streams](exchange.md) and not over ZeroMQ.
 
 ## The problem

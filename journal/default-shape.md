@@ -1,5 +1,7 @@
 # The default shape, and rows that threads share
 
+*Superseded by [tiles.md](tiles.md): shared rows and the rule for shapes are gone, and one node is the default.*
+
 ## The problem
 Users had to choose between nodes and threads ([threads-or-nodes.md](threads-or-nodes.md)). Threads were slow at small bonds, and nodes pay for the exchange.
 

@@ -1,5 +1,7 @@
 # The exchange: cheaper bytes, and neighbours that take turns
 
+*Turns are superseded by [cuts that swing](tiles.md), which are the light cone below.*
+
 The streams' own handshake and sealing have since given way to [TLS](tls.md).
 
 ## The problem

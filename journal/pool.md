@@ -1,5 +1,7 @@
 # One pool of cores for all gates of a node
 
+*Urgent gates, which took cores from others, [are gone](tiles.md#urgency).*
+
 ## The problem
 In release 0.1 a gate's share of threads was fixed when it started, and it made and joined its own helper threads.
 A machine of the lab has 8 cores and about 8 gates a layer, so each gate got one thread. When seven had finished and the

@@ -8,6 +8,7 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
+from bondchain.api.host import Host
 from bondchain.children import usable_cores
 from bondchain.cli import machines
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
@@ -31,8 +32,10 @@ MachineName = Annotated[str, Argument(help="As `machine list` shows it.", show_d
 @cluster.command()
 def up(
     folder: OwnFolder,
-    nodes: Annotated[int | None, Option(min=1, max=1024, help="Default: one for each core.")] = None,
-    threads: Annotated[int, Option(min=1, max=1024, help="Worker threads in each node.")] = 1,
+    nodes: Annotated[int | None, Option(min=1, max=1024, help="Default: one for each machine.")] = None,
+    threads: Annotated[
+        int | None, Option(min=1, max=1024, help="In each node. Default: 1 with --nodes, or else all cores.")
+    ] = None,
     machines: Annotated[
         int, Option(min=1, max=1024, help="Deal the nodes into so many pretend machines.")
     ] = 1,
@@ -44,7 +47,7 @@ def up(
     """Start a cluster in the background, and print its URL. Runs that the folder holds go on."""
     if math.isnan(grace):
         raise BadInput("times must be finite.", "give a number of seconds.")
-    nodes = nodes or max(machines, usable_cores() // threads)
+    nodes, threads = Host(nodes, threads, machines).shape(usable_cores())
     config, supervisor = local.start(folder, nodes, threads, machines, grace, attached=False, racks=racks)
     client, deadline_s = Client.as_operator(config, patience_s=0.5), time.monotonic() + UP_WITHIN_S
     while not _has_nodes(client, config):

@@ -39,7 +39,11 @@ app = Typer(help="Run a cluster as a Slurm job, or lend one more cores.", no_arg
 SharedFolder = Annotated[Path, Option("--dir", help="Where the cluster keeps everything. All hosts see it.")]
 Machines = Annotated[int, Option(min=1, max=1024, help="How many hosts to ask for.")]
 Cores = Annotated[int | None, Option(min=1, max=4096, help="On each host. Default: all of it.")]
-Threads = Annotated[int, Option(min=1, max=1024, help="Worker threads in each node.")]
+ALL_CORES = 1024  # A node never gets more threads than its host has cores.
+Threads = Annotated[
+    int,
+    Option(min=1, max=ALL_CORES, help="In each node. Default: all of a host's cores.", show_default=False),
+]
 NoticeSeconds = Annotated[
     int, Option("--notice", min=10, max=65535, help="Seconds before the time limit to begin handing over.")
 ]
@@ -55,7 +59,7 @@ def up(
     machines: Machines,
     sbatch_options: SbatchOptions = None,
     cores: Cores = None,
-    threads: Threads = 1,
+    threads: Threads = ALL_CORES,
     notice_s: NoticeSeconds = 600,
     wait: Annotated[bool, Option(help="Wait for the job to start, and print the cluster's URL.")] = True,
 ) -> None:
@@ -82,7 +86,7 @@ def add(
     folder: Folder = None,
     config_file: ConfigFile = None,
     cores: Cores = None,
-    threads: Threads = 1,
+    threads: Threads = ALL_CORES,
     notice_s: NoticeSeconds = 120,
     certificate: Annotated[str, Option(help="The name of the one that the guests share.")] = "guests",
 ) -> None:
@@ -127,7 +131,9 @@ def head(folder: SharedFolder, srun: list[str], notice_s: NoticeSeconds = 600) -
 
 
 @app.command(hidden=True)
-def task(config_file: Path, threads: Threads = 1, notice_s: NoticeSeconds = 600, guest: str = "") -> None:
+def task(
+    config_file: Path, threads: Threads = ALL_CORES, notice_s: NoticeSeconds = 600, guest: str = ""
+) -> None:
     """One host's nodes. A guest is given the name of its certificate."""
     log_as_json()
     name = (

@@ -4,7 +4,7 @@
 
     [defaults]                        # For every machine, listed or not.
     data_dir = "/scratch/bondchain"   # Each machine and coordinator gets a folder in it, under its name.
-    nodes = 8
+    threads = 8                       # One node with all the cores is fastest.
 
     [[coordinators]]                  # Three or five of these with etcd.
     name = "c0"
@@ -13,7 +13,7 @@
     [[machines]]                      # Only those that differ from the defaults need an entry.
     name = "rack1-01"
     host = "10.0.1.1"
-    nodes = 6
+    threads = 6
 
     [racks]                           # Names of machines, or shell patterns. The first that matches counts.
     rack1 = ["rack1-*"]
