@@ -68,6 +68,10 @@ memory. With one thread and no waiting the loop is deterministic, so the simulat
 - **Readings that began during the last gates took most threads,** and then queued for the interpreter. They now get a quarter
   while gates are ready. `front` on 8 cores went from 1.35 to 1.16 times the bound (one run each, with a fresher last report too).
 
+### A node for each core
+Seconds of gates on 8 nodes of one core, three runs in turn with 23a2faa, on a shared host. `lab` at cap 64 took 2.07, 1.94 and 2.45
+against 2.35, 2.05 and 2.13, which is level. `windows` took 2.54, 2.45 and 2.40 against 2.56, 2.66 and 2.74.
+
 ## Urgency
 A gate at a cut, or far behind, used to take cores from other gates. It had never shown a gain on one host. We tried it where it
 should matter most, at bond 1,024 on 4 nodes of 8 threads with links of 10 Gbit/s, and removed it. Small changes to the kernel
