@@ -1,5 +1,20 @@
 # How much is C, and what less would cost
 
+## Since then: a limit of 3,200
+
+The [loop of tiles](tiles.md), [native readings](native-readings.md), [warm gates](warm-gates.md) and TLS added about 570 lines, and the limit became 3,200.
+These went to make room, beside what those entries name. Times are of a busy Xeon, three times in turn.
+
+| Change | Lines | What it cost |
+|---|---|---|
+| No prefetching of the next block in a product | −32 | Four gates at once: nothing beyond noise at bond 1,024, and about 10% at 256 and 512 |
+| No sharing of page faults among threads | −7 | One gate on 8 threads: nothing beyond noise in double precision, and about 15% at bond 512 in single |
+| The C library's `log1p` in place of our series; the processor's flags read in Python | −18 | The fingerprint's self-test now covers `log1p`, and the pinned digests leave it out |
+| No fused multiply-add for ARM, and no guards for other systems than Linux | −13 | Neither was ever tested. ARM gets the portable build |
+
+We also tried again without blocks of reflectors (−49 lines). A full gate at bond 1,024 took 15 to 25% longer in both precisions, so they stay.
+The rest of this entry is about the earlier limit.
+
 ## The problem
 
 The system is to be Python, with at most 2,700 lines of C by `git ls-files 'src/*.c' 'src/*.h' | xargs cat | wc -l`.

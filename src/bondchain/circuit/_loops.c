@@ -11,9 +11,6 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/param.h>
-#ifdef __APPLE__
-#include <xlocale.h>
-#endif
 
 /* ---- From text to shapes and numbers. The text ends in a NUL, so looking ahead is safe. ---- */
 

@@ -71,8 +71,9 @@ def _test_libraries() -> Iterator[Array]:
 
 
 def _test_c_library() -> Iterator[Array]:
-    """Amplitudes and entropies need these functions, whose last bits differ from one C library to another."""
+    """Fidelities, amplitudes and entropies need these functions, whose last bits depend on the C library."""
     numbers = (noise(1000).real + 0.6).tolist()
     for function in (math.log, math.log2, math.exp, math.cos, math.sin):
         yield np.array(list(map(function, numbers)))
+    yield np.array([math.log1p(-0.5 * number**20 / 1.1**20) for number in numbers])  # As of discarded shares.
     yield np.array(list(map(math.atan2, numbers, reversed(numbers))))

@@ -29,9 +29,7 @@
 /* A pair's weight is near 1, unless the truncations on its two sides kept parts of the state that do not
  * overlap. What is left then is rounding, which earlier gates may have amplified far above 1e-32. */
 #define LEAST_WEIGHT 1e-6
-#define LEAST_COMPONENT_WEIGHT                                                                               \
-    (IS_SINGLE ? 1e-15 : 1e-50)   /* Squares of its small weights would underflow.                           \
-                                   */
+#define LEAST_COMPONENT_WEIGHT (IS_SINGLE ? 1e-15 : 1e-50) /* Squares of lighter ones underflow. */
 #define LEAST_SINGLE_WEIGHT 1e-11 /* Single precision blurs smaller shares of the weight. */
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
@@ -274,15 +272,6 @@ static double sum_kept(const Gate *g) {
     return total;
 }
 
-/* log(1 - share), by the series for atanh. The C library's last bit depends on its version. */
-static double log_of_rest(double share) {
-    double halvings = 0, series = 0;
-    for (; share > 0.5 && share < 1; halvings++) share = 2 * share - 1;
-    double x = share / (2 - share);
-    for (int k = x < 1e-3 ? 5 : x < 0.05 ? 13 : 35; k > 0; k -= 2) series = series * (x * x) + 1.0 / k;
-    return -2 * x * series - halvings * M_LN2;
-}
-
 /* The doubles that a component keeps or needs for a while, and what it needs besides as a task. */
 static Size doubles_for(Component c, Route route, bool is_task) {
     Size side = MAX(c.rows, c.columns) + 2 * LANES;
@@ -311,7 +300,7 @@ static Route try_route(Work work, Gate *g) {
         for (Size j = 0; j < g->plan.components[k].kept; j++)
             out->right.schmidt[g->plan.components[k].first_state + j] =
                 sqrt(g->parts[k].split.weights[j] / g->kept_weight);
-    out->log_fidelity = log_of_rest(out->discarded);
+    out->log_fidelity = log1p(-out->discarded);
     return out->route;
 }
 

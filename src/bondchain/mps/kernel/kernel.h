@@ -29,7 +29,6 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
 void share(Work work, Size count, Task *task, void *job);      /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
-void touch_pages(Work work, void *start, Size bytes); /* Or tasks would all wait for the same page faults. */
 void await(_Atomic Size *progress, Size least);       /* Of an earlier task, which shares nothing. */
 EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
 EXPORT void drop_core(void);
@@ -52,7 +51,6 @@ INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Si
 }
 INLINE Row take_row(Work *work, Size count) {
     Real *re = take(work, count), *im = take(work, count);
-    if (work->may_share) touch_pages(*work, re, 2 * count * sizeof(Real));
     return (Row){re, im};
 }
 

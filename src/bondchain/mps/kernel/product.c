@@ -29,7 +29,6 @@ INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4 }; /* With UPPER, what is below the diagonal is undefined. */
 
 #define DEPTH 128
-#define PREFETCH_FROM 65536            /* Entries. A smaller factor is in the cache already. */
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
 #define STACK (LANES / 8) /* How many tiles' rows are packed together, to read whole cache lines. */
 #define PANEL_ROWS (STACK * TILE_ROWS)
@@ -127,32 +126,8 @@ INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3]
         }
 }
 
-/* Packing would wait for memory, as its rows lie too far apart for the processor to guess them. So while
- * one block is multiplied, the next is asked for, a few rows at a time. */
-typedef struct {
-    Matrix rest;
-    Size rows_a_step;
-} Prefetch;
-
-INLINE Prefetch plan_prefetch(Matrix whole, Size i, Size j, Size rows, Size columns, Size steps) {
-    if (whole.rows * whole.columns < PREFETCH_FROM) return (Prefetch){0};
-    Matrix m = block(whole, i, j, MIN(rows, whole.rows - i), MIN(columns, whole.columns - j));
-    if (m.across > m.down) m = transposed(m);
-    return (Prefetch){m, DIVIDE_UP(m.rows, steps)};
-}
-
-INLINE void prefetch(Prefetch *p) {
-    Matrix *m = &p->rest;
-    for (Size i = 0; i < p->rows_a_step && m->rows > 0; i++, m->rows--, m->first = at(*m, 1, 0))
-        for (Size j = 0; j < m->columns * m->across; j += LANES) {
-            __builtin_prefetch(m->first.re + j, 0, 2);
-            if (m->across == 1) __builtin_prefetch(m->first.im + j, 0, 2);
-        }
-}
-
 /* Up to PANEL_ROWS rows of `c`, from column `start` on. Whatever a tile reads beyond the edges is dropped. */
-static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b,
-                          Prefetch *next_a, Prefetch *next_b) {
+static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_a, const Real *packed_b) {
     Size depth = a.columns, stack = DIVIDE_UP(c.rows, TILE_ROWS);
     bool by_rows = a.across < a.down; /* `a` is packed the way it lies: its numbers are read one at a time. */
     Size plane = LANES * (by_rows ? DEPTH : depth);
@@ -170,7 +145,6 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
         for (int p = 0; p < 3; p++)
             for (Size t = 0; t < STACK && t < stack; t++) {
                 const Real *b = packed_b + (3 * j + p * TILE_COLUMNS) * depth;
-                prefetch(next_a), prefetch(next_b);
                 if (by_rows)
                     real_tile(planes[t][p], depth, packed_a + p * plane + t * TILE_ROWS * DEPTH, DEPTH, 1, b);
                 else
@@ -193,23 +167,17 @@ static void product_task(Work work, void *job, Size index) {
     Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->task_rows, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
-    Size steps = 3 * STACK * DIVIDE_UP(columns, TILE_COLUMNS); /* Real tiles in one panel. */
 
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
         pack(packed_b, block(p->b, k, left, depth, columns), TILE_COLUMNS, depth * TILE_COLUMNS,
              p->weights ? p->weights + k : NULL);
-        Prefetch next_b = {0};
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
-            Size rows = MIN(PANEL_ROWS, bottom - i), panels_left = DIVIDE_UP(bottom - i, PANEL_ROWS);
+            Size rows = MIN(PANEL_ROWS, bottom - i);
             Size start = p->how & UPPER ? MAX(0, i - left) / TILE_COLUMNS * TILE_COLUMNS : 0;
-            Size next_i = panels_left > 1 ? i + rows : top, next_k = panels_left > 1 ? k : k + depth;
-            Prefetch next_a = plan_prefetch(p->a, next_i, next_k, PANEL_ROWS, DEPTH, steps);
-            if (panels_left <= 4 && !next_b.rows_a_step)
-                next_b = plan_prefetch(p->b, k + depth, left, DEPTH, columns, steps * panels_left);
             multiply_rows(block(p->c, i, left, rows, columns), start, how, block(p->a, i, k, rows, depth),
-                          packed_a, packed_b, &next_a, &next_b);
+                          packed_a, packed_b);
         }
     }
 }

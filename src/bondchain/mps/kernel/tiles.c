@@ -8,9 +8,7 @@
 
 #include "batch.c"
 
-#define SPIN_S                                                                                               \
-    300e-6 /* The end of another tile often comes sooner than a sleeping thread could be woken.              \
-            */
+#define SPIN_S 300e-6 /* Another tile often ends sooner than a sleeping thread could be woken. */
 
 typedef struct {
     _Atomic Size ready_count, tile_count, leaving_count; /* Python reads these three. */

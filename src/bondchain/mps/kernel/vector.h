@@ -37,8 +37,6 @@ typedef uint64_t Word;
 
 #if defined(__x86_64__)
 #include <immintrin.h>
-#elif defined(__aarch64__)
-#include <arm_neon.h>
 #endif
 
 #define INLINE static inline __attribute__((always_inline))
@@ -110,10 +108,6 @@ INLINE Vec fused(Vec a, Vec b, Vec c) {
     return INTRINSIC(_mm512_fmadd)(a, b, c);
 #elif PARTS == 2
     return INTRINSIC(_mm256_fmadd)(a, b, c);
-#elif defined(__aarch64__) && IS_SINGLE
-    return vfmaq_f32(c, a, b);
-#elif defined(__aarch64__)
-    return vfmaq_f64(c, a, b);
 #else
     return a * b + c;
 #endif

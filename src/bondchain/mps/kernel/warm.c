@@ -5,8 +5,7 @@
 #define HEAD_STATES 8    /* So many of a sector's heaviest states, at most, get a second step, */
 #define HEAD_WEIGHT 1e-3 /* if the sector has this much of the weight. */
 #define TAIL_STATES 32   /* And so do so many of its lightest, at most. */
-#define LOST_PER_KEPT                                                                                        \
-    0.25 /* A typical lost direction may weigh so much of the lightest state that is kept. */
+#define LOST_PER_KEPT 0.25 /* The most weight of a typical lost direction, over the lightest kept. */
 
 /* Fixed numbers with no pattern, of about size 1. */
 INLINE Complex noise(uint64_t index) {

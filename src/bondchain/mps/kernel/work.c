@@ -92,9 +92,7 @@ static bool make_room(Thread *thread, Size doubles) {
     if (thread->scratch_bytes >= bytes) return true;
     free(thread->scratch), thread->scratch = NULL, thread->scratch_bytes = 0;
     if (posix_memalign((void **)&thread->scratch, HUGE_PAGE_BYTES, bytes)) return false;
-#ifdef MADV_HUGEPAGE
     madvise(thread->scratch, bytes, MADV_HUGEPAGE);
-#endif
     thread->scratch_bytes = bytes;
     return true;
 }
@@ -155,9 +153,7 @@ static void wait_for_core(void) {
 }
 
 static void *help(void *unused) {
-#ifdef __linux__
     pthread_setname_np(pthread_self(), "helper");
-#endif
     swap_float_mode(FLUSH_TO_ZERO), self.is_in_task = true;
     for (pthread_mutex_lock(&pool.lock);;) {
         self.next_idle = pool.idle, pool.idle = &self; /* On top, so that it may well go on itself. */
@@ -205,11 +201,6 @@ void share(Work work, Size count, Task *task, void *job) {
 Size piece_size(Work work, Size total, Size least, Size most) {
     Size hands = !work.may_share ? 1 : 1 + MAX(0, pool.cores - pool.busy);
     return MIN(most, DIVIDE_UP(total, hands * least) * least);
-}
-
-static void touch_task(Work work, void *start, Size page) { ((char *)start)[page * HUGE_PAGE_BYTES] = 0; }
-void touch_pages(Work work, void *start, Size bytes) {
-    share(work, bytes / HUGE_PAGE_BYTES, touch_task, start);
 }
 
 void await(_Atomic Size *progress, Size least) {
