@@ -62,6 +62,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_status_outlasts_the_quorum_and_waiting_outlasts_everything` | Its run may be only 4 layers ahead, and the test waits until it is suspended before it kills anything | It failed once with "run r1 has ended". The first horizon now lies beyond its 600 layers, so the run that it had suspended went on to its end, and could not be resumed | Not yet checked |
 | `test_the_checker_and_the_load_import_nothing_of_the_cluster` | `children.py` may be imported too | The lines that start the compiler's process moved there from `circuit/`. It imports only the standard library | Not yet checked |
 | `test_status_warns_of_too_much_unsaved_work_and_says_why` | Its circuit has 6,000 layers, where it had 4,000. Its times and its conditions are the same | It failed. It needs a run that is still going when a checkpoint falls due at 320 s. That run took 335 simulated seconds, and with tiles takes 319, so it ended first | Not yet checked |
+| The campaign's `KERNEL_COUNTS` | A result's count of warm gates must equal the reference's too | An independent check found it missing | It only adds |
 
 ## The old seeds
 

@@ -45,7 +45,7 @@ LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows
 UNSAVED_SLACK_S = 3.0  # A client cannot see a short pause, in which no work adds up.
 FIRST_CAP = 16  # Of a run with a tolerance.
 NOT_OF_THE_ANSWER = ("settings", "timing", "counts")  # Every other field of a result must be the reference's.
-KERNEL_COUNTS = ("block_gates", "single_precision_gates")  # And so must these counts.
+KERNEL_COUNTS = ("block_gates", "single_precision_gates", "warm_gates")  # And so must these counts.
 
 # The ways of computing that only some circuits take, and how a result shows that it took them.
 ROUTES: dict[str, Callable[[Line], bool]] = {

@@ -1,8 +1,12 @@
 """What researchers do on a shared cluster."""
 
+import dataclasses
 import secrets
 import sys
+import tempfile
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Annotated
 
@@ -10,7 +14,7 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.api.execution import POINTS_TIME_SHARE, is_at_largest_cap
-from bondchain.api.job import Job
+from bondchain.api.job import Job, compile_jobs
 from bondchain.api.progress import Display
 from bondchain.api.record import Record, check_writable
 from bondchain.cli import options
@@ -22,6 +26,8 @@ from bondchain.mps.state import check_destination
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.status import Status
 from bondchain.service.submission import Submission
+
+COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluster's check of a program.
 
 Run = Annotated[str, Argument(help="The id that `submit` printed.", show_default=False)]
 Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.", show_default=False)]
@@ -46,12 +52,24 @@ def submit(
     )
     client = connect(folder, config_file)
     try:
-        print(client.submit(Path(job.circuit), submission, job.start_state), flush=True)
+        with _to_upload(dataclasses.replace(job, request=submission.request)) as path:
+            print(client.submit(path, submission, job.start_state), flush=True)
     except Unreachable as error:
         raise Unreachable(
             f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
             f"submit again with --key {key}"
         ) from None
+
+
+@contextmanager
+def _to_upload(job: Job) -> Iterator[Path]:
+    """The circuit's file, or its program if the file is large: that is often a hundred times smaller."""
+    path = Path(job.circuit)
+    if not path.is_file() or path.stat().st_size < COMPILED_HERE_FROM_BYTES:
+        yield path
+        return
+    with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
+        yield compile_jobs([job], Path(scratch))[0].path
 
 
 def watch(run: Run, folder: Folder = None, config_file: ConfigFile = None) -> None:
