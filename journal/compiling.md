@@ -91,4 +91,9 @@ gives up or dies, even inside native code that holds the GIL.
 
 Once 24 machines ran 3 million gates in 5 s, compiling their 145 MB of OpenQASM was half of the job. No one step was most of it: the scanner
 took 1.3 s of 5.6 under the profiler, numbering the shapes 0.6, applying them 1.2, the symmetry 0.6 and writing the program 1.1. The scanner
-needs no interpreter, so a second thread now scans the next batch while the last is read. The program's bytes are the same.
+needs no interpreter, so a second thread now scans the next batch while the last is read. The program's bytes are the same. On an EPYC,
+three times in turn with 23a2faa, it took 1.6 to 2.0 s against 2.3 to 2.6.
+
+Sending that file to the leader over 1 Gbit/s took 3 to 4 s more. Its program has 1 MB, so `bondchain submit` now compiles a file of 32 MiB or more
+itself, as Python's `bondchain.run` always has, and the leader only checks the program. We first tried gathering an upload's chunks into larger writes.
+A test of uploads that stay open showed that their last bytes then counted against nobody's share of the disk, so that went again.

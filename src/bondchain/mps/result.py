@@ -200,6 +200,8 @@ def assemble(
             timing,
             kernel_cpu_s=last.kernel_cpu_s,
             critical_path_s=last.critical_path_s,
+            # A cluster's reports may come too seldom to time a very short run at all.
+            gates_s=timing.gates_s or last.critical_path_s,
             reading_cpu_s=reading_cpu_s,
         ),
         counts=replace(

@@ -4,7 +4,6 @@
  * It runs the gates among them, a *tile*, and gives the sites back. One lock guards all but claimed sites.
  */
 #include <pthread.h>
-#include <sched.h>
 
 #include "batch.c"
 
