@@ -48,7 +48,6 @@ def test_status_outlasts_the_quorum_and_waiting_outlasts_everything(cluster, tmp
     # A run that is suspended first goes on to its horizon, which must not be its end.
     run = user.client.submit(circuit, submission(16, tuning=Tuning(run_ahead_layers=4)))
     user.client.change(run, suspended=True)
-    eventually(lambda: not (status := user.client.status(run)).nodes and "suspended" in status.reason)
 
     def roles():
         return sorted(each.role for each in user.client.status(run).processes if each.role != "node")

@@ -90,6 +90,12 @@ def attempt_a_coup(address: Address, cluster: Cluster) -> None:
     authority = keys.load_credentials(cluster.config, cluster.config.machine("m0"))
     with suppress(ConnectionError):  # It may have been turned away already.
         send(impostor("c0", believing=authority), address, COUP)
+    with suppress(ConnectionError):  # One who is let in is waited for, and that ends in a TimeoutError.
+        where = f"{address[0]}:{address[1]}"
+        link = stream.call(impostor("c0", believing=authority), where, peers.SERVICE, 60)
+        with link.socket:
+            link.receive()
+            pytest.fail(f"{address} let a stranger in")
     send(trust_of(cluster, "m0"), address, COUP)
 
 

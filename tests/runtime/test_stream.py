@@ -36,8 +36,7 @@ def connect(address: str) -> socket.socket:
 
 def is_sent_away(link: socket.socket) -> bool:
     with suppress(ConnectionError):
-        while link.recv(2**16):
-            pass
+        return link.recv(1) == b""
     return True
 
 
@@ -100,6 +99,14 @@ def test_a_record_cannot_be_read_and_meddling_ends_the_stream(attack):
     with caller.socket, other.socket:
         caller.socket.sendall(first + forged[attack])
         assert [heard.get(timeout=60) for _ in range(2)] == [b"a secret", BROKEN]
+
+
+def test_a_frame_that_is_too_long_ends_the_stream():
+    address, heard = listen()
+    caller = call(trust_of("m1"), address, b"record")
+    with caller.socket:
+        caller.write(memoryview((2**25 + 1).to_bytes(8)))
+        assert heard.get(timeout=60) == "a frame has the wrong length"
 
 
 def test_another_authoritys_certificate_is_refused_both_ways():

@@ -16,8 +16,10 @@ LEADER_STEPS = [("Orders", 20), ("Commit", 2), ("Committed", 2)]
 
 
 class Faults:
-    def __init__(self, cluster):
+    def __init__(self, cluster, as_first_release=False):
         self._cluster, self._world, self._network = cluster, cluster.world, cluster.network
+        # The leader notices a starved machine and spares it. One whose cores are slow keeps getting work.
+        self._slowed_by = "slowness" if as_first_release else "starvation"
         self._healing = False
         self._destroyed = set()
         self._draining = []
@@ -198,7 +200,7 @@ class Faults:
         return self._set(self._machine().volume, "slowness", self._world.between(10, 300), 1.0)
 
     def slow_machine(self):
-        return self._set(self._machine(), "starvation", self._world.between(2, 20), 1.0)
+        return self._set(self._machine(), self._slowed_by, self._world.between(2, 20), 1.0)
 
     def partition(self):
         return self._partition(self._a_while())

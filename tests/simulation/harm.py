@@ -57,7 +57,7 @@ class Poisoner(Researcher):
         workload = Workload(QUBITS, brickwork(QUBITS, DEPTH), Request())
         super().__init__(cluster, workload, "mal", Tuning(checkpoint_every_s=0.1, run_ahead_layers=2))
         self._poison = cluster.observer.poisons[self._key] = poison
-        cluster.world.has_poison = True
+        cluster.world.poisoned_sites.append(poison.site)
 
     def _await_result(self):
         while True:

@@ -74,6 +74,7 @@ def simulate(seed, trace=None, as_first_release=False):
 
     With `as_first_release`, a seed below a million draws the cluster, the runs and the kinds of fault that it
     drew in release 0.1: no racks, no short bound on unsaved work, and none of the faults added since.
+    Its slow machines have slow cores, where those of other seeds are starved of CPU time.
     """
     world, node_count = World(seed, trace), node_count_of(seed)
     draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
@@ -92,7 +93,7 @@ def simulate(seed, trace=None, as_first_release=False):
     with substitutes(world, knobs, moves_per_s, readout_knobs):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
-        faults, trouble_s = Faults(cluster), world.between(8, 30)
+        faults, trouble_s = Faults(cluster, as_first_release), world.between(8, 30)
         researchers = _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release)
         _let_loose(cluster, faults, trouble_s, is_gentle, FIRST_RELEASE_KINDS if as_first_release else KINDS)
         if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
@@ -145,8 +146,8 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
                 Pace(budget_s, *tiles_s, apart.choice([0, math.inf]), 0), spent, most_sites
             )
             spent.cpu_s = spent.modelled_s
-            if world.has_poison:  # It strikes the task that runs a certain gate, so no gate may stay unseen.
-                self.call_back(range(sys.maxsize))
+            for index in world.poisoned_sites:  # Harm strikes the task that runs a gate, so none may hide.
+                self.call_back(range(index, index + 1))
                 sites += self.take(sys.maxsize)
             return sites
 

@@ -3,7 +3,6 @@
 import inspect
 import sys
 import textwrap
-from functools import partial
 
 import pytest
 
@@ -153,20 +152,23 @@ def lose_both_copies_for_a_while():
         cluster.world.run_for(8)
 
 
-def test_the_scripted_story_breaks_no_promise_by_itself():
+def test_a_retirement_that_comes_too_soon_is_caught_in_a_scripted_story(monkeypatch):
     lose_both_copies_for_a_while()
+    promise, *change = BUGS["a checkpoint retired as soon as it is out of reach"]
+    plant(monkeypatch, *change)
+    with pytest.raises(Breach, match=promise):
+        lose_both_copies_for_a_while()
 
 
 @pytest.mark.parametrize("bug", BUGS)
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)
-    seeds = [partial(simulate, seed) for seed in range(MOST_SEEDS) if not node_count_of(seed)]
-    for story in (lose_both_copies_for_a_while, *seeds):
+    for seed in (seed for seed in range(MOST_SEEDS) if not node_count_of(seed)):
         try:
-            story()
+            simulate(seed)
         except Breach as breach:
-            print(f"{story}: {breach}")
+            print(f"seed {seed}: {breach}")
             if breach.promise == promise:
                 return
         except AssertionError:

@@ -47,6 +47,14 @@ def test_faults_change_only_the_speed_of_gates_in_single_precision(seed):
 @pytest.mark.parametrize("seed", range(7_000, 7_060))
 def test_faults_change_only_the_speed_when_all_cuts_swing(seed, monkeypatch):
     monkeypatch.setattr(layout, "LEAST_SITES_TO_SWING", 1 + seed % 2)  # Simulated chains are short.
+    cuts_of = layout.Layout.cuts.func  # The swings that a layout names may be 0, so take the defaults.
+    monkeypatch.setattr(layout.Layout, "cuts", property(lambda each: cuts_of(layout.Layout(each.ranges))))
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", range(8_100, 8_140))
+def test_faults_change_only_the_speed_when_a_step_of_a_reading_has_four_sites(seed, monkeypatch):
+    monkeypatch.setattr("tests.simulation.simulation.WINDOW_SITES", (4,))
     simulate(seed)
 
 

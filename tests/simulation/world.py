@@ -29,7 +29,7 @@ class World:
         self.seed, self.random = seed, Random(seed)
         self.now_s = 0.0
         self.trace = trace  # Takes each line of the story, if anyone wants it.
-        self.has_poison = False  # Some run harms its nodes: see harm.py.
+        self.poisoned_sites = []  # Those at which some run harms its nodes: see harm.py.
         self.tally = Counter()  # What happened how often, to show that the seeds reach the hard cases.
         self._queue, self._order = [], count()
 

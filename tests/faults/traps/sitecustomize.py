@@ -147,10 +147,10 @@ def harm(next_task, gates, *args):
 
 @wrap("bondchain.protocol.gates", "TileLoop.advance")
 def harm_is_seen(advance, loop, pace, spent, most_sites):
-    """A task of jobs.HARMFUL_JOB returns all its sites, so that the trap sees each gate that it has run."""
+    """A task of jobs.HARMFUL_JOB returns site 6, so that the trap sees each of that site's gates."""
     sites = advance(loop, pace, spent, most_sites)
     if loop._program.site_count == 13:
-        loop.call_back(range(13))
+        loop.call_back(range(6, 7))
         sites += loop.take(13)
     return sites
 
