@@ -32,7 +32,7 @@ commit 23a2faa, so wall times also differ by what else has changed, such as a qu
 |---|---|---|
 | `blocks-64`: every ⟨Z⟩ at 20 points, in turn, the default shape before | 32.4, 33.7, 33.5 s | **4.3, 4.0, 4.0 s** |
 | The same with one ⟨Z⟩ at the end | 5.9 s | 3.2 s |
-| `bars`: the same series with `--error-bars`, over the row above that | | 1.65, 1.66, 1.74 times |
+| `bars`: the same series with `--error-bars`, over the first row | | 1.65, 1.66, 1.74 times |
 | From the last gate to the answer: `dense-table` | 27 s; 1.1 s on 8 nodes | 0.7 s |
 | `dense-shots` | 38 s; 10.7 s on 8 nodes | 4.6, 4.2, 4.2 s |
 | `blocks-shots` | 72 s | 2.8, 2.5, 2.7 s |
@@ -43,6 +43,24 @@ commit 23a2faa, so wall times also differ by what else has changed, such as a qu
 The aim for the first row was 3 s, and for error bars 1.3 times. What is left in the first is the run without readings. In the second it is
 mostly the second run at half the cap: probes add only 1.2 s of CPU time, over 8 cores. `far` now has the [exact sweep](stretches.md#where-it-does-not-guess)
 in double precision, on purpose. We did not find why `string` waits longer; the passes around each product, which only one thread makes, are our guess.
+
+**On 32 quiet cores** (AMD), three times in turn: 23a2faa as 32 nodes of one thread, which spared it the queueing, against 21057f7 as
+one node of 32 threads. Seconds for the whole job.
+
+| | Before, 32 × 1 | Now, 1 × 32 | Of which after the last gate, before; now |
+|---|---|---|---|
+| `blocks-64` | 3.4 to 4.0 | 2.6 to 2.9 | 0.1; 0.2 |
+| `bars` | 6.6 to 8.1 | 5.5 to 5.8 | 0.2 to 0.8; 0.3 |
+| `dense-2` | 4.5 to 5.9 | 5.0 to 5.1 | 0.5 to 2.0; 1.8 to 2.0 |
+| `dense-256` | 5.9 to 6.8 | 3.7 to 4.0 | 0.3 to 0.5; 0.9 |
+| `dense-shots` | 5.8 to 13.0 | 4.7 to 5.0 | 3.9 to 10.3; 3.5 to 3.8 |
+| `dense-table` | 3.5 to 4.5 | 1.8 to 2.0 | 1.5 to 2.2; 0.8 to 0.9 |
+| `far` | 5.2 to 6.2 | 4.7 to 4.8 | 2.4 to 2.9; 3.1 |
+
+Two things fall short. **Error bars cost about twice a short job:** 1.9 to 2.2 times here, and 1.5 to 2.4 times for a series of 30 points on
+120 qubits that takes 2 to 3 s on 8 cores. And **at bond 2 threads gain nothing,** as all is Python: `dense-2` takes 6.0 s on one node of
+8 threads, 5.6 s on one thread, and 2.9 s on 8 nodes. Steps of 256 sites, in place of 64, made no clear difference. The steps account for only
+about 1 s of it, and we have not traced the rest.
 
 CPU time for each site of one reading, in µs, on one thread. The best of three, and repeats differ by 15%.
 
@@ -55,7 +73,7 @@ CPU time for each site of one reading, in µs, on one thread. The best of three,
 | Blocks, bond 256 | 1,522 → 1,050 | 3,371 → 1,865 | 7,791 → 7,098 | 6,564 → 5,077 |
 
 So on one thread a dense table costs a sixth to a quarter more than it did: the general routine copies and adds where the old one did not.
-Commit 4e201da had two special cases that won most of that back. They cost ten lines of native code, whose total is limited, and are gone.
+Commit 4e201da had two special cases that won most of that back. They are gone, because the total of native code is limited.
 
 With a machine drained during a reading of 4,096 shots from a state of 52 MB, no node now passes 177 MB. One had reached 1.9 GB.
 
@@ -86,7 +104,7 @@ A test of the distribution then failed at its one seed, with p = 0.00035. Over 4
 
 ## Wrong guesses
 
-- We hoped for less code. The readout grew from about 1,800 lines to 2,100, and the kernel by about 115.
+- We hoped for less code. The readout grew from about 1,800 lines to 2,100, and the kernel by 110.
 - `reading_cpu_s` first waited on each node for that node's next findings. A node in the middle of a lane has none, so two thirds of
   the time of sampling on 8 nodes was lost. It now rides on the walker. The time of a verdict on the fidelity is still left out.
 - Lanes first ran in the order in which they became ready. They now go by number, so that the first of them reach the next node early.
