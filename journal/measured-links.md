@@ -64,6 +64,18 @@ Variants, each on five to eleven cases, where two seeds differ by about 5%:
 | Limiting a bond's forecast by its light cone | 2%, within the noise, as in release 0.1. Dropped |
 | No scouting | `hotspot` lost 8%. It stays |
 
+## Hot regions at bond 1,024, on links of 10 Gbit/s
+The aim was 1.4 times the bound, and both cases miss it. Three runs each at 3edacfd, on a quiet host of 32 AMD cores as four nodes of eight
+threads, with `BONDCHAIN_LINK=10,0.2`:
+
+| | Seconds of gates | Times the bound |
+|---|---|---|
+| `jump`, 96 qubits, double precision | 17.7, 17.2, 17.9 | 1.67, 1.58, 1.70 |
+| `moving`, 300 qubits | 13.1, 13.1, 12.8 | 1.41, 1.43, 1.41 |
+
+On eight cores a smaller `jump` took 1.18 times the bound on one node, and 1.65 on two. We take it that a region has only a handful of its largest
+gates in a layer, which whole sites cannot share evenly among nodes, and that a node cannot lend its cores to another. We did not trace it.
+
 ## Small runs beside a large one
 Shares were turned into nodes afresh at each tick, so every small run pushed a large one off a node, and it moved back a second later.
 Now a running run shares its nodes with small or brief ones, and leaves only after they have wanted some for 3 s more than they have not
