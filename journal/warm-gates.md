@@ -44,8 +44,8 @@ would change only in second order changes in first. That is our reading; what we
 | All, as guessed from Gram-Schmidt's own coefficients | 9.7e-8 | 4.3e-7 |
 | None, but the guess includes the other qubit's mean field | 1.9e-7 | 7.0e-7 |
 
-So 2 to 8 of the heaviest states of a sector get a second step. That costs 10% of a warm gate at bond 32, 6% at 64 and 2% at 256. One sweep of Jacobi's
-rotations among them cuts the overlaps that remain from about 3e-3 to 1e-4. Under the strongest warm gates they still reach 0.05, so the check of a start state allows for that.
+So 2 to 8 of the heaviest states of a sector get a second step. With 3, 4 and 8 of them that cost 10% of a warm gate at bond 32, 6% at 64 and 2% at 256. One sweep of Jacobi's
+rotations among them cuts the overlaps that remain from about 3e-3 to 1e-4. Under gates of up to `rzz(0.28)` they still reached 0.07 (the worst of 1,500 short circuits), so the check of a start state allows for that.
 
 **3. The lightest states lag, once steps are not tiny.** On `disordered`, with steps of 0.1, the error was as before but bonds grew by 31%, and the gain was gone.
 We guessed that tiny weights were not resolved, and so not trimmed. But an eigenproblem for the lightest eight states did nothing, one for all states little, and so did
@@ -65,14 +65,27 @@ At first we spared very weak gates this step, since on three circuits it gained 
 The first row is probably the quicker even at equal error, as the error falls steeply with the cap. But a default must not come so near to 1.5 times the
 error on circuits that we chose ourselves, so we gave up a fifth of the speed at these small bonds. It costs less at large ones.
 
+**4. None of this is enough for middling steps.** Late, we tried models that we had not tuned on, against state vectors. Most had 0.9 to 1.3 times the error. But an XYZ chain
+in random fields, with steps of 0.2, had 3.8 times. Its error is only as large as its discarded weight, so any first-order effect shows. A larger head (an eighth of the
+sector, up to 8) left 1.5. At caps of 96 and 128:
+
+| The gates' strength, which is their effective operator rank less 1 | R.m.s. error | Discarded | Speed |
+|---|---|---|---|
+| 0.007 | 1.45, 1.60 | 1.72, 1.82 | 1.12, 1.22 |
+| 0.005 | 1.45, 1.69 | 1.66, 1.84 | 1.08, 1.09 |
+| 0.002 | 1.01 | 1.31 | 1.19 |
+
+A second step for all states cures the discarded weight, and is slower than the full update. So warm gates are confined to strengths up to 0.002, where we had allowed 0.04.
+That leaves out `disordered`, which had gained 1.15, and most steps of `echo`. It also leaves out Ising chains with steps of 0.1, where warm gates would often be harmless.
+A check that measures the lag itself might win those back.
+
 ## The rest of the design
 
 - **The lost weight is exact.** It is the pair's weight less that of the new left site. Any orthonormal vectors give a true projection, and a probe checks that they are orthonormal.
 - **Bonds below the cap grow.** The cutoff keeps such a bond on the brink, so at first most tries failed: 22% of the gates of a short `steps` were warm. Now a sixteenth more
   vectors start as noise, and stay if the cutoff needs them: 47% on a shorter chain, which is most of its large gates. Allowing twice the cutoff would have been simpler, and would have broken its promise.
 - **Each sector chooses for itself.** One with fewer than four states, or one that is new, is split in full. Then all are truncated together, as always.
-- **A failed try makes its bond cautious,** in proportion to the gate's strength. So in `echo` the weak layers stay warm while the strong ones stop trying.
-  Trying gates up to four times as strong as now slowed `front` by 13%, and sped up nothing.
+- **A failed try makes its bond cautious,** in proportion to the gate's strength. So its weaker gates stay warm while the stronger ones stop trying.
 - **It is in C,** though it is nearly all products. A gate at bond 64 takes half a millisecond, and runs inside the kernel's loop.
 
 ## Single precision lost

@@ -8,7 +8,7 @@ from tests.faults.scene import JOB, scene
 
 
 def test_a_run_of_warm_gates_is_moved_and_killed(tmp_path: Path) -> None:
-    job = JOB._replace(workload="disordered", max_bond=16)
+    job = JOB._replace(workload="steps_u1", max_bond=16)
     with scene(tmp_path, job=job) as s:
         saved = s.save_at(40)
         s.traps.put("shuffle")

@@ -30,7 +30,7 @@ MODELS = {  # A coupling, the axis of the random fields, and the start.
 }
 
 
-def small_steps(model, layers, step=0.02):
+def small_steps(model, layers, step=0.015):
     coupling, axis, _ = MODELS[model]
     fields = np.random.default_rng(0).uniform(-2, 2, QUBITS)
     matrices = [expm(-1j * step * (coupling + field * np.kron(axis, np.eye(2)))) for field in fields]
@@ -73,7 +73,7 @@ def weak_gate(bond, angle, decay=8.0):
     return *sites, np.kron(*turns) @ expm(-1j * angle * (np.kron(Z, Z) + np.kron(X, Y)))
 
 
-@pytest.mark.parametrize(("bond", "angle"), [(16, 1e-3), (50, 1e-2), (130, 1e-2), (50, 0.09)])
+@pytest.mark.parametrize(("bond", "angle"), [(16, 1e-3), (50, 1e-2), (130, 1e-2), (130, 0.02)])
 def test_the_kernel_follows_the_rule(bond, angle):
     left, right, matrix = weak_gate(bond, angle)
     turn = max(matrix.reshape(2, 2, 2, 2)[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
@@ -124,7 +124,7 @@ def test_any_pattern_of_blocks_in_any_gauge_gets_a_true_projection(seed, room, c
 
     left, right, cap = site(0), site(1), sum(bonds[1]) + room
     coupling = np.kron(Z, Z) + rng.integers(2) * np.kron(X, X) + rng.integers(2) * np.kron(Y, Z)
-    matrix = expm(-1j * rng.choice([0, 1e-6, 0.03]) * coupling) @ np.kron(
+    matrix = expm(-1j * rng.choice([0, 1e-6, 0.01]) * coupling) @ np.kron(
         *(PAULIS[p] for p in rng.choice([*"XZ"], 2))
     )
     new = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, "double"), threads=2)
@@ -133,7 +133,7 @@ def test_any_pattern_of_blocks_in_any_gauge_gets_a_true_projection(seed, room, c
 
 
 def test_a_gate_that_would_bring_in_new_directions_is_done_in_full():
-    left, right, matrix = weak_gate(40, 0.05, decay=2)
+    left, right, matrix = weak_gate(40, 0.02, decay=2)
     tensor = left.tensor.dense() * np.where(np.arange(40) < 30, 1, 1e-4)  # Ten states hold next to nothing.
     case = dense_site(0, tensor, left.schmidt), right, matrix
     tried, full = (apply_gate(*case, 0, Truncation(40, 1e-14, "double", how)) for how in ("auto", "full"))
@@ -202,10 +202,9 @@ def test_a_state_can_be_continued_after_the_strongest_warm_gates_among_strong_on
         (
             layer,
             bond,
-            expm(-1j * rng.choice([0.14, 0.14, 0.7]) * np.kron(X, Z))
-            @ np.kron(*unitary_group.rvs(2, 2, rng)),
+            expm(-1j * rng.choice([0.031, 0.7]) * np.kron(X, Z)) @ np.kron(*unitary_group.rvs(2, 2, rng)),
         )
-        for layer in range(20)
+        for layer in range(40)
         for bond in range(layer % 2, 7, 2)
     ]
     result, sites = run_reference(program_of(8, gates), Truncation(16, 0))

@@ -43,6 +43,7 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
+STRONGEST_WARM = 2e-3  # That of rzz(0.063). After stronger gates, one step leaves too much undone.
 HEAD_STATES = 8
 TAIL_STATES = 32
 LOST_PER_KEPT = 0.25
@@ -125,9 +126,8 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
 def may_be_warm(right: Site, matrix: Array, max_bond: int) -> bool:
     """Whether a gate is tried warm. The bond's caution doubles at a failed try, and fades with each gate."""
     strength = max(effective_rank(matrix) - 1, 1e-5)
-    return (
-        8 <= len(right.schmidt) <= max_bond and strength <= 0.04 and 0.96 * right.warm_caution * strength <= 1
-    )
+    is_weak = strength <= STRONGEST_WARM
+    return is_weak and 8 <= len(right.schmidt) <= max_bond and 0.96 * right.warm_caution * strength <= 1
 
 
 class WarmSplit(NamedTuple):
@@ -143,7 +143,7 @@ def split_warm(weighted: Array, guess: Array, spare: int = 0) -> WarmSplit:
     def step(left: Array) -> Array:
         return np.asarray(np.linalg.qr(weighted.conj().T @ left).Q)
 
-    head = min(HEAD_STATES, 2 + guess.shape[1] // 32)
+    head = min(HEAD_STATES, 2 + guess.shape[1] // 8)
     noise = np.random.default_rng(0).normal(size=(len(guess), spare))
     better_head = weighted @ step(guess[:, :head])
     rotation = np.linalg.svd(weighted.conj().T @ better_head, full_matrices=False).Vh  # By Jacobi's method.

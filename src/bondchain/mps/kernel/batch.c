@@ -16,7 +16,7 @@
 #define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
 #define WARM_BOND_FROM 8      /* Below, a warm split gains little. */
 #define WEAKEST 1e-5          /* Gates count as at least so strong, */
-#define STRONGEST_WARM 0.04   /* and no stronger ones than this are tried warm. */
+#define STRONGEST_WARM 2e-3   /* and no stronger ones than this are tried warm. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */

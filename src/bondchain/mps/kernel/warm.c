@@ -46,7 +46,7 @@ static void iterate(Work work, const Split *s, Matrix all, Size start, Size stop
 /* The first `old_count` columns of `s->left` hold the guess. The others are spare, for the bond to grow. */
 static void split_warm(Work *room, Split *s, Size old_count) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
-    Size head = s->weight > HEAD_WEIGHT ? MIN(HEAD_STATES, 2 + old_count / 32) : 0;
+    Size head = s->weight > HEAD_WEIGHT ? MIN(HEAD_STATES, 2 + old_count / 8) : 0;
     Size tail = MIN(count, MIN(TAIL_STATES, 8 + count / 64 * 8));
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
     for (Size i = 0; i < s->left.rows; i++)
