@@ -91,7 +91,7 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 		ASAN_OPTIONS=detect_leaks=0 UBSAN_OPTIONS=print_stacktrace=1 PYTHONMALLOC=malloc PYTHONPATH=$(SANITISED) \
 		$(BIN)/python -m tests.fuzz --processes $$(nproc) $(FUZZ)
 
-accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. Two hours of one core.
+accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. About two hours of one core.
 	$(BIN)/python benchmarks/shortcuts.py $(ACCURACY)
 
 calibration: dev  ## Score the error bars against exact answers. About an hour of one core, shared among all.

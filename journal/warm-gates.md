@@ -107,3 +107,21 @@ had 2.4 to 4.5 times. But there the lost weight is only an estimate, and knowing
 
 Gram matrices of low rank had [a route of their own](kernel.md), for weak gates on thin bonds. Those gates are now warm. Without that route, `hotspot`, `windows`, `moving` and `jump` took 0.97 to 1.01
 of the time, so its 66 lines went (commit bc348b6). `hotspot` with `--update full` takes 1.24 times as long.
+
+## Where it ended
+
+We aimed for 1.8 times the speed with no symmetry, and 1.4 with blocks. **We miss that in most whole runs.** The first version had 1.5 to 1.85; each repair above cost some of it.
+CPU time in gates, on one core of a busy Xeon, with `--update auto` and `full` taking turns every ten layers. Each figure is a fresh seed:
+
+| Circuit, qubits × layers | Cap | Times as fast | R.m.s. error, against the full update's |
+|---|---|---|---|
+| `steps`, 48 × 1,500 | 64 | 1.29, 1.29, 1.31 | 1.01 to 1.09 |
+| `steps`, 32 × 1,300, mostly below the cap | 256 | 1.21 | 1.00 |
+| `wide_steps`, 20 × 150, its strong layers included | 256 | 1.19 | 1.00 |
+| One warm gate of `wide_steps`, twice | 1,024 | 2.3, 2.2 | |
+| `steps_z2`, 48 × 3,000 | 64 | 1.23, 1.25 | 1.01 |
+| `steps_u1`, 48 × 3,000 | 64 | 1.55, 1.59 | 0.98, 1.01 |
+| `steps_u1`, 32 × 1,600, mostly below the cap | 256 | 1.19 | 1.00 |
+| `hotspot`, 100 × 80 | 256 | 1.20 | |
+
+At bond 1,024, every other bond of `wide_steps` still fails its tries 24 layers after the strong ones, so a whole layer gains far less than one warm gate does.
