@@ -125,3 +125,5 @@ CPU time in gates, on one core of a busy Xeon, with `--update auto` and `full` t
 | `hotspot`, 100 × 80 | 256 | 1.20 | |
 
 At bond 1,024, every other bond of `wide_steps` still fails its tries 24 layers after the strong ones, so a whole layer gains far less than one warm gate does.
+We looked at one such gate, and the check was right: its lightest kept state weighed 4.8e-13 and its heaviest lost one 4.7e-13, so the SVD does swap states there.
+The strong layers leave those bonds with far lighter tails than their neighbours'.
