@@ -68,9 +68,19 @@ memory. With one thread and no waiting the loop is deterministic, so the simulat
 - **Readings that began during the last gates took most threads,** and then queued for the interpreter. They now get a quarter
   while gates are ready. `front` on 8 cores went from 1.35 to 1.16 times the bound (one run each, with a fresher last report too).
 
-### A node for each core
-Seconds of gates on 8 nodes of one core, three runs in turn with 23a2faa, on a shared host. `lab` at cap 64 took 2.07, 1.94 and 2.45
-against 2.35, 2.05 and 2.13, which is level. `windows` took 2.54, 2.45 and 2.40 against 2.56, 2.66 and 2.74.
+### Against the code before (23a2faa)
+Seconds of gates on 32 quiet cores, with a fresh seed, three runs in turn. The old default was 32 nodes of one core. The new code (1ed388e)
+also has warm gates and a new balancer. Its two shapes gave the same bits.
+
+| | Before, 32 × 1 | Now, 32 × 1 | Now, 1 × 32 | Times the bound, 1 × 32 |
+|---|---|---|---|---|
+| `lab`, 512 qubits, cap 64 | 4.7, 4.5, 4.3 | 4.6, 4.5, 4.5 | 3.8, 3.7, 3.5 | 1.07 to 1.08 |
+| `hotspot`, 160 layers | 10.4, 9.1, 8.3 | 7.9, 7.2, 7.9 | 7.0, 6.8, 6.3 | 1.11 to 1.13 |
+| `windows`, 120 layers | 6.2, 4.8, 4.8 | 5.0, 4.8, 4.4 | 3.8, 3.9, 3.6 | 1.12 to 1.14 |
+| `front`, 800 layers | 3.2, 3.2, 3.1 | **3.7, 3.5, 3.4** | 1.6, 1.6, 1.5 | 1.35 to 1.48 |
+
+On 32 nodes the gates of `front` are 9 to 14% **slower** than before, though its whole job is not (5.1 to 5.5 s against 5.4 to 5.9).
+We have not found out why. Its cuts now move half as often.
 
 ## Urgency
 A gate at a cut, or far behind, used to take cores from other gates. It had never shown a gain on one host. We tried it where it
