@@ -67,6 +67,8 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | A submission whose uploaded files were gone filled a machine's orders with wants that could not be met. Another run's files were never asked for, and it was restarted. Half of an order's room now goes round all wants | Simulator seed 7100472, which has room for four wants in an order | `tests/protocol/test_dispatch.py` |
 | A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_crowds.py`, and that fault, unchanged |
 | A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. So are the reads that judge a ladder's rung, which had the same flaw | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |
+| A slow disk paused a run with "m3-1 is cut off from m1-1". A node answers no peer while it loads, and that silence was held against the link as soon as the node reported that it had loaded. The healthy link was also remembered as broken. A node now has 2.5 s to answer from when the leader sees it loaded, so a real cut shows up to that much later after a load or a change of leader | Campaign seed 71012, run r101. The cause was inferred from the logs, and then shown in a scripted simulation | `test_reasons.py`, "slow to load" |
+| A revoked machine was reported as "no answer from", and counted as a lost node, so two revocations in a row could isolate a healthy run. The reason now says that it was revoked, and nothing is held against the run | The independent check | `test_reasons.py`, "revoked machines" |
 
 ## The two that the last check left open
 

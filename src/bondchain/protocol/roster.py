@@ -163,8 +163,6 @@ class Roster:
         long beyond the grace period. By then it knows whether one of them reaches more (succession.py).
         """
         node = self.nodes.get(name)
-        if node and self.is_revoked(node.identity.machine):
-            return True
         waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
         return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_rivals else 0.0)
 

@@ -41,6 +41,7 @@ class Watch:
         self._steps: dict[str, tuple[int, int]] = {}  # The last life of each member that got anything done.
         self._alive_s = 0.0
         self._cut_since_s: dict[tuple[str, str], float] = {}
+        self._loaded_s: dict[tuple[str, int, int], float] = {}  # By name, attempt and when it joined.
 
     @property
     def patience_s(self) -> float:
@@ -54,7 +55,11 @@ class Watch:
         self, plan: Plan, reports: dict[str, RunReport], progress: Progress, excused: bool
     ) -> Trouble | None:
         """`excused`: the attempt is known to be waiting for something that a restart would not bring."""
-        trouble = self._check_nodes(plan, reports) or self._check_links(reports)
+        unanswered = _unanswered_links(reports)
+        just_loaded = self._just_loaded(plan, reports)
+        cut = [(name, peer) for name, peer in unanswered if peer not in just_loaded]
+        trouble = self._check_nodes(plan, reports) or self._check_links(cut)
+        excused |= len(cut) < len(unanswered)  # The answers that a load has held up are on their way.
         # Members that come and go with nothing done are no sign of life: cuts move during a stall too.
         for name, report in reports.items():
             member = plan.members[name]
@@ -69,6 +74,13 @@ class Watch:
             return trouble
 
         return self._check_idleness(plan, reports, progress, late)
+
+    def _just_loaded(self, plan: Plan, reports: dict[str, RunReport]) -> set[str]:
+        """A member answers no peer while it loads, so its time to answer begins when we see it loaded."""
+        clock = self._roster.clock
+        lives = ((name, plan.attempt, plan.members[name].joined) for name in reports if reports[name].loaded)
+        self._loaded_s = {life: self._loaded_s.get(life, clock.now_s) for life in lives}
+        return {life[0] for life, at_s in self._loaded_s.items() if clock.now_s - at_s < SILENT_AFTER_S}
 
     def _check_idleness(
         self, plan: Plan, reports: dict[str, RunReport], progress: Progress, late: tuple[str, ...]
@@ -143,20 +155,18 @@ class Watch:
         silent = tuple(name for name in plan.members if roster.silence_s(name) >= SILENT_AFTER_S)
         if not silent:
             return None
+        machines = (roster.nodes[name].identity.machine for name in silent if name in roster.nodes)
+        if revoked := next(filter(roster.is_revoked, machines), None):
+            return Trouble(f"{revoked} was revoked", silent, give_up=True)  # The run is not to blame.
         give_up = any(map(roster.is_lost, silent))
         return Trouble(
             f"no answer from {_listed(silent)}", silent, give_up, Loss(silent[0]) if give_up else None
         )
 
-    def _check_links(self, reports: dict[str, RunReport]) -> Trouble | None:
+    def _check_links(self, links: list[tuple[str, str]]) -> Trouble | None:
         """A cut is timed from when we first see it: with no leader, a peer may only have lacked the plan."""
         now_s, known = self._roster.clock.now_s, self._cut_since_s
-        self._cut_since_s = cut = {
-            (name, peer): known.get((name, peer), now_s - SILENT_AFTER_S)
-            for name, report in reports.items()
-            for peer, waited_s in report.unanswered_s.items()
-            if waited_s >= SILENT_AFTER_S and peer in reports and reports[peer].loaded
-        }
+        self._cut_since_s = cut = {link: known.get(link, now_s - SILENT_AFTER_S) for link in links}
         self._note_broken([link for link in cut if link not in known])
         if not cut:
             return None
@@ -193,6 +203,16 @@ class Watch:
         return Trouble(reason, suspects, give_up=True)
 
 
+def _unanswered_links(reports: dict[str, RunReport]) -> list[tuple[str, str]]:
+    """Each sender that has waited too long for a peer that has loaded, and that peer."""
+    return [
+        (name, peer)
+        for name, report in reports.items()
+        for peer, waited_s in report.unanswered_s.items()
+        if waited_s >= SILENT_AFTER_S and peer in reports and reports[peer].loaded
+    ]
+
+
 def _why_all_wait(plan: Plan, reports: dict[str, RunReport]) -> str:
     for name, report in reports.items():
         for peer, (sent_count, _) in report.traffic.items():
@@ -215,7 +235,8 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Trouble | None:
         )
     if kinds:
         return None
-    if silent := tuple(name for name in roster.nodes if not roster.responsive(name)):
+    expected = (name for name, node in roster.nodes.items() if not roster.is_revoked(node.identity.machine))
+    if silent := tuple(name for name in expected if not roster.responsive(name)):
         return Trouble(
             f"no node is available: there is no answer from {_listed(silent)}. "
             "If they are running, the network cuts them off from the coordinators; if not, start them",

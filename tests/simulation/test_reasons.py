@@ -1,0 +1,86 @@
+"""A pause or a restart names its true cause, and nothing else is blamed for it."""
+
+import pytest
+
+from bondchain.protocol.backoff import Why
+from bondchain.protocol.commands import Declare
+from bondchain.protocol.part import Part
+from bondchain.protocol.watch import Watch
+from tests.simulation.people import insist
+from tests.simulation.scripted import scene
+
+
+@pytest.fixture
+def reasons(monkeypatch):
+    """All that the leader finds wrong with an attempt, however briefly."""
+    found, check = set(), Watch.check
+
+    def check_and_note(*args, **kwargs):
+        if trouble := check(*args, **kwargs):
+            found.add(trouble.reason)
+        return trouble
+
+    monkeypatch.setattr(Watch, "check", check_and_note)
+    return found
+
+
+def delay_a_load(cluster, monkeypatch, seconds):
+    """One member takes this long over its files, while its neighbours send it sites. Return its name."""
+    cluster.until(cluster.leader)
+    cluster.processes["n0"].core.leave()  # The coordinator's machine does not compute.
+    cluster.world.run_for(1)
+    cluster.submit(qubit_count=20, depth=200)
+    name = cluster.until(lambda: cluster.run and cluster.run.plan).layout.ranges[0].node
+    ready_s, load = cluster.world.now_s + seconds, Part._try_to_load
+
+    def load_late(part):
+        if part._name != name or cluster.world.now_s >= ready_s:
+            load(part)
+
+    monkeypatch.setattr(Part, "_try_to_load", load_late)
+    return name
+
+
+@pytest.mark.parametrize("seconds", [6.1, 7.3, 12.0])
+def test_a_node_that_was_slow_to_load_is_not_called_cut_off(seconds, reasons, monkeypatch):
+    with scene(moves_per_s=0.001, machine_count=4, grace_s=10.0) as cluster:
+        name = delay_a_load(cluster, monkeypatch, seconds)
+        cluster.until(lambda: cluster.run.phase == "done")
+        assert reasons == {f"{name} cannot load the run's files"}
+        assert not cluster.leader().core.roster.backoff.details(Why.LINK_BROKEN)
+        assert cluster.run.restart_count == 0
+        cluster.finish()
+
+
+def test_a_node_that_was_slow_to_load_and_is_cut_off_too_is_found_out(monkeypatch):
+    with scene(moves_per_s=0.001, machine_count=4, grace_s=10.0) as cluster:
+        name = delay_a_load(cluster, monkeypatch, 7.0)
+        cluster.world.run_for(6)
+        machine = cluster.machine_of[name].name
+        cluster.network.cut({machine}, set(cluster.machines) - {"m0", machine})
+        cluster.until(lambda: "is cut off from" in cluster.status().reason, within_s=5)
+        cluster.until(lambda: cluster.run.restart_count, within_s=10)
+
+
+def test_revoked_machines_are_named_and_not_held_against_the_run(reasons):
+    with scene(moves_per_s=0.001, machine_count=5, grace_s=10.0) as cluster:
+        cluster.submit(qubit_count=20, depth=600)
+        for machine in "m1", "m2":
+            cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.started_at)
+            assert machine in {cluster.machine_of[name].name for name in cluster.run.plan.members}
+            attempt = cluster.run.attempt
+            cluster.world.spawn(insist(cluster, Declare(machine, "revoked")))
+            cluster.until(lambda attempt=attempt: cluster.run.attempt > attempt, within_s=3)
+            assert not cluster.run.suspicion.lost_attempts
+        assert reasons == {"m1 was revoked", "m2 was revoked"}
+        cluster.until(lambda: cluster.run.phase == "done")
+
+
+def test_nobody_is_told_to_start_a_revoked_machine():
+    with scene(machine_count=3, grace_s=10.0) as cluster:
+        cluster.submit(depth=3000)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        for machine, state in ("m0", "draining"), ("m1", "draining"), ("m2", "revoked"):
+            cluster.world.spawn(insist(cluster, Declare(machine, state)))
+        cluster.until(lambda: "no node is available" in cluster.status().reason)
+        assert cluster.status().reason == "no node is available. Start one, or end a drain"
