@@ -89,3 +89,21 @@ takes to miss the other nodes, so any cut that began within the grace period has
 machine on a cluster of several coordinators, and nothing for a node that died and was restarted. We argued against a cheaper rule, to
 give the node up as soon as all others have answered since the grace period ended: it fails when the split took all of them away, or
 when the second cut is of that node alone, since a rival needs over a second to show that a node is back.
+
+## A checkpoint that went backwards
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| After a failover, the new leader committed a checkpoint at layer 128, after one at layer 1,055 in the same attempt, and deleted the one at layer 850 to make room. A restart would have lost saved work | Campaign seed 71011, run r1010. The cause was inferred from the history and the code, and then shown in a scripted simulation, where layer 8 followed layer 150 | `test_saving.py`: "has not heard of every site", "older than the newest is dropped" and "let go of old values" |
+
+It took two faults, and a gap in the simulator hid them.
+
+- **The leader chose an old layer.** To a new leader, a site that is in no report seems to be where the attempt began. The pending
+  checkpoint then looked out of that site's reach, so the leader replaced it with the lowest layer of retained values. Only the naming
+  of a fresh checkpoint was compared with the newest manifest. Now the search for a retained layer begins beyond that manifest, and a
+  pending checkpoint that is not beyond it is dropped before it can be committed.
+- **The nodes still had that layer.** The layer below which they let go is rounded down to the spacing of retained layers, to save
+  messages. The spacing widens with the run's pace, to thousands of layers, so values from a slow start stayed until the run had gone that
+  far. Nodes now also let go of everything up to the newest checkpoint.
+- **The observer did not look.** It took the highest manifest for the newest, and that one survived. On every seed it now requires
+  that manifests are in order, and that a named checkpoint is beyond them all ("never backwards").

@@ -112,6 +112,7 @@ class Observer:
                 if run.spec.ladder:
                     saved_before = self._check_rungs(before or run, run, saved_before)
                 self._check_saved(run, saved_before, ledger.saved[name], events[name])
+                self._check_mark(run, ledger.saved[name])
                 if run.plan and (name, run.plan.version) not in self._plans:
                     self._check_plan(before, run)
                 require(
@@ -170,6 +171,9 @@ class Observer:
 
     def _check_saved(self, run, before, saved, events):
         workload = self._workload_of(run)
+        layers = [manifest.layer for manifest in saved.manifests]
+        is_newest_first = layers == sorted(set(layers), reverse=True)
+        require(is_newest_first, "never backwards", f"the manifests, latest first, are at layers {layers}")
         for name, machines in saved.copies.items():
             if machines != before.copies.get(name):
                 self._check_copies(name, machines)
@@ -195,6 +199,11 @@ class Observer:
                 is_gone |= self._waits.was_waited_for(run.id, manifest)
                 require(is_gone, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
                 require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
+
+    def _check_mark(self, run, saved):
+        if run.plan and (mark := run.plan.mark):
+            is_newer = all(manifest.layer < mark.layer for manifest in saved.manifests)
+            require(is_newer, "never backwards", f"{mark} is not beyond the newest manifest")
 
     def _check_copies(self, name, machines):
         """A fault may strike between the last report and the commit, and nobody could know."""

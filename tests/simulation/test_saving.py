@@ -3,8 +3,12 @@
 import pytest
 
 from bondchain.mps.request import Request
+from bondchain.protocol.checkpoints import Checkpoints
 from bondchain.protocol.commands import Declare
+from bondchain.protocol.conductor import reports_on
 from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.retained import RetainedSites
+from tests.simulation.observer import Observer
 from tests.simulation.people import insist
 from tests.simulation.scripted import scene
 from tests.simulation.workloads import Workload, brickwork
@@ -174,3 +178,65 @@ def test_checkpoints_keep_coming_when_cheap_sites_are_far_ahead_of_a_hot_spot(me
         assert cluster.run.attempt == 1 and cluster.status().warnings == ()
         cluster.machines["m0"].slowness = 1
         cluster.finish()
+
+
+def stale_retained_layers(cluster):
+    """The layers, up to that of the newest checkpoint, at which nodes say that they have old values."""
+    reports = reports_on(cluster.run, cluster.leader().core.roster).values()
+    return {layer for each in reports for layer in each.retained if layer <= cluster.saved.manifests[0].layer}
+
+
+def start_a_run_that_gathers_pace(cluster):
+    """The spacing of retained layers widens with the pace, which leaves some from the narrower spacing."""
+    for machine in cluster.machines.values():
+        machine.slowness = 400
+    cluster.submit(qubit_count=12, depth=600)
+    cluster.until(lambda: cluster.run and cluster.run.started_at)
+    cluster.world.run_for(10)
+    for machine in cluster.machines.values():
+        machine.slowness = 1
+    cluster.world.run_for(3)
+    cluster.until(lambda: not cluster.run.plan.mark)
+    cluster.until(lambda: cluster.run.plan.mark)
+
+
+def never_let_go_of_old_values(monkeypatch):
+    monkeypatch.setattr(RetainedSites, "follow", lambda self, rule: setattr(self, "rule", rule))
+
+
+def test_a_new_leader_that_has_not_heard_of_every_site_saves_nothing_older_than_the_newest(monkeypatch):
+    """As in campaign seed 71011. A site that is on its way between nodes seems to be at layer 0."""
+    never_let_go_of_old_values(monkeypatch)
+    with scene(grace_s=10.0, gate_s=0.005) as cluster:
+        start_a_run_that_gathers_pace(cluster)
+        assert stale_retained_layers(cluster)
+        newest = cluster.saved.manifests[0]
+        one, other = {"m1"}, {"m2"}
+        cluster.network.cut(one, other)
+        cluster.network.cut(other, one)
+        cluster.world.run_for(0.2)
+        cluster.crash(cluster.leader())
+        cluster.world.run_for(5)
+        cluster.network.mend(one, other)
+        cluster.network.mend(other, one)
+        cluster.until(lambda: cluster.saved.manifests[0] != newest)
+        assert cluster.saved.manifests[0].layer > newest.layer and cluster.run.attempt == 1
+        cluster.finish()
+
+
+def test_a_pending_checkpoint_that_is_older_than_the_newest_is_dropped(monkeypatch):
+    """No leader names one any more, so the test does, and excuses it. The manifests are still watched."""
+    never_let_go_of_old_values(monkeypatch)
+    monkeypatch.setattr(Observer, "_check_mark", lambda *_: None)
+    with scene(gate_s=0.005) as cluster:
+        start_a_run_that_gathers_pace(cluster)
+        stale = [max(stale_retained_layers(cluster))]
+        monkeypatch.setattr(Checkpoints, "_nearer", lambda *_: stale.pop() if stale else None)
+        cluster.until(lambda: cluster.run.plan.mark and cluster.run.plan.mark.from_retained)
+        cluster.finish()
+
+
+def test_nodes_let_go_of_old_values_that_a_checkpoint_has_overtaken():
+    with scene(gate_s=0.005) as cluster:
+        start_a_run_that_gathers_pace(cluster)
+        assert not stale_retained_layers(cluster)

@@ -63,7 +63,8 @@ class Checkpoints:
         assert draft.run.plan is not None
         now_s, pending = self._roster.clock.now_s, draft.run.plan.mark
         if pending:
-            if not pending.from_retained and (nearer := self._nearer(pending.layer, reports, progress)):
+            nearer = None if pending.from_retained else self._nearer(draft, pending.layer, reports, progress)
+            if nearer:
                 self._propose(draft, nearer, from_retained=True)
             return
         every_s = self._interval_s(draft.run.spec.tuning)
@@ -71,9 +72,8 @@ class Checkpoints:
             return
         lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
         layer = min(progress.front + lead, progress.horizon)
-        nearer = self._nearer(layer, reports, progress)
-        manifests = draft.saved.manifests
-        if (nearer or layer) > (manifests[0].layer if manifests else -1 if at_once else 0):
+        nearer = self._nearer(draft, layer, reports, progress)
+        if layer > draft.saved.newest_layer and (layer > 0 or at_once):
             self._propose(draft, nearer or layer, from_retained=bool(nearer))
 
     def lowest_needed_layer(self, plan: Plan, progress: Progress) -> int:
@@ -85,10 +85,14 @@ class Checkpoints:
         mark = plan.mark
         return min(mark.layer, progress.slowest) if mark and mark.from_retained else progress.slowest
 
-    def _nearer(self, layer: int, reports: dict[str, RunReport], progress: Progress) -> int | None:
+    def _nearer(
+        self, draft: Draft, layer: int, reports: dict[str, RunReport], progress: Progress
+    ) -> int | None:
         if self._lacked_values_count >= MOST_TRIES_WITH_RETAINED:
             return None
-        return self._run_ahead.nearer_layer(layer, progress.layers, reports.values())
+        return self._run_ahead.nearer_layer(
+            layer, progress.layers, reports.values(), draft.saved.newest_layer
+        )
 
     def _propose(self, draft: Draft, layer: int, from_retained: bool) -> None:
         self._named_s, self._passed_s, self._passed_computed_s = self._roster.clock.now_s, None, None
@@ -102,6 +106,8 @@ class Checkpoints:
         plan, roster, now_s = draft.run.plan, self._roster, self._roster.clock.now_s
         if plan is None or (mark := plan.mark) is None:
             return False
+        if mark.layer <= draft.saved.newest_layer:
+            return self._drop(draft, "")  # Saved work must never go backwards.
         if self._passed_computed_s is None and progress.slowest >= mark.layer:
             self._passed_computed_s = progress.work.computed_s
         reports = {name: report for name, report in reports.items() if report.mark == mark.serial}

@@ -123,7 +123,9 @@ class Conductor:
         nodes = self._roster.nodes
         owners = [nodes[name].identity for name in run.plan.layout.by_node if name in nodes]
         needed_from = self._checkpoints.lowest_needed_layer(run.plan, progress)
-        self.run_ahead.revise(owners, progress.work.layers_per_s, progress.state_bytes, needed_from)
+        self.run_ahead.revise(
+            owners, progress.work.layers_per_s, progress.state_bytes, needed_from, saved.newest_layer
+        )
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
         if not self._suspending:
             progress.advance_horizon(

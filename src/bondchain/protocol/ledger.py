@@ -214,6 +214,11 @@ class Saved(Struct, frozen=True):
         return sum(map(size_of, self.copies))
 
     @property
+    def newest_layer(self) -> int:
+        """The layer of the newest checkpoint, or -1 if there is none."""
+        return self.manifests[0].layer if self.manifests else -1
+
+    @property
     def read_through(self) -> int:
         return self.points[-1].layer if self.points else -1
 

@@ -32,8 +32,10 @@ class RunAhead:
         self.reach_layers = 1  # How many layers the slowest site can make up in time, at its present pace.
         self.most_lead_layers = LEAST_LEAD_LAYERS
 
-    def revise(self, nodes: list[Identity], layers_per_s: float, state_bytes: int, needed_from: int) -> None:
-        """Layers below `needed_from` can no longer be those of a checkpoint."""
+    def revise(
+        self, nodes: list[Identity], layers_per_s: float, state_bytes: int, needed_from: int, saved_layer: int
+    ) -> None:
+        """Layers below `needed_from`, or up to `saved_layer`, can no longer be those of a checkpoint."""
         if not nodes:
             return
         self.reach_layers = max(1, int(layers_per_s * self._catch_up_s))
@@ -45,16 +47,21 @@ class RunAhead:
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
         from_layer = (needed_from - 1) // every * every + 1  # In steps, as each change is sent to every node.
+        # A step can be thousands of layers, and would spare values that were retained at a narrower spacing.
+        from_layer = max(from_layer, saved_layer + 1)
         self.retention = Retention(every, from_layer, room_bytes)
         affordable_layers = every * (room_bytes * len(nodes) // state_bytes)
         self.most_lead_layers = max(LEAST_LEAD_LAYERS, self.reach_layers, affordable_layers)
 
-    def nearer_layer(self, layer: int, next_layers: Array, reports: Iterable[RunReport]) -> int | None:
+    def nearer_layer(
+        self, layer: int, next_layers: Array, reports: Iterable[RunReport], saved_layer: int
+    ) -> int | None:
         """If the slowest site would take too long to get to `layer`: a retained one to use instead.
 
-        `next_layers` has the layer of each site's next gate.
+        `next_layers` has the layer of each site's next gate. To a new leader, a site that is in no report
+        seems to be where the attempt began, but none can be behind the newest checkpoint, at `saved_layer`.
         """
-        slowest = int(next_layers.min())
+        slowest = max(int(next_layers.min()), saved_layer)
         if layer - slowest <= self.reach_layers:
             return None
         counts = sum((Counter(report.retained) for report in reports), Counter[int]())
