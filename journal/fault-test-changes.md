@@ -91,7 +91,8 @@ as strict as before. New faults and new tests need no entry.
 | `test_stream.py`, `test_packets.py` and `test_wire.py` (not listed when it was made) | They were rewritten for TLS, the last two as `test_peers.py`. The attacks on our own handshake went with it | [TLS](tls.md) | **Two checks were lost, and are restored:** a frame that is too long ends the stream, and a silent stranger is sent away without a byte. The rest is as strict |
 | `test_stretches.py`, `test_link_meter.py`, `test_etcd_member.py` and `transcripts.py` (not listed when they were made) | They follow new signatures | The code that they call changed | As strict |
 | All that the last column calls restored, narrowed or removed since `witness.is_intact` | As the last column says | Made by the one who checked those rows | Each restores an earlier form or only adds. Nobody else has read them |
-| The simulator's observer | It also checks "never backwards": manifests are in order of layer, and a named checkpoint is beyond them all. No other check changed | [Campaign seed 71011](bugs-found.md#a-checkpoint-that-went-backwards) | Not yet checked |
+| The simulator's observer | It also checks "never backwards": manifests are in order of layer, and a named checkpoint is beyond them all. No other check changed | [Campaign seed 71011](bugs-found.md#a-checkpoint-that-went-backwards) | Stricter: it only adds |
+| `test_warm_gates.py` (not listed when it was made) | Its circuit is `steps_u1`, where it was `disordered` | It failed. Warm gates were confined to weaker gates, and that circuit has none left | As strict. The old form fails only because it finds no warm gate. In the new one, 338 of the 460 gates between layers 40 and 80, where the faults strike, are warm |
 
 ## The old seeds
 
