@@ -38,31 +38,6 @@ as strict as before. New faults and new tests need no entry.
 | `test_old_bugs.py`, "read again" (not listed when it was made) | It runs a ladder, loses the judge's read as well as the program's, and takes the lost job off the disk's queue | The judge had the same flaw | Stricter: the lost job could still be done by overtaking another. Each case fails when its own fix is taken out, and seed 10¹⁵ + 1286 fails without the program's |
 | `saved_files_exist` | The files of a checkpoint that a rung takes over must stay until the next turn in the history | The gap above. The records of seeds 22020 to 22023 pass; two of their 88 rungs took a checkpoint over, and a forged early deletion is caught in both | Stricter: for any event but a rung it is the same code. The records of seeds 22100 to 22104 and 22200 to 22203 pass |
 | The campaign's "a run that kills its nodes" | It counts other runs' restarts by `restart_count`, where it took the number of attempts less one. For a run with one cap the two are equal. The limit of two is the same | Each rung of a ladder is a new attempt. In seeds 22100, 22102, 22103 and 22104 a ladder of three or four rungs was said to have restarted three times; the histories show no restart in three of them, and one in the fourth | As strict: the counts are equal for one cap, and for a ladder only each rung's first attempt is left out. The four records bear the reason out, with one correction: a history does have a `restart` event, "resumed", after each `rung`, though `restart_count` leaves it out. The only other is for a node that was restarted, in seed 22103 |
-| `witness.is_intact` | It checks a file against its name with BLAKE3, where it used XXH3. It accepts no name of the old kind | [Files are named by BLAKE3](trusted-names.md) | Not yet checked |
-| `test_seeds.py` | Seed 650175 is added to those that once failed | It failed | It only adds a seed; not yet checked |
-| The simulator's forced layouts, and the trap `shuffle` | Each cut also gets a drawn swing. The simulator draws it apart from the world's chance, so a seed deals the faults that it did. The seeds from 7,000 on make all cuts swing, where they made all take turns. The census and the transcripts count each site of a convoy | [Swings replace turns](tiles.md) | Not yet checked |
-| The planted bugs "a site dropped in a migration" and "a site doubled in a migration" | The same faults, written for the new text of `Segment.adopt`. Two bugs are new, for convoys and for swings | The line that they replaced is gone | Not yet checked |
-| "garbage on every port" | Every port gets the same raw garbage, ZeroMQ's greetings included, and the test expects one port for each node. The coup is tried with no certificate, with another authority's and with a mere node's, where it was tried with no CURVE key and a foreign one. The same nonsense and oversized frames go to each service of every node and coordinator, with a packet whose dtype is bad; a node must still give an empty answer to a bad file name. New: a node claims a later term, and a machine's certificate is tried on the store. The control sends the coup with a coordinator's certificate | [ZeroMQ and our handshake are gone](tls.md) | Not yet checked |
-| The campaign's `NODE_PORTS` | A machine's second node listens on 7501, not 7502. They only tell the two nodes apart | A node has one port | Not yet checked |
-| The simulator's poison in a reading (`harm.py`) | It strikes any step whose sites include the poisoned one, where it struck a step that began there | [A step now takes many sites](native-readings.md), on short chains too. Those had one step for each site, so the two conditions were the same | Not yet checked |
-| The simulator's seeds | Each takes from its number, with no draw, the most sites in a step of a reading: 1 to 5, or 64. The knob `READING_BYTES_PER_NODE` is now `READING_BYTES_PER_CORE`. The clock of readings reads 0, and `untimed` clears `reading_cpu_s`. A reading has fewer steps, so stories differ. `test_pieces.py`, whose 40 seeds had short batches, is gone with the batches | Short chains must reach the code that splits a reading, and a seed must replay | Not yet checked |
-| `test_moved_readings.py`, and the campaign's "drain a machine during a reading" | Both are new. The campaign's nodes also load the trap `readout`. With one more kind in the deck, a campaign's seed deals other faults | A move during a reading sent a copy of each site for every lane: 35 in the new test | They only add; not yet checked |
-| The simulator's nodes | Each claims a drawn link, from 10 µs to 1 s and from 1 kB/s to 10 GB/s, or none. It is drawn apart from the world's chance, so a seed deals the faults that it did | [The balancer now plans from links](measured-links.md) | Not yet checked |
-| The simulator's nodes (`NodeProcess._tick`), and its fault "slow machine" | A task's CPU time adds up as it runs, where it was 0.01 s a tick and the rest at its end. The fault now starves the machine: its tasks take as long as before, but show that much less CPU time. Ticks say how long a sync takes on a slowed disk, and standings give the free room | Nodes now [measure these](stalls.md), and the old account made every long gate look starved. No draw, limit or duration changed | Not yet checked |
-| The campaign | Four new kinds of fault (a starved machine, a slow disk, workers cut off from each other, a nearly full leader), so a seed deals other faults than before. A fault's line names the workers that it was aimed at, for the new check `reasons_fit_the_faults`. Every fsync of a node looks for the trap "slow disk". The nemesis takes the number of nodes on a machine from the cluster, which is two as before, and can be given a least duration, which the campaign does not use | New faults, and a benchmark that uses them | Not yet checked |
-| The planted bug "a silent machine taken for an empty one" | The same fault, written for the new text of `Roster.has` | That line now names revoked machines too | Not yet checked |
-| The campaign | A new kind of fault, a flood of connections, so a seed deals other faults than before | [A new fault](tls.md) | Not yet checked |
-| `test_stalls.py`, "nobody can fetch" and "waits for a disk" | The fault strikes as soon as the node has loaded, and not 0.5 s after the plan | The run became so quick that it was over before the fault, and the test waited in vain for a pause. The assertions and limits are the same | Not yet checked |
-| `test_the_leader_dies_at_a_manifest_and_no_work_is_lost` | It waits for its trap to spring, where it asserted that the trap had sprung | It failed once. The history is read from the store, so it shows a manifest before the committing thread reaches the trap after the commit. With half a second put between the two, the old test failed and the new one passed, on one coordinator and on three. The run is held at that layer, so no later manifest can spring it | Not yet checked |
-| "garbage on every port", the claim of a later term | Its report has a full table of timings, where it had an empty one | An empty one is now dropped as malformed, so the claim would no longer be tried | Not yet checked |
-| The simulator's gates (`substitutes`) | Where it drew a share of a batch's budget, it draws the length of a stay in the native loop, from one gate to about twenty. Once a seed has a harmful run, each task returns all the sites in its loop, so that the harm still strikes the task that ran the gate; without that, seed 8020 let the gate pass unseen. It also draws, apart from the world's chance, the sizes of tiles and the bond from which a gate has a task of its own. The seeds with a backlog set its limit in both modules that now use it. The planted bug "a gate applied twice" is written for the new code, and two bugs in tiles are new | [Tiles replace batches](tiles.md) | Not yet checked |
-| The traps "gate", "task" and "harmful gate" | They wrap each task of `Gates`, where they wrapped `advance`, and look at the sites that it returns as before. "gate" no longer springs for a task that returns no site that has moved. A task of the harmful job returns all the sites in its loop | The same. A task may now return no site at all | Not yet checked |
-| The campaign | The leader draws the swing of each cut, and the nodes the sizes of their tiles, so coordinators now load one trap too | New sizes to try | Not yet checked |
-| `test_a_planted_bug_is_caught` | Before the same 400 seeds, it plays one scripted story, in which both copies of a shard are switched off. The observer must still name the broken promise | It failed. With tiles every seed tells another story, and none reached "a checkpoint retired as soon as it is out of reach". Before, the first seed to reach it was 124. Seeds 0 to 299 are as hard as they were: 422 restarts and 11 retirements, against 374 and 11 | Not yet checked |
-| `test_status_outlasts_the_quorum_and_waiting_outlasts_everything` | Its run may be only 4 layers ahead, and the test waits until it is suspended before it kills anything | It failed once with "run r1 has ended". The first horizon now lies beyond its 600 layers, so the run that it had suspended went on to its end, and could not be resumed | Not yet checked |
-| `test_the_checker_and_the_load_import_nothing_of_the_cluster` | `children.py` may be imported too | The lines that start the compiler's process moved there from `circuit/`. It imports only the standard library | Not yet checked |
-| `test_status_warns_of_too_much_unsaved_work_and_says_why` | Its circuit has 6,000 layers, where it had 4,000. Its times and its conditions are the same | It failed. It needs a run that is still going when a checkpoint falls due at 320 s. That run took 335 simulated seconds, and with tiles takes 319, so it ended first | Not yet checked |
-| The campaign's `KERNEL_COUNTS` | A result's count of warm gates must equal the reference's too | An independent check found it missing | It only adds |
 | `witness.is_intact` | It checks a file against its name with BLAKE3, where it used XXH3. It accepts no name of the old kind | [Files are named by BLAKE3](trusted-names.md) | Stricter |
 | `test_seeds.py` | Seed 650175 is added to those that once failed | It failed | It only adds a seed |
 | The simulator's forced layouts, and the trap `shuffle` | Each cut also gets a drawn swing. The simulator draws it apart from the world's chance, so a seed deals the faults that it did. The seeds from 7,000 on make all cuts swing, where they made all take turns. The census and the transcripts count each site of a convoy | [Swings replace turns](tiles.md) | As strict, but for the seeds from 7,000 on, which were **weakened, and restored**. A layout's own swings overrode the test's, so 42% of the cuts that could swing stood still. Those seeds now ignore a layout's swings |
@@ -93,6 +68,7 @@ as strict as before. New faults and new tests need no entry.
 | All that the last column calls restored, narrowed or removed since `witness.is_intact` | As the last column says | Made by the one who checked those rows | Each restores an earlier form or only adds. Nobody else has read them |
 | The simulator's observer | It also checks "never backwards": manifests are in order of layer, and a named checkpoint is beyond them all. No other check changed | [Campaign seed 71011](bugs-found.md#a-checkpoint-that-went-backwards) | Stricter: it only adds |
 | `test_warm_gates.py` (not listed when it was made) | Its circuit is `steps_u1`, where it was `disordered` | It failed. Warm gates were confined to weaker gates, and that circuit has none left | As strict. The old form fails only because it finds no warm gate. In the new one, 338 of the 460 gates between layers 40 and 80, where the faults strike, are warm |
+| The campaign's `KERNEL_COUNTS` | A result's count of warm gates must equal the reference's too | An independent check found it missing | Stricter: it only adds |
 
 ## The old seeds
 
