@@ -107,3 +107,41 @@ It took two faults, and a gap in the simulator hid them.
   far. Nodes now also let go of everything up to the newest checkpoint.
 - **The observer did not look.** It took the highest manifest for the newest, and that one survived. On every seed it now requires
   that manifests are in order, and that a named checkpoint is beyond them all ("never backwards").
+
+## Still open
+
+**A run crawls when its layout changes faster than a message travels.** With `LEAST_RUN_AHEAD_S` set to 3.0 as an experiment, at commit
+255d74c, seed 10**15 + 8 of `test_ladders.py` failed with "never stuck". It is no deadlock: given more time, the run ends with the right
+answer. The seed draws ten forced, random layouts a second from the simulator's `RestlessBalancer`, and a network that stays slow for
+good, at 0.36 s a message. A site or a piece of a reading is sent to the node that the present layout names. By the time it arrives the
+layout has changed, so it is usually sent on again. The run had 3,687 layouts, and sent about 21,000 such parcels, where the cluster ran
+under 1,500 tasks.
+
+The constant is not the cause. It only shifts the random draws, so that the seed gets another lasting fault.
+
+| `LEAST_RUN_AHEAD_S` | Lasting fault | Layouts | Ends after, in virtual seconds (about 610 are allowed) |
+|---|---|---|---|
+| 1.0 | A broken disk | Forced | 55 |
+| 3.0 | Delay of 0.36 s | Forced | 706 |
+| 3.0 | Delay of 0.36 s | Forced, but 0.3 a second from 30 s on | 93 |
+| 3.0 | Delay of 0.36 s | The real balancer's, from 10 s on | 73 |
+| 1.0 | Delay of 0.40, 0.45 or 0.49 s, imposed by hand | Forced | 822, 1,196 or 1,432 |
+
+So any seed that draws both can fail, with the constant as it is. This replays it at commit d063ccf, with no edit:
+
+```python
+from tests.simulation import handicaps, simulation
+
+
+def slow_network(cluster, *_):
+    cluster.network.latency_s = 0.45
+    return lambda: None
+
+
+handicaps.KINDS[:] = [slow_network] * len(handicaps.KINDS)
+simulation.simulate(10**15 + 8)
+```
+
+The real balancer weighs what a move costs, and did not crawl here. But nothing in the protocol makes a layout last until the sites have
+reached their places. The likely fix is for the conductor to hold back a move that is not needed until the one before has settled. That
+changes the timing of all balancing, so it needs benchmarks and a campaign, and has not been tried. The test is unchanged.
