@@ -115,7 +115,7 @@ It took two faults, and a gap in the simulator hid them.
 answer. The seed draws ten forced, random layouts a second from the simulator's `RestlessBalancer`, and a network that stays slow for
 good, at 0.36 s a message. A site or a piece of a reading is sent to the node that the present layout names. By the time it arrives the
 layout has changed, so it is usually sent on again. The run had 3,687 layouts, and sent about 21,000 such parcels, where the cluster ran
-under 1,500 tasks.
+1,527 tasks.
 
 The constant is not the cause. It only shifts the random draws, so that the seed gets another lasting fault.
 
