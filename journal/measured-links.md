@@ -33,7 +33,8 @@ Each of these was wrong in the first version (ee3e336), and the model had not sh
 | The present cuts always looked slow | A site that crosses a cut is often in neither node's report, and seemed to lag by hundreds of layers | It is taken to have kept up with its neighbours. In the model, 6% on 96 machines |
 | On 24 machines, `windows` took 1.67 s with six layouts and 0.87 s with even cuts; `hotspot` 1.09 against 0.74 s; the disordered chain 4.0 and 4.4 against 3.65 s | A move was priced at 30 ms, and cost about 150 | Its price grows with the links' delay |
 
-The last row's cure was tried only in the model when this was written. [docs/performance.md](../docs/performance.md) has what was measured since.
+The last row's cure was tried only in the model when this was written. [docs/performance.md](../docs/performance.md) has what was measured since: `windows` on 24 machines
+went from 1.9 to 1.4 times the time of even cuts, and `hotspot` from 1.5 to 1.2.
 
 ## In the model
 `benchmarks/balance_model.py` no longer runs real nodes, whose gates are now native. It steps all sites at once with NumPy. **These are
