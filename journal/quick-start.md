@@ -34,3 +34,4 @@ of another core, so nothing is started ahead on two cores or fewer.
 
 The supervisor's imports, about half a second, are now the longest path. With the test tools installed, `httpcore` and `typer` also import
 `trio` and `pydantic` merely because they are there, which adds 0.2 s. So time this in an environment from `make setup`.
+There, on a quiet EPYC and six times in turn with 23a2faa, the time outside compiling, gates and the reading fell from 1.18-1.41 s to 0.71-0.94 s.
