@@ -6,8 +6,12 @@ The floats at the end of a site are its *tallies*: what the gates on its left bo
 To add one, list it here and in kernel/batch.c: shards, readings and saved states follow this class.
 """
 
+import io
 import math
-from collections.abc import Iterable, Mapping, Sequence
+import shutil
+import threading
+import zipfile
+from collections.abc import Iterable, Sequence
 from typing import IO, Any
 
 import numpy as np
@@ -97,16 +101,39 @@ def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
 
 def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
     """Read a shard, or only those of its sites that are wanted."""
-    with np.load(file) as shard:
+    with zipfile.ZipFile(file) as shard:
         return [
-            Site(tensor=_read_tensor(shard, row["index"]), schmidt=shard[f"schmidt_{row['index']}"], **row)
-            for row in scalar_fields(shard["sites"])
+            Site(
+                tensor=_read_tensor(shard, row["index"]),
+                schmidt=read_array(shard, f"schmidt_{row['index']}"),
+                **row,
+            )
+            for row in scalar_fields(read_array(shard, "sites"))
             if wanted is None or row["index"] in wanted
         ]
 
 
-def _read_tensor(shard: Mapping[str, Array], index: int) -> BlockTensor:
+def _read_tensor(shard: zipfile.ZipFile, index: int) -> BlockTensor:
     try:
-        return BlockTensor.from_dense(shard[f"tensor_{index}"])
+        return BlockTensor.from_dense(read_array(shard, f"tensor_{index}"))
     except KeyError:
-        return BlockTensor.from_table(shard[f"table_{index}"].tobytes(), shard[f"blocks_{index}"])
+        table = read_array(shard, f"table_{index}")
+        return BlockTensor.from_table(table.tobytes(), read_array(shard, f"blocks_{index}"))
+
+
+# NumPy reads an array's header with Python's own parser, which in Python 3.11 can raise SystemError when two
+# threads are inside it at once.
+_PARSING = threading.Lock()
+
+
+def read_array(shard: zipfile.ZipFile, name: str) -> Array:
+    """One array of a shard. The disk is read outside the lock, so that a hung disk stops only its reader."""
+    content = io.BytesIO()
+    with shard.open(f"{name}.npy") as member:
+        shutil.copyfileobj(member, content)  # Reaching the end also has zipfile compare the checksum.
+    content.seek(0)
+    with _PARSING:
+        array = np.lib.format.read_array(content, allow_pickle=False)
+    if content.read(1):
+        raise ValueError(f"{name} is longer than it says")
+    return array

@@ -25,6 +25,7 @@ from bondchain.mps.site import (
     SCALARS_OF_ANY_RELEASE,
     Array,
     Site,
+    read_array,
     scalar_fields,
     write_sites,
 )
@@ -223,10 +224,7 @@ class StartCheck(ChainCheck):
 
 
 def _read_array(archive: zipfile.ZipFile, name: str, dtypes: Sequence[Any], dimensions: int) -> Array:
-    with archive.open(f"{name}.npy") as member:
-        array = np.lib.format.read_array(member, allow_pickle=False)
-        if member.read(1):  # Reaching the end also has zipfile compare the checksum.
-            raise ValueError(f"{name} is longer than it says")
+    array = read_array(archive, name)
     if array.dtype not in dtypes or array.ndim != dimensions or not array.size:
         raise ValueError(f"{name} has the wrong type or shape")
     return np.ascontiguousarray(array)
