@@ -108,7 +108,24 @@ It took two faults, and a gap in the simulator hid them.
 - **The observer did not look.** It took the highest manifest for the newest, and that one survived. On every seed it now requires
   that manifests are in order, and that a named checkpoint is beyond them all ("never backwards").
 
+## Two threads in Python's parser
+
+A node that loaded a checkpoint raised `SystemError: AST constructor recursion depth mismatch`, and a healthy run was restarted for it.
+It ended with the right bits. NumPy reads the header of an array with `ast.literal_eval`, and Python 3.11.7 keeps that parser's depth in
+state that all threads share. Four threads that did nothing but `np.load` met the error once in 55,552 calls. Headers are now parsed under
+a lock, after the bytes have been read, so that a hung disk cannot hold it. The test is `tests/mps/test_site.py`.
+
 ## Still open
+
+**The campaign can wait for what is not promised.** Seed 72001 failed at commit d063ccf, with 17 alarms. "Empty disk" wiped machine m0,
+and 3.6 s later, before any repair, "lose a rack" switched off c2 and m3. The store's log shows that all 35 files that eight results lacked
+had one copy on m0 and the other in that rack, where they were still intact. Every client of the load retried a correct 503 for such a
+result, so nobody submitted a run. The fault waited for a run before it would switch the rack on again, and gave up after 120 s.
+
+Two copies are promised to survive one loss at a time, so we take this for the test's error. The likely fix is for `_lose_rack` to wait for
+two copies first. That changes a fault test's timing, so it needs a review, and then the seed belongs in the suite. The test is unchanged,
+and the seed has not been run again. A ladder's nine files were stranded too, and raised no alarm: `short_of_copies` probably counts the
+points of earlier rungs.
 
 **A run crawls when its layout changes faster than a message travels.** With `LEAST_RUN_AHEAD_S` set to 3.0 as an experiment, at commit
 255d74c, seed 10**15 + 8 of `test_ladders.py` failed with "never stuck". It is no deadlock: given more time, the run ends with the right
