@@ -115,6 +115,10 @@ It ended with the right bits. NumPy reads the header of an array with `ast.liter
 state that all threads share. Four threads that did nothing but `np.load` met the error once in 55,552 calls. Headers are now parsed under
 a lock, after the bytes have been read, so that a hung disk cannot hold it. The test is `tests/mps/test_site.py`.
 
+The price is a second copy of the array that is being read: 68 MiB at the peak for a tensor of 32 MiB, and 190 ms against 40 in one noisy
+timing. A node's memory reservation does not count that copy. Parsing only the header under the lock would avoid it. The calls to
+`ast.parse` in `code_digest.py` and `expressions.py` do not take the lock, and whether they can meet a reader has not been established.
+
 ## Still open
 
 **The campaign can wait for what is not promised.** Seed 72001 failed at commit d063ccf, with 17 alarms. "Empty disk" wiped machine m0,
