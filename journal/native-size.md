@@ -12,6 +12,14 @@ These went to make room, beside what those entries name. Times are of a busy Xeo
 | The C library's `log1p` in place of our series; the processor's flags read in Python | −18 | The fingerprint's self-test now covers `log1p`, and the pinned digests leave it out |
 | No fused multiply-add for ARM, and no guards for other systems than Linux | −13 | Neither was ever tested. ARM gets the portable build |
 
+Later these went too, with no change of any bit. Times are of `distinct`, 300 qubits × 1,000 layers, three times in turn on that Xeon.
+
+| Change | Lines | What it cost |
+|---|---|---|
+| Python blanks out comments before the scanner runs, and fusing uses C's complex numbers | −17 | With a comment in the file, compiling took 1.5 to 1.6 s for 1.2 to 1.6 |
+| Python gives arrays their type and layout, and the kernel borrows them as bytes | −12 | Up to 4 µs for a gate that Python calls by itself, and nothing for one in the loop of tiles |
+| The eigenvectors are transposed by the ordinary copy, and one routine weighs columns | −15 | Not measured apart |
+
 We also tried again without blocks of reflectors (−49 lines). A full gate at bond 1,024 took 15 to 25% longer in both precisions, so they stay.
 The rest of this entry is about the earlier limit.
 

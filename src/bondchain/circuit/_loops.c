@@ -12,27 +12,16 @@
 #include <string.h>
 #include <sys/param.h>
 
-/* ---- From text to shapes and numbers. The text ends in a NUL, so looking ahead is safe. ---- */
+/* ---- From text to shapes and numbers. The text has no comments, and ends in a NUL. ---- */
 
 enum { INTEGER = 1, REAL = 2 }; /* What stands in a shape where a number was. */
 
 static locale_t c_locale;
 __attribute__((constructor)) static void start(void) { c_locale = newlocale(LC_ALL_MASK, "C", (locale_t)0); }
 
+static bool is_blank(char c) { return c == ' ' || c == '\n' || c == '\t' || c == '\r'; }
 static bool is_digit(char c) { return c >= '0' && c <= '9'; }
 static bool is_letter(char c) { return ((c | 32) >= 'a' && (c | 32) <= 'z') || c == '_' || (c & 128); }
-
-static const char *skip_blanks(const char *at, const char *end) {
-    for (const char *close;;)
-        if (*at == ' ' || *at == '\n' || *at == '\t' || *at == '\r')
-            at++;
-        else if (at[0] == '/' && at[1] == '/')
-            at = (close = memchr(at, '\n', end - at)) ? close : end;
-        else if (at[0] == '/' && at[1] == '*' && (close = memmem(at + 2, end - at - 2, "*/", 2)))
-            at = close + 2;
-        else
-            return at;
-}
 
 static char read_number(const char **at, double *value) {
     const char *next = *at;
@@ -48,9 +37,11 @@ typedef struct { int64_t shape_stop, number_stop, start, stop; } Statement;
 /* Returns how many statements it read. Each shape ends in a NUL. Numbers beyond `room` are only counted. */
 int64_t scan(const char *text, int64_t start, int64_t stop, Statement *table, int64_t most, char *shapes,
              double *numbers, int64_t room) {
-    const char *at = text + start, *end = text + stop, *next;
+    const char *at = text + start, *end = text + stop;
     int64_t count = 0, number_count = 0;
-    for (char *out = shapes; count < most && (at = skip_blanks(at, end)) < end; count++) {
+    for (char *out = shapes; count < most; count++) {
+        while (is_blank(*at)) at++;
+        if (at >= end) break;
         const char *shape = out, *first = at;
         for (int64_t depth = 0; at < end;)
             if (is_letter(*at)) {
@@ -58,10 +49,8 @@ int64_t scan(const char *text, int64_t start, int64_t stop, Statement *table, in
             } else if (is_digit(*at) || (*at == '.' && is_digit(at[1]))) {
                 *out++ = read_number(&at, numbers + MIN(number_count, room - 1));
                 number_count++;
-            } else if ((next = skip_blanks(at, end)) > at) {
-                *out++ = ' ', at = next;
-            } else if (at[0] == '/' && at[1] == '*') { /* A comment that never ends. */
-                *out++ = '?', at = end;
+            } else if (is_blank(*at)) {
+                for (*out++ = ' '; is_blank(*at);) at++;
             } else {
                 char c = *at++;
                 *out++ = c < ' ' ? '?' : c;
@@ -80,19 +69,13 @@ int64_t scan(const char *text, int64_t start, int64_t stop, Statement *table, in
 #define NONE (-1)
 
 typedef struct { int32_t first, second, number; } Row;
-typedef struct { double re, im; } Complex;
-typedef struct { Complex at[4][4]; } Matrix;
+typedef struct { double _Complex at[4][4]; } Matrix;
 
 static Matrix multiply(Matrix a, Matrix b) {
     Matrix out = {0};
     for (int i = 0; i < 4; i++)
-        for (int k = 0; k < 4; k++) {
-            Complex x = a.at[i][k];
-            for (int j = 0; j < 4 && (x.re != 0 || x.im != 0); j++) {
-                out.at[i][j].re += x.re * b.at[k][j].re - x.im * b.at[k][j].im;
-                out.at[i][j].im += x.re * b.at[k][j].im + x.im * b.at[k][j].re;
-            }
-        }
+        for (int k = 0; k < 4; k++)
+            for (int j = 0; j < 4 && a.at[i][k] != 0; j++) out.at[i][j] += a.at[i][k] * b.at[k][j];
     return out;
 }
 

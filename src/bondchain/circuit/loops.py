@@ -1,6 +1,7 @@
 """The loops of _loops.c, as functions of arrays. The C trusts what it is given, so all is checked here."""
 
 import itertools
+import re
 from collections import defaultdict
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ import numpy as np
 from bondchain.mps.site import Array
 
 NONE = -1  # As in _loops.c.
+_COMMENT = re.compile(rb"/(?:/[^\n]*|\*.*?(?:\*/|(?P<never_ends>\Z)))", re.DOTALL)
 
 try:
     _library = np.ctypeslib.load_library("_loops", Path(__file__).parent)
@@ -30,6 +32,7 @@ def scan(text: bytes, most: int) -> Iterator[tuple[list[bytes], Array, Array]]:
     real number the byte 2. The table is int64[:, 4]: shape, index of the first number, start and stop.
     While the caller works on one batch, another thread scans the next.
     """
+    text = _without_comments(text)
     with ThreadPoolExecutor(1) as scanner:
         written, statements, numbers = _scan_batch(text, 0, most)
         while len(statements):
@@ -39,6 +42,15 @@ def scan(text: bytes, most: int) -> Iterator[tuple[list[bytes], Array, Array]]:
             if following is None:
                 return
             written, statements, numbers = following.result()
+
+
+def _without_comments(text: bytes) -> bytes:
+    """Blanks take their place, so positions stay. One that never ends leaves a mark that no shape allows."""
+    if b"/" not in text:  # This is far quicker than the pattern's own search.
+        return text
+    return _COMMENT.sub(
+        lambda found: (b"" if found["never_ends"] is None else b"?").ljust(len(found[0])), text
+    )
 
 
 def _scan_batch(text: bytes, start: int, most: int) -> tuple[Array, Array, Array]:

@@ -24,7 +24,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from bondchain.mps.native import kernel, single_threaded
+from bondchain.mps.native import kernel, single_threaded, tensor_for_kernel
 from bondchain.mps.tensor import Array, Block, BlockTensor, sector_slices
 
 Environment = BlockTensor
@@ -39,7 +39,6 @@ OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an 
 _ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED, _FILLED = 1, 2, 4, 8, 16, 32, 64
 _OUT_OF_MEMORY = 4
 _pack_contraction = struct.Struct("4id128s").pack
-_COMPLEX_TYPES = np.dtype(np.complex128), np.dtype(np.complex64)
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
 
 
@@ -79,7 +78,7 @@ class Contractions:
 
     def __init__(self) -> None:
         self.is_single = False  # The precision of the products that are added from now on.
-        self._given: list[tuple[bytes, Array]] = []
+        self._given: list[tuple[bytes, Array, bool]] = []
         self._list: list[list[Any]] = []
         self._diagonal_sizes: dict[int, int] = {}
 
@@ -154,10 +153,7 @@ class Contractions:
         return len(self._list) - 1
 
     def _give(self, tensor: BlockTensor) -> int:
-        data, flags = tensor.data, tensor.data.flags
-        if not (flags.aligned and flags.c_contiguous and data.dtype in _COMPLEX_TYPES):
-            data = np.array(data, np.complex64 if data.dtype == np.complex64 else complex, order="C")
-        self._given.append((tensor.table, data))
+        self._given.append(tensor_for_kernel(tensor))
         return -len(self._given)
 
 

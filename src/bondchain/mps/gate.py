@@ -11,7 +11,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
-from bondchain.mps.native import kernel, single_threaded
+from bondchain.mps.native import for_kernel, kernel, single_threaded, tensor_for_kernel
 from bondchain.mps.program import Page, Program
 from bondchain.mps.site import TALLIES, Array, Site
 from bondchain.mps.tensor import BlockTensor
@@ -49,7 +49,7 @@ def apply_gate(
     if matrix.shape != (4, 4):
         raise ValueError(f"a gate's matrix is 4 by 4, not {matrix.shape}")
     numbers = np.array((layer, left.index, 0), np.uint32)
-    step = numbers[:1], numbers[1:2], numbers[2:], matrix[None]
+    step = numbers[:1], numbers[1:2], numbers[2:], for_kernel(matrix, complex)[None]
     pages = Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
     return _run(left, right, *pages, truncation, threads)
 
@@ -70,7 +70,7 @@ def _run(
 ) -> tuple[Site, Site]:
     pair = site_for_kernel(left, left_page), site_for_kernel(right, right_page)
     with single_threaded():
-        new_left, new_right, failure = kernel.advance(*pair, [], settings_for_kernel(truncation, threads))
+        new_left, new_right, failure = kernel.advance(*pair, settings_for_kernel(truncation, threads))
     raise_if_failed(failure, left.index)
     if new_left is None:
         raise ValueError(f"sites {left.index} and {right.index} have no gate in common next")
@@ -93,10 +93,10 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> tuple[object, .
 
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
-    """As `read_site` in kernel/module.c takes them."""
+    """As `read_site` in kernel/module.c takes them. It points into them, so keep them while it runs."""
     step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:])
     return (
-        site.index, step, record, site.tensor.table, site.tensor.data, site.schmidt,
+        site.index, step, record, tensor_for_kernel(site.tensor), for_kernel(site.schmidt, float),
         page.layers, page.bonds, page.slots, page.matrices,
     )  # fmt: skip
 

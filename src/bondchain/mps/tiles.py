@@ -61,7 +61,7 @@ class TileLoop:
         self._program = program
         self._memory = kernel.new_loop(program.site_count, gate.settings_for_kernel(truncation, threads))
         self._address = self._memory.ctypes.data
-        self._borrowed: dict[int, tuple[Site, list[object]]] = {}  # The kernel points into their arrays.
+        self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
         self.counts = Counts.from_buffer(self._memory)
         weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
 
@@ -72,11 +72,11 @@ class TileLoop:
         gate is not run: both of that gate's sites come out once they are ready for it.
         Among gates whose sites have equal clocks, the lowest `rank` goes first. It is at most LAST_RANK.
         """
-        index, arrays = site.index, list[object]()
+        index = site.index
         assert index not in self._borrowed, f"site {index} is in the loop twice"
         fields = gate.site_for_kernel(site, self._program.page(index, site.clock))
-        self._borrowed[index] = site, arrays
-        kernel.put_site(self._address, fields, arrays, left_stop, right_stop, widest, rank)
+        self._borrowed[index] = site, fields
+        kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank)
 
     def advance(self, pace: Pace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""

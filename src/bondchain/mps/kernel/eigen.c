@@ -170,31 +170,21 @@ static bool is_eigenvector(const Tridiagonal *t, double value, const double *x, 
     return fits;
 }
 
-static void turn(double *to, Size to_down, const double *source, Size down, Size rows, Size columns) {
-    for (Size j = 0; j < columns; j += WIDTH)
-        for (Size i = 0; i < rows; i += WIDTH) {
-            Vec x[WIDTH];
-            load_turned(x, source + i * down + j, down, rows - i, columns - j);
-            unrolled (int k = 0; k < WIDTH; k++)
-                if (j + k < columns) store_some(to + (j + k) * to_down + i, x[k], rows - i);
-        }
-}
-
 static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *noise,
                        Matrix rows, Size start, Size stop) {
     Filter filter = make_filter(&work, t, values + start, stop - start);
-    Matrix x = filter.solution;
+    Matrix x = filter.solution, batch = block(rows, start, 0, stop - start, rows.columns);
+    Matrix halves = {{x.first.re, at(x, rows.columns, 0).re}, rows.columns, batch.rows, x.down, 1, 1};
     for (Size i = 0; i < t->n; i++)
         for (Size c = 0; c < x.columns; c += WIDTH) VEC(at(x, i, c).re) = VEC(noise + start + i + c);
     apply_filter(filter, t);
     for (int round = 0; round < ROUNDS; round++) {
-        apply_filter(filter, t);
-        turn(at(rows, start, 0).re, rows.down, x.first.re, x.down, t->n, stop - start);
+        apply_filter(filter, t), copy(work, batch, 1, transposed(halves));
         bool is_done = orthonormalise(work, rows, values, t->close, start, stop);
         for (Size j = start; j < stop && is_done; j++)
             is_done = is_eigenvector(t, values[j], at(rows, j, 0).re, RESIDUAL_LIMIT * (1 << round));
         if (is_done) return true;
-        turn(x.first.re, x.down, at(rows, start, 0).re, rows.down, stop - start, t->n);
+        copy(work, halves, 1, transposed(batch));
     }
     return false;
 }
@@ -206,7 +196,6 @@ bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Si
                        Size down) {
     Size half = DIVIDE_UP(t->n, 2), batch = t->n < 512 ? 16 : 32;
     Matrix real_rows = {{rows, rows + half}, count, half, down, 1, 1};
-    for (Size j = 0; j < count; j++) rows[j * down + 2 * half - 1] = 0; /* Padding, if n is odd. */
     double *noise = take(&work, t->n + count + LANES);
     uint64_t state = 1;
     for (Size i = 0; i < t->n + count + LANES; i++) {

@@ -31,8 +31,9 @@ static void weigh_columns(double *weights, Matrix m, const double *row_weights) 
     memset(weights, 0, m.columns * sizeof(double));
     for (Size i = m.rows - 1; i >= 0; i--) {
         Row x = at(m, i, 0);
+        double weight = row_weights ? row_weights[i] : 1;
         for (Size j = 0; j < m.columns; j++)
-            weights[j] += row_weights[i] * (x.re[j] * x.re[j] + x.im[j] * x.im[j]);
+            weights[j] += weight * ((double)x.re[j] * x.re[j] + (double)x.im[j] * x.im[j]);
     }
 }
 
@@ -255,12 +256,8 @@ static bool find_weights(Work *work, Split *s, Route route, Size cap, double cut
 
 /* In single precision the vectors come out slightly short, gate after gate, and that would add up. */
 static void restore_lengths(Work work, Matrix vectors) {
-    double *factors = memset(take_doubles(&work, vectors.columns), 0, vectors.columns * sizeof(double));
-    for (Size i = 0; i < vectors.rows; i++) {
-        Row x = at(vectors, i, 0);
-        for (Size j = 0; j < vectors.columns; j++)
-            factors[j] += (double)x.re[j] * x.re[j] + (double)x.im[j] * x.im[j];
-    }
+    double *factors = take_doubles(&work, vectors.columns);
+    weigh_columns(factors, vectors, NULL);
     for (Size j = 0; j < vectors.columns; j++) factors[j] = 1 / sqrt(factors[j]);
     for (Size i = 0; i < vectors.rows; i++) {
         Row x = at(vectors, i, 0);
