@@ -213,7 +213,7 @@ static bool choose_kept(Gate *g) {
         if (kept == 1 || (kept <= most && tail + last > cutoff * total)) break;
         tail += last, c->kept--;
     }
-    g->out.discarded = MAX(tail, 0) / total;
+    g->out.discarded = MAX(tail, 0) / total, g->kept_weight = total - tail;
 
     if (IS_SINGLE)
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
@@ -265,13 +265,6 @@ static bool for_each_component(Work *work, Gate *g, bool (*step)(Work *, Gate *,
     return true;
 }
 
-static double sum_kept(const Gate *g) {
-    double total = 0;
-    for (Size k = 0; k < g->plan.count; k++)
-        for (Size j = g->plan.components[k].kept - 1; j >= 0; j--) total += g->parts[k].split.weights[j];
-    return total;
-}
-
 /* The doubles that a component keeps or needs for a while, and what it needs besides as a task. */
 static Size doubles_for(Component c, Route route, bool is_task) {
     Size side = MAX(c.rows, c.columns) + 2 * LANES;
@@ -292,7 +285,6 @@ static Route try_route(Work work, Gate *g) {
     for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
     if (!lay_out_sites(&g->plan, &out->left, &out->right)) return OUT_OF_MEMORY;
     memcpy(out->left.schmidt, g->left.schmidt, g->left.left * sizeof(double));
-    g->kept_weight = sum_kept(g);
     if (!for_each_component(&work, g, write_component))
         return free(out->left.data), free(out->right.data), NO_ROUTE_PASSED;
 

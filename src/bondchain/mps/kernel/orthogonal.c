@@ -11,8 +11,8 @@ static bool project_out(Work work, Matrix rows, const double *values, double clo
         Matrix these = block(rows, start, 0, stop - start, n);
         Matrix overlaps = take_matrix(&work, earlier.rows, these.rows);
         multiply(work, overlaps, SET, conjugated(earlier), transposed(these));
-        overlaps.sign = imaginary;
-        multiply(work, these, SUBTRACT, transposed(overlaps), earlier);
+        overlaps.sign = imaginary; /* Only packing allows a sign of 0. */
+        multiply(work, these, SUBTRACT | (values ? PACKED : 0), transposed(overlaps), earlier);
         near = start;
     }
     bool is_clean = true;

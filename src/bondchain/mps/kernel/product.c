@@ -26,7 +26,8 @@ INLINE Matrix transposed(Matrix m) { return (Matrix){m.first, m.columns, m.rows,
 INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
 INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
-enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4 }; /* With UPPER, what is below the diagonal is undefined. */
+/* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
+enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8 };
 
 #define DEPTH 128
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
@@ -36,7 +37,9 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4 }; /* With UPPER, what is below
 #define TASK_ROWS 384
 #define TASK_COLUMNS (16 * LANES) /* DEPTH rows of these, packed, stay in the second-level cache. */
 #define SHARED_FROM (1 << 19)     /* Terms. Fewer take no longer than waking a helper. */
-#define DIRECT_UNTIL 48
+#define SMALL_UNTIL 48            /* A product is multiplied directly if all three sizes are small, */
+#define THIN_UNTIL 16             /* or if one is thin and the others are at most DIRECT_UNTIL. */
+#define DIRECT_UNTIL 256
 
 typedef struct {
     Matrix c, a, b;
@@ -112,17 +115,20 @@ INLINE void real_tile(Vec out[TILE_ROWS][2], Size depth, const Real *a, Size dow
     unrolled (int i = 0; i < TILE_ROWS; i++) out[i][0] = sums[i][0], out[i][1] = sums[i][1];
 }
 
-INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3][TILE_ROWS][2]) {
+INLINE void write_pack(Row x, Size j, Size stop, int how, Pack z) {
     Vec sign = splat(how & SUBTRACT ? -1 : 1);
+    if (how & (ADD | SUBTRACT)) {
+        Pack old = load_until(x, j, stop);
+        z = (Pack){fused(sign, z.re, old.re), fused(sign, z.im, old.im)};
+    }
+    store_until(x, j, stop, z);
+}
+
+INLINE void write_tile(Matrix c, Size rows, Size columns, int how, Vec planes[3][TILE_ROWS][2]) {
     for (Size i = 0; i < rows; i++)
         unrolled (int v = 0; v < 2; v++) {
             Vec re = planes[0][i][v], im = planes[1][i][v], both = planes[2][i][v];
-            Pack z = {re - im, both - re - im};
-            if (how & (ADD | SUBTRACT)) {
-                Pack old = load_until(at(c, i, 0), v * WIDTH, columns);
-                z = (Pack){fused(sign, z.re, old.re), fused(sign, z.im, old.im)};
-            }
-            store_until(at(c, i, 0), v * WIDTH, columns, z);
+            write_pack(at(c, i, 0), v * WIDTH, columns, how, (Pack){re - im, both - re - im});
         }
 }
 
@@ -185,7 +191,7 @@ static void product_task(Work work, void *job, Size index) {
 #define KEEP(i, j, z)                                                                                        \
     strip[i] = (Pack) { (z).re, (z).im *(m.sign * a.sign) }
 
-/* For small matrices, packing and half-empty tiles cost more than the fourth real product does. */
+/* For small or thin matrices, packing and half-empty tiles cost more than the fourth real product does. */
 INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const double *weights) {
     Pack strip[DIRECT_UNTIL];
     for (Size left = 0; left < c.columns; left += WIDTH) {
@@ -201,14 +207,16 @@ INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const doubl
                     sums[i] = plus(sums[i], spread(get(at(a, MIN(top + i, rows - 1), k), 0)), strip[k]);
             unrolled (int i = 0; i < 4; i++)
                 if (top + i < rows)
-                    store_until(at(c, top + i, 0), left, c.columns, (Pack){sums[i].re, sums[i].im * a.sign});
+                    write_pack(at(c, top + i, 0), left, c.columns, how,
+                               (Pack){sums[i].re, sums[i].im * a.sign});
         }
     }
 }
 
 INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights) {
-    bool is_small = MAX(MAX(c.rows, c.columns), a.columns) <= DIRECT_UNTIL;
-    if (is_small && !(how & (ADD | SUBTRACT))) return multiply_directly(c, how, a, b, weights);
+    bool is_thin = MIN(MIN(c.rows, c.columns), a.columns) <= THIN_UNTIL;
+    bool is_direct = MAX(MAX(c.rows, c.columns), a.columns) <= (is_thin ? DIRECT_UNTIL : SMALL_UNTIL);
+    if (is_direct && !(how & PACKED)) return multiply_directly(c, how, a, b, weights);
     Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), task_rows = c.rows;
     if (c.rows * c.columns * a.columns < SHARED_FROM) work.may_share = false;
     if (work.may_share) task_rows = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);

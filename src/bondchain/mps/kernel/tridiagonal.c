@@ -205,10 +205,9 @@ static void blocks_task(Work work, void *job, Size index) {
         Matrix u = block_of(b.reduction, top), overlaps = block(room, 0, 0, u.rows, width);
         Matrix z = block(b.columns, top + b.reduction->band, left, u.columns, width);
         Matrix mixed = block(room, size, 0, u.rows, width);
-        clear(room.rows * room.down, room.first); /* SET would round a narrow task's block differently. */
-        multiply(work, overlaps, ADD, conjugated(u), z);
-        multiply(work, mixed, ADD, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
-        multiply(work, z, SUBTRACT, transposed(u), mixed);
+        multiply(work, overlaps, PACKED, conjugated(u), z); /* The width depends on the number of threads. */
+        multiply(work, mixed, PACKED, transposed(block(b.mixings, top, 0, u.rows, u.rows)), overlaps);
+        multiply(work, z, PACKED | SUBTRACT, transposed(u), mixed);
     }
 }
 

@@ -17,9 +17,9 @@ INLINE Complex noise(uint64_t index) {
 /* Gram-Schmidt in which nearly all is large products. One pass will do for rows that are nearly orthogonal.
  */
 static void orthonormalise_by_halves(Work work, Matrix rows) {
-    bool is_small = rows.rows <= 16 || rows.rows * rows.columns <= 2048;
+    bool is_small = rows.rows <= 8 || rows.rows * rows.columns <= 512;
     if (is_small) return (void)project_out(work, rows, NULL, 0, 0, rows.rows);
-    Size half = ROUND_UP(rows.rows / 2, 16);
+    Size half = ROUND_UP(rows.rows / 2, 8);
     Matrix top = block(rows, 0, 0, half, rows.columns), overlaps = take_matrix(&work, rows.rows - half, half);
     Matrix bottom = block(rows, half, 0, overlaps.rows, rows.columns);
     orthonormalise_by_halves(work, top);
