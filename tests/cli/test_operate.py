@@ -50,7 +50,7 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
         say("machine", "drain", "m1", "--wait", "--dir", folder)
         assert state_of("m1") == "drained"
         other_disks = (irreplaceable_files(folder / "machines" / name) for name in ("m0", "m2"))
-        assert not short_of_copies({run: 1}, other_disks, 2)
+        assert not short_of_copies({run: 1}, {}, other_disks, 2)
         assert "not gone" in say("machine", "gone", "m1", "--dir", folder, code=2)
         assert "no machine m9" in say("machine", "drain", "m9", "--dir", folder, code=2)
         say("machine", "serve", "m1", "--dir", folder)

@@ -12,6 +12,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from tests.faults import losses, namespaces, record
@@ -61,6 +62,8 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
         subprocess.run(
             ["cp", "--archive", "--sparse=always", folder / "disks", folder / "remains"], check=False
         )
+    with suppress(TimeoutError):  # Waiting for the copies has failed already, then.
+        cluster.record.add("saved", files=cluster.saved_files())
     for crash in cluster.crashes():
         cluster.record.add("trouble", what=crash)
     for process in (load, watcher):

@@ -11,7 +11,7 @@ import random
 import re
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
@@ -102,13 +102,15 @@ class Trial:
         checkpoints = (each for each in earlier if each["event"] == "checkpoint")
         return next((each for each in checkpoints if each["gate_index"] == event["gate_index"]), event)
 
-    def point_counts(self) -> dict[str, int]:
-        """Of the runs that have a result, and are kept to the end."""
-        return {
+    def short_of_two_copies(self, disks: Iterable[list[str]]) -> list[str]:
+        """Among the runs that have a result, and are kept to the end."""
+        point_counts = {
             run: len((call["body"]["series"] or {"layers": [0]})["layers"])
             for run in self.jobs.keys() - self.deleted.keys()
             for call in self.answers["result", run]
         }
+        saved = self.lines["saved"][-1]["files"] if self.lines["saved"] else {}
+        return short_of_copies(point_counts, saved, disks, 2)
 
     def statuses(self, run: str) -> list[Line]:
         return [call for call in self.answers["status", run] if not call["body"]["stale"]]
@@ -217,7 +219,7 @@ def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
         trial.counts["losses of both copies"] += 1
         if len(trial.damaged(trial.submissions[run]["began"], event["time"])) < 2:
             yield f"{run}: {event['reason']}, though fewer than two disks were damaged"
-    for run in short_of_copies(trial.point_counts(), (line["files"] for line in trial.lines["inventory"]), 2):
+    for run in trial.short_of_two_copies(line["files"] for line in trial.lines["inventory"]):
         yield f"{run}: in the end, its circuit or its result is not on two machines"
 
 
@@ -267,7 +269,7 @@ def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:
                     if not any("rack" in warning for warning in call["body"]["warnings"]):
                         yield f"{run}: gate {event['gate_index']} was in one rack, and status did not warn"
         disks = {line["machine"]: line["files"] for line in trial.lines["inventory"]}
-        for run in short_of_copies(trial.point_counts(), by_rack(disks, racks), 2):
+        for run in trial.short_of_two_copies(by_rack(disks, racks)):
             yield f"{run}: in the end, its circuit or its result is not in two racks"
 
 

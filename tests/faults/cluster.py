@@ -6,17 +6,20 @@ import random
 import signal
 import subprocess
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
+import msgspec
 import psutil
 import tomli_w
 
-from bondchain.runtime import keys
+from bondchain.protocol.ledger import Saved, saved_key
+from bondchain.runtime import keys, sqlite_store
 from bondchain.runtime.config import Config
+from bondchain.runtime.store import StoreError, open_store
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
 from tests.faults.record import Line, Record
@@ -144,6 +147,28 @@ class Cluster:
         running = self._running.get(machine)
         return psutil.Process(running.pid).children(recursive=True) if running else []
 
+    def saved_files(self) -> dict[str, list[str]]:
+        """The names of each run's inputs and saved readings, those of all rungs included."""
+
+        def read() -> list[dict[str, bytes]] | None:
+            with suppress(StoreError):
+                if self.config.store == "sqlite":
+                    return [sqlite_store.peek(self.config.coordinators[0].data_dir / "store.sqlite", prefix)]
+                with closing(open_store(self.config)) as store:
+                    return [store.read(prefix)]
+
+        prefix, files = saved_key(""), {}
+        [entries] = wait_for("the store to answer", read)
+        for key, value in entries.items():
+            saved = msgspec.msgpack.decode(value, type=Saved)
+            inputs = [name for name in saved.copies if "/input/" in name]
+            files[key.removeprefix(prefix)] = [*inputs, *saved.point_files]
+        return files
+
+    def intact_files(self, without: Collection[str] = ()) -> dict[str, list[str]]:
+        """The inputs and readings on each machine's disk."""
+        return {name: irreplaceable_files(self.files(name)) for name in self.hosts if name not in without}
+
     def wait_for_copies(
         self, copies: int, without: str = "", within_s: float = 240.0, in_racks: bool = False
     ) -> None:
@@ -155,9 +180,10 @@ class Cluster:
         def are_there() -> bool:
             calls = self.call_for_each(sorted(pending), Caller.status)
             point_counts = {call["run"]: call["body"]["point_count"] for call in calls if call["code"] == 200}
-            files = {name: irreplaceable_files(self.files(name)) for name in self.hosts if name != without}
+            saved, files = self.saved_files(), self.intact_files([without])
             disks = by_rack(files, self.config.racks) if in_racks else files.values()
-            pending.difference_update(point_counts.keys() - set(short_of_copies(point_counts, disks, copies)))
+            short = short_of_copies(point_counts, saved, disks, copies)
+            pending.difference_update(point_counts.keys() - set(short))
             pending.difference_update(call["run"] for call in calls if call["code"] == 404)  # Deleted since.
             return not pending
 

@@ -25,6 +25,7 @@ from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
 from tests.faults.load import CLIMBERS
 from tests.faults.namespaces import Network
+from tests.faults.outages import expect_service_without, settled
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
 
@@ -268,8 +269,9 @@ class Nemesis:
         self._cluster.start(*machines)
 
     def _lose_rack(self) -> Harm:
-        """It stays off until the runs have gone on without it. Where no racks are named, two neighbours go,
-        which may hold both copies of a checkpoint.
+        """Where no racks are named, two neighbours go, which may hold both copies of a file.
+
+        It does not wait for earlier losses to be made good, so a file's last copy may go with it.
         """
         cluster = self._cluster
         neighbours = [cluster.workers[k : k + 2] for k in range(len(cluster.workers) - 1)]
@@ -277,8 +279,11 @@ class Nemesis:
         with contextmanager(self._switch_off)(*rack):
             yield
             time.sleep(cluster.config.grace_s)  # Gates that were under way are no sign of going on.
-            before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
+            # There may be none, if every researcher is waiting for a result whose last copy is in the rack.
+            runs = settled("the runs", self._operator.runs, RECOVER_WITHIN_S)["body"]
+            before = {run["run"]: run for run in runs if run["state"] in ("running", "paused")}
             wait_for("the runs to go on without a rack", partial(self._all_go_on, before), RECOVER_WITHIN_S)
+            expect_service_without(cluster, rack, RECOVER_WITHIN_S)
 
     def _fail_over_with_kept_files(self) -> Harm:
         """No disk is harmed, so no leader may resign over one. The kept runs are deleted afterwards."""
@@ -481,7 +486,7 @@ class Nemesis:
 
 
 def _delete(caller: Caller, run: str) -> Line:
-    return wait_for("a leader", lambda: (line := caller.delete(run))["code"] not in UNSETTLED and line)
+    return settled("a leader", lambda: caller.delete(run))
 
 
 def _signal(pid: int | None, number: int) -> None:

@@ -156,6 +156,7 @@ def scene(
         yield stage
         stage.finish()
         cluster.wait_for_copies(2)
+        cluster.record.add("saved", files=cluster.saved_files())
         crashes = cluster.crashes()
     finally:
         cluster.kill(*cluster.hosts)

@@ -107,6 +107,11 @@ def end_in_one_rack(f: Forgery) -> None:
     f.drop(lambda line: line.get("op") == "status")
 
 
+def let_a_stray_point_stand_in(f: Forgery) -> None:
+    for files in (line["files"] for line in f.lines if line["kind"] == "inventory"):
+        files[:] = [name.replace("/points/", "/points/stray") for name in files]
+
+
 def compute_on_unsaved(f: Forgery) -> None:
     for gates_done in range(400):
         f.later("status")["body"].update(state="running", gates_done=gates_done, unsaved_s=0.0)
@@ -170,6 +175,7 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
         check.nothing_saved_is_lost,
         lambda f: [line["files"].clear() for line in f.lines if line["kind"] == "inventory"],
     ),
+    "another point in place of a saved one": (check.nothing_saved_is_lost, let_a_stray_point_stand_in),
     "a wrong digest": (check.answers_are_the_references, lambda f: f.result.update(state_digest="0" * 32)),
     "an observable off by 1e-12": (
         check.answers_are_the_references,

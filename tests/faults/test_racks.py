@@ -1,7 +1,9 @@
 """Machines that fail together: a whole rack, or both holders of a checkpoint."""
 
+import shutil
 from pathlib import Path
 
+from tests.faults.outages import expect_service_without
 from tests.faults.scene import IMPATIENT_S, scene
 from tests.faults.test_disks import holders, on_workers_only
 
@@ -31,3 +33,24 @@ def test_both_copies_stay_unreachable_and_the_run_goes_on_without_them(tmp_path:
             retired = s.wait_for_event("retired", lambda event: event["gate_index"] == saved["gate_index"])
             assert set(retired["machines"]) == set(lost)
             s.finish()
+
+
+def test_a_rack_is_lost_before_an_empty_disk_is_repaired(tmp_path: Path) -> None:
+    """As in the campaign's seed 72001. A result waits for the rack, and nothing else does."""
+    with scene(tmp_path, IMPATIENT_S, racks=RACKS) as s:
+        cluster, result = s.cluster, s.finish()
+        cluster.wait_for_copies(2, in_racks=True)
+        [point] = (name for name in cluster.saved_files()[s.run] if "/points/" in name)
+        emptied = [name for name in RACKS["near"] if (cluster.files(name) / point).exists()]
+        cluster.kill(*emptied, *RACKS["far"])
+        with s.without(*RACKS["far"]):
+            with s.damaging(*emptied):
+                for name in emptied:
+                    shutil.rmtree(cluster.files(name))
+            cluster.start(*emptied)
+            expect_service_without(cluster, RACKS["far"], within_s=240)
+            refusal = s.operator.result(s.run)
+            assert refusal["code"] == 503 and point in refusal["body"]
+        assert s.settled(lambda: s.operator.result(s.run)) == result
+        cluster.wait_for_copies(2, in_racks=True)
+        assert not s.events("lost")

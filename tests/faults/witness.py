@@ -37,14 +37,22 @@ def irreplaceable_files(root: Path) -> list[str]:
     return found
 
 
-def short_of_copies(point_counts: Mapping[str, int], disks: Iterable[list[str]], copies: int) -> list[str]:
-    """The runs whose inputs, or whose saved readings, are not all on so many of these disks."""
+def short_of_copies(
+    point_counts: Mapping[str, int], saved: Mapping[str, list[str]], disks: Iterable[list[str]], copies: int
+) -> list[str]:
+    """The runs whose inputs, or whose saved readings, are not all on so many of these disks.
+
+    `point_counts` is what clients were told, and `saved` names each run's files as the store has them. A count
+    alone would let the point of another rung, or of an abandoned attempt, stand in for a missing one.
+    """
     holders = Counter(name for files in disks for name in files)
     safe = Counter(name.rpartition("/")[0] for name, count in holders.items() if count >= copies)
     return [
         run
         for run, count in point_counts.items()
-        if safe[f"{run}/input"] < 2 or safe[f"{run}/points"] < count
+        if safe[f"{run}/input"] < 2
+        or safe[f"{run}/points"] < count
+        or any(holders[name] < copies for name in saved.get(run, ()))
     ]
 
 
