@@ -1,35 +1,60 @@
-"""Reading shards from several threads, as a node does when it loads checkpoints."""
+"""Reading shards: beside other threads, and within the memory that a node reserves for it."""
 
 import ast
+import gc
 import io
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
+import sys
+import tracemalloc
+from collections.abc import Callable
 
+import numpy as np
 import pytest
 
-from bondchain.mps.site import read_sites, write_sites, zero_site
+from bondchain.circuit.expressions import Angles
+from bondchain.mps.code_digest import python_digest
+from bondchain.mps.fingerprint import PACKAGE, noise
+from bondchain.mps.site import Site, read_sites, write_sites, zero_site
+from bondchain.mps.tensor import BlockTensor
 
 
-def shard_bytes() -> bytes:
-    file = io.BytesIO()
-    write_sites(file, [zero_site(0), zero_site(1)])
-    return file.getvalue()
+def shard_of(*sites: Site) -> io.BytesIO:
+    write_sites(file := io.BytesIO(), sites)
+    return file
 
 
-def test_no_two_threads_are_in_the_parser_at_once(monkeypatch: pytest.MonkeyPatch) -> None:
-    content, parse, inside = shard_bytes(), ast.literal_eval, threading.Lock()
-    headers = []
+USERS_OF_THE_PARSER = {
+    "a shard": lambda: [site.index for site in read_sites(shard_of(zero_site(0), zero_site(1)))],
+    "angles": lambda: Angles("a + b * pi, -c", version=2).names,
+    "the digest of code": lambda: python_digest(PACKAGE, "bondchain.errors"),
+}
 
-    def parse_alone(header: str) -> object:
-        assert inside.acquire(blocking=False)
-        time.sleep(0.002)  # Lets the other threads run, as a finalizer can.
-        inside.release()
-        headers.append(header)
-        return parse(header)
 
-    monkeypatch.setattr(ast, "literal_eval", parse_alone)
-    with ThreadPoolExecutor(4) as threads:
-        shards = list(threads.map(lambda _: read_sites(io.BytesIO(content)), range(8)))
-    assert headers
-    assert all([site.index for site in sites] == [0, 1] for sites in shards)
+@pytest.mark.parametrize("use", USERS_OF_THE_PARSER.values(), ids=USERS_OF_THE_PARSER)
+def test_a_parse_that_another_interrupts_still_succeeds(use: Callable[[], object]) -> None:
+    """Threads can switch inside the parser when garbage is collected. Here the collector itself intrudes."""
+    expected, thresholds, intrusions = use(), gc.get_threshold(), []
+
+    def intrude(*_: object) -> None:
+        if sys._getframe(1).f_code is ast.parse.__code__ and len(intrusions) < 100:
+            intrusions.append(ast.parse("0"))
+
+    gc.callbacks.append(intrude)
+    gc.set_threshold(1)
+    try:
+        assert use() == expected
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.callbacks.remove(intrude)
+    assert intrusions or sys.version_info >= (3, 12)  # Later versions collect only between instructions.
+
+
+def test_reading_a_site_holds_no_second_copy_of_its_tensor() -> None:
+    site = Site(0, BlockTensor.from_dense(noise(512, 2, 512)), np.ones(512))
+    shard = shard_of(site)
+    tracemalloc.start()
+    try:
+        read_sites(shard)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 1.25 * site.tensor.nbytes

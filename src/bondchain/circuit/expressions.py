@@ -10,6 +10,8 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
+from bondchain.mps.code_digest import despite_parser_race
+
 from bondchain.mps.site import Array
 
 INTEGER, REAL = "\x01", "\x02"  # What the scanner leaves where a number was.
@@ -57,7 +59,7 @@ class Angles:
         names = (f" _{index} " for index in itertools.count())
         renamed = _TOKEN.sub(lambda _: next(names), text).replace("^", "**")
         try:
-            tree = ast.parse(f"[{renamed}]", mode="eval").body
+            tree = despite_parser_race(lambda: ast.parse(f"[{renamed}]", mode="eval")).body
         except (SyntaxError, RecursionError, MemoryError):
             raise Unusual from None
         assert isinstance(tree, ast.List)

@@ -8,9 +8,13 @@ setup.py uses this file before the package is built, so it may import only the s
 import ast
 import hashlib
 import re
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
+
+T = TypeVar("T")
 
 _PROSE = re.compile(r"[A-Za-z][a-z]+[,.:;]? [a-z]+[,.:;]? [a-z]{2}")
 _C_COMMENT = r"/\*.*?\*/|//[^\n]*"
@@ -33,7 +37,7 @@ def python_digest(package: Path, root: str, ignored: Container[str] = ()) -> str
     while wanted:
         name = wanted.pop()
         if name not in trees and (path := _path_of(package, name)):
-            trees[name] = ast.parse(path.read_bytes())
+            trees[name] = despite_parser_race(partial(ast.parse, path.read_bytes()))
             wanted += _imports(trees[name], package, path)
     assert root in trees, f"there is no module {root}"
     return _digest(_python_code(tree) for name, tree in sorted(trees.items()) if name not in ignored)
@@ -53,6 +57,20 @@ def cached_python_digest(package: Path, root: str, ignored: Iterable[str]) -> st
         cache.parent.mkdir(exist_ok=True)
         cache.write_text(f"{digest} {_digest([key, digest])}")
     return digest
+
+
+def despite_parser_race(parse: Callable[[], T]) -> T:
+    """Call a function that uses Python's own parser, and call it again if another thread disturbed it.
+
+    Python 3.11 keeps that parser's depth in one counter for all threads, and raises SystemError if another
+    parse began meanwhile. A lock would not do, since libraries parse too: printing a traceback does.
+    """
+    while True:
+        try:
+            return parse()
+        except SystemError as error:
+            if "recursion depth mismatch" not in str(error):
+                raise
 
 
 def _digest(parts: Iterable[str]) -> str:

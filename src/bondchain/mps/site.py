@@ -6,10 +6,7 @@ The floats at the end of a site are its *tallies*: what the gates on its left bo
 To add one, list it here and in kernel/batch.c: shards, readings and saved states follow this class.
 """
 
-import io
 import math
-import shutil
-import threading
 import zipfile
 from collections.abc import Iterable, Sequence
 from typing import IO, Any
@@ -17,6 +14,7 @@ from typing import IO, Any
 import numpy as np
 from msgspec import Struct
 
+from bondchain.mps.code_digest import despite_parser_race
 from bondchain.mps.tensor import TABLE_TYPE, BlockTensor
 
 Array = np.ndarray
@@ -121,19 +119,14 @@ def _read_tensor(shard: zipfile.ZipFile, index: int) -> BlockTensor:
         return BlockTensor.from_table(table.tobytes(), read_array(shard, f"blocks_{index}"))
 
 
-# NumPy reads an array's header with Python's own parser, which in Python 3.11 can raise SystemError when two
-# threads are inside it at once.
-_PARSING = threading.Lock()
-
-
 def read_array(shard: zipfile.ZipFile, name: str) -> Array:
-    """One array of a shard. The disk is read outside the lock, so that a hung disk stops only its reader."""
-    content = io.BytesIO()
-    with shard.open(f"{name}.npy") as member:
-        shutil.copyfileobj(member, content)  # Reaching the end also has zipfile compare the checksum.
-    content.seek(0)
-    with _PARSING:
-        array = np.lib.format.read_array(content, allow_pickle=False)
-    if content.read(1):
-        raise ValueError(f"{name} is longer than it says")
-    return array
+    """One array of a shard. NumPy reads its header with Python's own parser, and its data in small pieces."""
+
+    def read() -> Array:
+        with shard.open(f"{name}.npy") as member:
+            array = np.lib.format.read_array(member, allow_pickle=False)
+            if member.read(1):  # Reaching the end also has zipfile compare the checksum.
+                raise ValueError(f"{name} is longer than it says")
+        return array
+
+    return despite_parser_race(read)
