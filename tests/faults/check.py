@@ -24,7 +24,7 @@ from tests.faults.witness import by_rack, short_of_copies
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
 BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
-LONG_CUT = "long cut between the leader and the nodes"  # A kind of fault that leaves the nodes alone.
+LONG_CUT, REVOKED = "long cut between the leader and the nodes", "revoke a machine"  # Kinds of fault.
 STARVED, SLOW_DISK, WORKERS_CUT = "a starved machine", "a slow disk", "workers cut off from each other"
 WARNINGS = {STARVED: "{} is starved of CPU time", SLOW_DISK: "the disk of {} is slow"}  # Of the victim.
 # Words of the reasons that blame somebody, and the faults aimed at a worker that each may follow from.
@@ -34,6 +34,7 @@ CRASHING = {"kill a node", "kill a machine", "reboot a machine", "empty disk", "
 BLAMES = {
     "no answer from": SILENCING,
     "was restarted": CRASHING | {"a node short of memory"},
+    "was revoked": {REVOKED},
     "is cut off from": SILENCING | {WORKERS_CUT},
     "has not arrived": SILENCING | {WORKERS_CUT},
     "the disk of": {SLOW_DISK, "full disk", STARVED},
@@ -80,6 +81,7 @@ class Trial:
             run: max((call["body"] for call in self.answers["history", run]), key=len, default=[])
             for run in self.jobs
         }
+        self.saved_files = self.lines["saved"][-1]["files"] if self.lines["saved"] else {}
         self.deleted = {c["run"]: c["began"] for c in reversed(self.lines["call"]) if c["op"] == "delete"}
 
     def events(self, *kinds: str) -> Iterator[tuple[str, Line]]:
@@ -109,8 +111,7 @@ class Trial:
             for run in self.jobs.keys() - self.deleted.keys()
             for call in self.answers["result", run]
         }
-        saved = self.lines["saved"][-1]["files"] if self.lines["saved"] else {}
-        return short_of_copies(point_counts, saved, disks, 2)
+        return short_of_copies(point_counts, self.saved_files, disks, 2)
 
     def statuses(self, run: str) -> list[Line]:
         return [call for call in self.answers["status", run] if not call["body"]["stale"]]

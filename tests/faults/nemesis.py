@@ -17,15 +17,16 @@ import httpx
 import psutil
 
 from tests.faults import namespaces
-from tests.faults.caller import UNSETTLED, Caller
-from tests.faults.check import LONG_CUT, SLOW_DISK, STARVED, WARNINGS, WORKERS_CUT
+from tests.faults.caller import Caller
+from tests.faults.check import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WARNINGS, WORKERS_CUT
 from tests.faults.cluster import Cluster, wait_for
+from tests.faults.damage import corrupt, empty, roll_back
 from tests.faults.flood import flood
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
 from tests.faults.load import CLIMBERS
 from tests.faults.namespaces import Network
-from tests.faults.outages import expect_service_without, settled
+from tests.faults.outages import expect_service_without, expect_shut_out, settled
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
 
@@ -92,12 +93,12 @@ class Nemesis:
             "drain a machine during a reading": self._drain_a_reader,
             "reboot a machine": lambda: self._reboot(worker()),
             "full disk": lambda: self._fill(worker()),
-            "empty disk": lambda: self._damage(worker(), self._empty),
-            "old disk": lambda: self._damage(worker(), self._roll_back),
+            "empty disk": lambda: self._damage(worker(), empty),
+            "old disk": lambda: self._damage(worker(), roll_back),
             "corrupt disk": lambda: self._damage(worker(), self._corrupt),
             "coordinator's full disk": lambda: self._fill(coordinator()),
-            "coordinator's empty disk": lambda: self._damage(coordinator(), self._empty),
-            "coordinator's old disk": lambda: self._damage(coordinator(), self._roll_back),
+            "coordinator's empty disk": lambda: self._damage(coordinator(), empty),
+            "coordinator's old disk": lambda: self._damage(coordinator(), roll_back),
             "coordinator's corrupt disk": lambda: self._damage(coordinator(), self._corrupt),
             "the store's worst case": lambda: self._outvote(*self._random.sample(cluster.coordinators, 3)),
             STARVED: lambda: self._starve(worker()),
@@ -107,17 +108,24 @@ class Nemesis:
             "a flood of connections": lambda: self._flood(leader(), worker()),
             CONTROL: lambda: iter([None]),
         }
+        self._deck = list(self.faults)  # A kind that joined it would change what every seed deals.
+        self.faults[REVOKED] = lambda: self._revoke(worker())
 
     def campaign(self, count: int, only: Sequence[str] = (), least_s: float = 0.0) -> None:
-        """Deal the faults like cards, so that each kind comes about equally often."""
+        """Deal the faults like cards, so that each kind comes about equally often.
+
+        The kinds that are not in the deck come afterwards, once each.
+        """
         self.wait_until_well({})
         for machine in self._cluster.hosts:
             self._keep_old_disk(machine)
         deck: list[str] = []
         while count:
-            deck = deck or self._random.sample(kinds := list(only or self.faults), len(kinds))
+            deck = deck or self._random.sample(kinds := list(only or self._deck), len(kinds))
             self._strike(name := deck.pop(), least_s)
             count -= name != CONTROL
+        for name in (name for name in self.faults if not only and name not in self._deck):
+            self._strike(name, least_s)
 
     def _strike(self, name: str, least_s: float) -> None:
         lasts_s, self._damages = self._random.uniform(0.2, 1.7 * self._cluster.config.grace_s), []
@@ -336,12 +344,26 @@ class Nemesis:
             thread.join()
 
     def _drain(self, machine: str) -> Harm:
-        def declare(state: str) -> None:
-            wait_for("a leader", lambda: self._operator.declare(machine, state)["code"] not in UNSETTLED)
-
-        declare("draining")
+        self._declare(machine, "draining")
         yield
-        declare("serving")
+        self._declare(machine, "serving")
+
+    def _declare(self, machine: str, state: str) -> None:
+        settled("a leader", lambda: self._operator.declare(machine, state))
+
+    def _revoke(self, machine: str) -> Harm:
+        """The machine keeps running, with its key. Its copies are given up, as if its disk had been lost."""
+        self._cluster.wait_for_copies(1, without=machine, within_s=RECOVER_WITHIN_S)
+        self._damages.append(machine)
+
+        def strike() -> Harm:
+            self._declare(machine, "revoked")
+            yield
+            self._wait_for_runs(f"without the revoked {machine}")
+            expect_shut_out(self._cluster, machine, RECOVER_WITHIN_S)
+            self._declare(machine, "serving")
+
+        return strike()
 
     def _drain_a_reader(self) -> Harm:
         """A trap draws out one step of a reading, so that its machine's sites must move meanwhile."""
@@ -444,7 +466,7 @@ class Nemesis:
 
     def _outvote(self, lagging: str, forgetful: str, knowing: str) -> Harm:
         """The only store member that has the latest writes is down, and the other two could form a quorum."""
-        forgetting = self._damage(forgetful, self._any([self._empty, self._roll_back]))
+        forgetting = self._damage(forgetful, self._any([empty, roll_back]))
 
         def strike() -> Harm:
             with contextmanager(self._freeze)(lagging):
@@ -463,26 +485,8 @@ class Nemesis:
             time.sleep(0.05)  # For the signal to arrive.
             shutil.copytree(disk := self._cluster.disk(machine), disk.with_suffix(".old"))
 
-    def _empty(self, disk: Path) -> None:
-        for folder in disk.iterdir():
-            shutil.rmtree(folder)
-
-    def _roll_back(self, disk: Path) -> None:
-        """Swap the disk with the one that was put aside last time."""
-        old = disk.with_suffix(".old").rename(disk.with_suffix(".older"))
-        shutil.copytree(disk, disk.with_suffix(".old"))
-        self._empty(disk)
-        shutil.copytree(old, disk, dirs_exist_ok=True)
-        shutil.rmtree(old)
-
     def _corrupt(self, disk: Path) -> None:
-        draw = random.Random(self._random.random())  # How many files there are must not steer later faults.
-        for path in (path for path in disk.rglob("*") if path.is_file() and draw.random() < 0.5):
-            with path.open("r+b") as file:
-                if used := len(file.read(2**22).rstrip(b"\0")):  # etcd's files end in spare room.
-                    offset = draw.randrange(used)
-                    byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << draw.randrange(8)
-                    os.pwrite(file.fileno(), bytes([byte]), offset)
+        corrupt(disk, self._random.random())  # How many files there are must not steer later faults.
 
 
 def _delete(caller: Caller, run: str) -> Line:

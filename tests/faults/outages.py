@@ -16,10 +16,10 @@ def settled(what: str, call: Callable[[], Line], within_s: float = 240.0) -> Lin
     return wait_for(what, lambda: (line := call())["code"] not in UNSETTLED and line, within_s)
 
 
-def expect_service_without(cluster: Cluster, absent: Collection[str], within_s: float) -> None:
+def expect_service_without(cluster: Cluster, absent: Collection[str], within_s: float) -> str:
     """A new run is confirmed and ends, and each result is served if all its files are on the other disks.
 
-    The calls are recorded, so the checker holds every answer against the reference.
+    The calls are recorded, so the checker holds every answer against the reference. Returns the new run.
     """
     operator, key = cluster.operator(), f"outage-{secrets.token_hex(4)}"
     away = ", ".join(absent)
@@ -43,3 +43,15 @@ def expect_service_without(cluster: Cluster, absent: Collection[str], within_s: 
         return settled(f"the result of {run} without {away}", lambda: caller.result(run), within_s)
 
     cluster.call_for_each(owed, read_result)
+    return new_run
+
+
+def expect_shut_out(cluster: Cluster, revoked: str, within_s: float) -> None:
+    """The other machines hold two copies of everything, and the revoked one learns nothing of a new run."""
+    cluster.wait_for_copies(2, without=revoked, within_s=within_s)
+    new_run = expect_service_without(cluster, [revoked], within_s)
+    machines = settled("the machines", cluster.operator().machines, within_s)["body"]
+    if any(each["reachable"] for each in machines if each["name"] == revoked):
+        cluster.record.add("trouble", what=f"{revoked} is revoked, and the leader still listens to it")
+    if (cluster.files(revoked) / new_run).exists():
+        cluster.record.add("trouble", what=f"{revoked} is revoked, and got files of {new_run}")

@@ -42,8 +42,8 @@ def short_of_copies(
 ) -> list[str]:
     """The runs whose inputs, or whose saved readings, are not all on so many of these disks.
 
-    `point_counts` is what clients were told, and `saved` names each run's files as the store has them. A count
-    alone would let the point of another rung, or of an abandoned attempt, stand in for a missing one.
+    `point_counts` is what clients were told, and `saved` names each run's files as the store has them.
+    A count alone would let the point of another rung, or of an abandoned attempt, stand in for a missing one.
     """
     holders = Counter(name for files in disks for name in files)
     safe = Counter(name.rpartition("/")[0] for name, count in holders.items() if count >= copies)

@@ -11,7 +11,6 @@ from collections.abc import Callable, Mapping
 import numpy as np
 
 from bondchain.mps.code_digest import despite_parser_race
-
 from bondchain.mps.site import Array
 
 INTEGER, REAL = "\x01", "\x02"  # What the scanner leaves where a number was.
