@@ -6,6 +6,7 @@ calls a machine slow if it is bad in itself and also far worse than most others.
 equally crowded there is nowhere better to go.
 """
 
+from collections import deque
 from collections.abc import Iterable
 from statistics import median
 
@@ -20,19 +21,22 @@ class CoreShare:
     """The share of one core that a node's tasks got, all together, while it had any.
 
     Threads that wait for each other are no sign of starvation, so one whole core counts as enough.
+    The window slides, so that work from before the starvation hides it for as short a time as possible.
     """
 
     def __init__(self) -> None:
-        self._wanted_s = self._got_s = 0.0
+        self._window: deque[tuple[float, float]] = deque()  # The time wanted and got, in each tick.
         self._share, self._measured_s = 1.0, -WINDOW_S
 
     def add(self, now_s: float, wanted_s: float, got_s: float) -> None:
-        self._wanted_s += wanted_s
-        self._got_s += got_s
-        if self._wanted_s >= WINDOW_S:
-            if self._got_s:  # Otherwise a task hangs, which is another matter.
-                self._share, self._measured_s = min(1.0, self._got_s / self._wanted_s), now_s
-            self._wanted_s = self._got_s = 0.0
+        window = self._window
+        window.append((wanted_s, got_s))
+        all_wanted_s = sum(wanted for wanted, _ in window)
+        while all_wanted_s - window[0][0] >= WINDOW_S:
+            all_wanted_s -= window.popleft()[0]
+        if all_wanted_s >= WINDOW_S and got_s:  # If it got nothing, a task hangs, which is another matter.
+            self._share = min(1.0, sum(got for _, got in window) / all_wanted_s)
+            self._measured_s = now_s
 
     def recent(self, now_s: float) -> float | None:
         return self._share if now_s - self._measured_s < WINDOW_S else None
