@@ -112,24 +112,45 @@ It took two faults, and a gap in the simulator hid them.
 
 A node that loaded a checkpoint raised `SystemError: AST constructor recursion depth mismatch`, and a healthy run was restarted for it.
 It ended with the right bits. NumPy reads the header of an array with `ast.literal_eval`, and Python 3.11.7 keeps that parser's depth in
-state that all threads share. Four threads that did nothing but `np.load` met the error once in 55,552 calls. Headers are now parsed under
-a lock, after the bytes have been read, so that a hung disk cannot hold it. The test is `tests/mps/test_site.py`.
+state that all threads share. Four threads that did nothing but `np.load` met the error once in 55,552 calls.
 
-The price is a second copy of the array that is being read: 68 MiB at the peak for a tensor of 32 MiB, and 190 ms against 40 in one noisy
-timing. A node's memory reservation does not count that copy. Parsing only the header under the lock would avoid it. The calls to
-`ast.parse` in `code_digest.py` and `expressions.py` do not take the lock, and whether they can meet a reader has not been established.
+The first fix (c76c327) copied each array into memory, and parsed it under a lock. That held a second copy which no reservation counted, and
+a lock binds only our own code, while any library may parse: Python does, to print a traceback. Parsing only the header under the lock would
+have mended the first flaw and not the second. A parse changes nothing, so it is now simply repeated after that error (`despite_parser_race`),
+for shards, angles and the digest of the code. A tensor of 32 MiB is read in 22 to 26 ms with a peak of 32.5 MiB, where the lock took 60 to 70 ms
+and 68 MiB (three alternating timings). `tests/mps/test_site.py` provokes the real error in all three, and fails with the lock.
+
+## A rack lost before an empty disk was repaired
+
+Campaign seed 72001 failed at commit d063ccf, with 17 alarms. "Empty disk" wiped machine m0, and 3.6 s later "lose a rack" switched off c2 and m3,
+which held the only other copies of 35 files. Each researcher of the load came to retry a correct 503 for such a result, so nobody submitted a run.
+The fault waited for a run before it would switch the rack on again, and gave up after 120 s.
+
+Could the cluster have done better? The 3.6 s mislead. For 3.5 of them m0 was off, which is within the grace period and looks like a reboot. It
+answered again 0.04 s before the rack went, and the leader then did order repairs, whose sources were gone. Copying a machine's files at the first
+sign of silence, after 2.5 s, would make every reboot move a whole disk, and would not help when the campaign draws an outage of 0.2 s. Nor did the 503
+block submissions: the researchers do one thing at a time. So the test was wrong, in a way that needs no empty disk: where no racks are named, the
+two neighbours that it switches off may hold both copies of a result.
+
+We first meant to wait for two copies before losing a rack. That would have removed the overlap, which is worth testing. Instead the fault
+[asks for what is promised](fault-test-changes.md): a new run ends, and every result whose files are within reach is served. The seed then passed,
+with the same gap of 3.6 s and with three researchers waiting for stranded results. `test_racks.py` has the sequence as a scene.
+
+A result that is out of reach is waited for, and is not computed again unless its machines are declared gone. That choice stands.
+
+## Starvation hidden by earlier work
+
+`test_stalls.py` once found no warning about a starved machine, while `LEAST_RUN_AHEAD_S` was 3.0 as an experiment. The constant was innocent. Over 12 seeds
+of that scene's world, two victims and both values, 3 of 48 trials missed the warning, one of them with the constant as it is. A node measured its share of a
+core in windows of 1.5 s of work, one after another. A window that began with healthy work, however long before, gave a share of a third, so noticing could
+take 2.6 s of starved work. The window now slides, and all 48 pass. `tests/protocol/test_slowness.py` tries every phase.
 
 ## Still open
 
-**The campaign can wait for what is not promised.** Seed 72001 failed at commit d063ccf, with 17 alarms. "Empty disk" wiped machine m0,
-and 3.6 s later, before any repair, "lose a rack" switched off c2 and m3. The store's log shows that all 35 files that eight results lacked
-had one copy on m0 and the other in that rack, where they were still intact. Every client of the load retried a correct 503 for such a
-result, so nobody submitted a run. The fault waited for a run before it would switch the rack on again, and gave up after 120 s.
-
-Two copies are promised to survive one loss at a time, so we take this for the test's error. The likely fix is for `_lose_rack` to wait for
-two copies first. That changes a fault test's timing, so it needs a review, and then the seed belongs in the suite. The test is unchanged,
-and the seed has not been run again. A ladder's nine files were stranded too, and raised no alarm: `short_of_copies` probably counts the
-points of earlier rungs.
+**The files of abandoned readings stay until their run is deleted.** An attempt that dies may have written a point that is never saved, as in 8 of 597
+runs of one campaign. Nothing goes on computing: the nodes of a run that was cancelled while it drew 100,000 shots were idle 1.5 s later, on crowded cores.
+Only whole folders are deleted, and only those that can never be needed again, so that a late order does no harm. An order to delete one point would not be
+safe in that way, since a finished run can be extended and write the same bytes again. A folder of points for each attempt would be.
 
 **A run crawls when its layout changes faster than a message travels.** With `LEAST_RUN_AHEAD_S` set to 3.0 as an experiment, at commit
 255d74c, seed 10**15 + 8 of `test_ladders.py` failed with "never stuck". It is no deadlock: given more time, the run ends with the right

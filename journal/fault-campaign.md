@@ -91,7 +91,7 @@ fifteen, and so gather more files. At the release, time lost had a median of 2.3
 of 44.9 s, on a host with a load of up to about 195. The table for each kind is in
 [the guarantees](../docs/guarantees.md#the-last-full-check).
 
-The checker counts a run's readings that have two copies, and does not know their names, so a stray one could hide
+The checker now takes the names of saved readings from the store. Before that it only counted those with two copies, so a stray one could hide
 a saved one that is short of a copy. Of the 553 results that were kept to the end of the campaign at `0dbd148`, one had a
 stray reading beside it. That lay on the one machine that had been cut off before the run restarted, and the run's
 other reading was on four. At `1815ffa` it was 8 of 597. Each of those runs had restarted, and had as many readings

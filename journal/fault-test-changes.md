@@ -65,10 +65,28 @@ as strict as before. New faults and new tests need no entry.
 | `test_peers.py`, "a message that is too large" (not listed when it was made) | It was deleted in 1927649, with the bound on a message's arrays | None was given | **Weakened.** The old test failed, so any holder of a certificate could make a peer allocate an array of any size. 1d92758 restored the bound and the test |
 | `test_stream.py`, `test_packets.py` and `test_wire.py` (not listed when it was made) | They were rewritten for TLS, the last two as `test_peers.py`. The attacks on our own handshake went with it | [TLS](tls.md) | **Two checks were lost, and are restored:** a frame that is too long ends the stream, and a silent stranger is sent away without a byte. The rest is as strict |
 | `test_stretches.py`, `test_link_meter.py`, `test_etcd_member.py` and `transcripts.py` (not listed when they were made) | They follow new signatures | The code that they call changed | As strict |
-| All that the last column calls restored, narrowed or removed since `witness.is_intact` | As the last column says | Made by the one who checked those rows | Each restores an earlier form or only adds. Nobody else has read them |
+| All that the last column calls restored, narrowed or removed since `witness.is_intact` | As the last column says | Made by the one who checked those rows | As strict as the forms that they restore, by [a second reading](#the-restorations-read-again) |
 | The simulator's observer | It also checks "never backwards": manifests are in order of layer, and a named checkpoint is beyond them all. No other check changed | [Campaign seed 71011](bugs-found.md#a-checkpoint-that-went-backwards) | Stricter: it only adds |
 | `test_warm_gates.py` (not listed when it was made) | Its circuit is `steps_u1`, where it was `disordered` | It failed. Warm gates were confined to weaker gates, and that circuit has none left | As strict. The old form fails only because it finds no warm gate. In the new one, 338 of the 460 gates between layers 40 and 80, where the faults strike, are warm |
 | The campaign's `KERNEL_COUNTS` | A result's count of warm gates must equal the reference's too | An independent check found it missing | Stricter: it only adds |
+| The campaign's "lose a rack" | It no longer waits for one of the load's researchers to have a run. The runs that there are must go on, as before. It now also submits a run of its own, which must end, and reads every result whose files are on the other disks (`outages.py`). It draws nothing new, still strikes straight after any other fault, and has the same limits | [Seed 72001](bugs-found.md#a-rack-lost-before-an-empty-disk-was-repaired): all the researchers may rightly be waiting for results that are in the rack. The seed takes six minutes, so its sequence joins the suite as a scene | Not yet checked |
+| `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Not yet checked |
+| The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Not yet checked |
+
+## The restorations, read again
+
+Someone who wrote neither the changes nor their restorations (f682d1c, 1d92758) compared each with the form that it was to restore.
+
+| Restoration | Verdict |
+|---|---|
+| All cuts swing in the seeds from 7,000 on | Restored. In seeds 7,000 to 7,007, every cut between ranges of two sites or more swung |
+| Each port hangs up on another authority's certificate | Restored. Only a `ConnectionError` passes, and a stranger who is let in ends in a `TimeoutError`, which is not one |
+| The 40 seeds from 8,100 on | Restored, with the same four sites to a step. The old assertion about batches has nothing left to apply to |
+| A machine with slow cores that is not noticed | Restored for the seeds of the first release, with the same draw. **A gap remains:** seeds with racks, blocks or ladders have only starved machines, which are as slow but are soon spared |
+| Only the poisoned site is called back, in the simulator and in the trap | As strict. The harm is still judged by the sites that a task returns, and the harmful run must still fail. Seed 8020 is in `tests/protocol/test_wide_runs.py` |
+| Planted bugs must be found by the seeds | Restored. The scripted story is now a second test, which must also fail with the bug planted |
+| No wait for the suspension in `test_client.py` | Restored. Only the shorter lead differs from the earlier form |
+| A frame that is too long, a silent stranger, and a message that is too large | Restored. `is_sent_away` again fails on a single byte |
 
 ## The old seeds
 
