@@ -187,14 +187,28 @@ def test_a_tiny_circuit_starts_no_cluster(clusters_started):
 
 def test_a_run_that_turns_out_long_moves_to_a_cluster_and_tells_no_point_twice(clusters_started, monkeypatch):
     circuit, counts = brickwork(14, 400), []
+
+    def on_series(series):
+        counts.append(len(series.layers))
+        patch.setattr(execution, "PACE_WINDOW_S", 0.0)  # So it moves once it has told a point.
+
     with monkeypatch.context() as patch, pytest.warns(UserWarning):
         expected = bondchain.run(circuit, 8, every_layers=2)
-        for name in ("CLUSTER_START_S", "CLUSTER_RUN_S", "PACE_WINDOW_S"):
-            patch.setattr(execution, name, 0.0)
+        for name, seconds in {"CLUSTER_START_S": 0.0, "CLUSTER_RUN_S": 0.0, "PACE_WINDOW_S": 60.0}.items():
+            patch.setattr(execution, name, seconds)
         patch.setattr("bondchain.api.host.usable_cores", lambda: 2)
-        result = bondchain.run(circuit, 8, every_layers=2, on_series=lambda s: counts.append(len(s.layers)))
+        result = bondchain.run(circuit, 8, every_layers=2, on_series=on_series)
     assert len(clusters_started) == 1 and result.state_digest == expected.state_digest
     assert counts == sorted(set(counts)) and (counts[0], counts[-1]) == (1, 201)
+
+
+def test_a_few_gates_with_a_long_reading_move_to_a_cluster(clusters_started, monkeypatch):
+    expected = bondchain.run(ghz(2), 2, shots=4096, seed=1)
+    for name in ("CLUSTER_START_S", "CLUSTER_RUN_S", "PACE_WINDOW_S"):
+        monkeypatch.setattr(execution, name, 0.0)
+    monkeypatch.setattr("bondchain.api.host.usable_cores", lambda: 2)
+    assert (bondchain.run(ghz(2), 2, shots=4096, seed=1).samples == expected.samples).all()
+    assert len(clusters_started) == 1
 
 
 def test_the_environment_names_the_server(server, monkeypatch, clusters_started):

@@ -48,6 +48,9 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
         work.join_halves(left_half, right_half, environment.weights_of(np.ones((2, 2))), sum(left_sizes)),
         work.join(closed, right, is_adjoint=False),
     ]
+    rows, chances = scattered((5,), left_sizes, seed + 2, (0,)), np.linspace(0.1, 0.9, 5)
+    half = scattered(left_sizes, right_sizes, seed + 3)
+    drawn = work.draw(rows, site, half, environment.turning_weights(np.eye(2)), chances)
     results = work.run(threads)
 
     b, lf, rt = site.dense(), left.dense()[:, 0], right.dense()[:, 0]
@@ -63,8 +66,14 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
         np.einsum("asb,asb->a", halves[0], halves[1].conj()).real,
     ]
     found = [results.tensor(at).dense()[:, 0 if at > right_half else slice(None)] for at in tensors]
-    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.diagonals]
-    return found, expected
+    found += [results.numbers[traces[0]], results.numbers[traces[1], 0, 0], results.more[:-5]]
+
+    branches, ends = (np.tensordot(rows.dense()[:, 0], each, 1) for each in (b, half.dense()))
+    zero, one = np.maximum(np.einsum("ksb,ksb->sk", branches, ends.conj()).real, 0)
+    bits = (chances * (zero + one) < one).astype(int)
+    taken = branches[range(5), bits]
+    expected += [bits, taken / np.maximum(np.linalg.norm(taken, axis=1, keepdims=True), 1e-150)]
+    return [*found, results.more[-5:], results.tensor(drawn).dense()[:, 0]], expected
 
 
 def assert_contractions_agree(left_sizes, right_sizes, seed, is_single, threads=1):

@@ -54,18 +54,24 @@ class _TooSlow(Exception):
 
 
 class _Pace:
-    """CPU time for a gate, of late. A busy host does not count, as a cluster would be no faster on it."""
+    """The CPU time that gates or readings have lately taken.
+
+    A busy host does not count, as a cluster would be no faster on it.
+    """
 
     def __init__(self) -> None:
-        self._since = time.thread_time(), 0
+        self._since = time.thread_time(), -math.inf
         self._last_two = 0.0, 0.0
 
-    def gate_s(self, done: int) -> float:
-        since_s, since_done = self._since
-        if (now_s := time.thread_time()) - since_s >= PACE_WINDOW_S:
-            self._since = now_s, done
-            self._last_two = self._last_two[1], (now_s - since_s) / (done - since_done)
-        return min(self._last_two)  # One slow window may be an import, or the garbage collector.
+    def time_for_s(self, left: float) -> float:
+        """For so many as are left now. That number rises again with each rung of a ladder."""
+        (since_s, was_left), now_s = self._since, time.thread_time()
+        if left > was_left:
+            self._since = now_s, left
+        elif left < was_left and now_s - since_s >= PACE_WINDOW_S:
+            self._since = now_s, left
+            self._last_two = self._last_two[1], (now_s - since_s) / (was_left - left)
+        return left * min(self._last_two)  # One slow window may be an import, or the garbage collector.
 
 
 class Execution:
@@ -164,15 +170,14 @@ class Execution:
             yield
 
     def _run_here(self, at: int, patience_s: float, until: int | None = None) -> None:
-        """Give up once the gates that are left would take longer than `patience_s`."""
+        """Give up once the gates or the readings that are left would take longer than `patience_s`."""
         job, compiled, points = self._jobs[at], self._compiled[at], list[Point]()
         gate_count = compiled.header.gate_count if until is None else until
-        pace, shown_s, applied = _Pace(), time.monotonic(), 0
+        gates, readings, shown_s = _Pace(), _Pace(), time.monotonic()
 
         def on_gate(done: int, sites: Sequence[Site]) -> None:
-            nonlocal shown_s, applied
-            applied += 1  # In all rungs.
-            if (gate_count - done) * pace.gate_s(applied) > patience_s:
+            nonlocal shown_s
+            if gates.time_for_s(gate_count - done) > patience_s:
                 raise _TooSlow
             if time.monotonic() - shown_s > SHOW_EVERY_S:
                 self._check_cancelled()
@@ -182,6 +187,11 @@ class Execution:
                 self._display.update(before + done, others + gate_count, bond, error)
                 if not job.ladder:
                     self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
+
+        def on_reading(left: float) -> None:
+            self._check_cancelled()
+            if readings.time_for_s(left) > patience_s:
+                raise _TooSlow
 
         def on_point(point: Point) -> None:
             points.append(point)
@@ -208,9 +218,8 @@ class Execution:
                     "to give error bars for: the compiler fuses and moves gates.",
                     "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
                 )
-            result, sites = run(
-                program, job.truncation, job.request, start=start, until=until, on_gate=on_gate
-            )
+            run = partial(run, on_gate=on_gate, on_reading=on_reading)
+            result, sites = run(program, job.truncation, job.request, start=start, until=until)
         if job.save_state:
             save_state(job.save_state, sites)
         self._finish(at, result)

@@ -8,7 +8,7 @@ The board does no arithmetic, and one thread at a time may use it. Steps may run
 """
 
 import heapq
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -202,14 +202,22 @@ def _rank(walker: Payload) -> int:
     return 0 if isinstance(walker, Wave) else 1
 
 
-def read(reader: Reader, layer: int, sites: Iterable[Site], threads: int = 1) -> Point:
-    """Run a whole reading in this thread."""
+def read(
+    reader: Reader,
+    layer: int,
+    sites: Iterable[Site],
+    threads: int = 1,
+    on_step: Callable[[float], None] | None = None,
+) -> Point:
+    """Run a whole reading in this thread. `on_step` gets each step's share of it."""
     board = Board(reader, range(reader.site_count))
     board.add(piece for site in sites for piece in reader.begin(layer, site))
     while True:
         step = board.take()
         done = reader.run(step, threads)
         board.finish(step, done)
+        if on_step:
+            on_step(reader.readings[step.piece.purpose].progress(step, done.outcome))
         if done.point:
             assert board.is_empty, "a step was left out of the point"
             return done.point

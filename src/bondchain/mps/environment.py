@@ -37,6 +37,7 @@ OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an 
 
 # These are as in kernel/kernel.h.
 _ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED, _FILLED = 1, 2, 4, 8, 16, 32, 64
+_DRAWN, _LAST_USE_OF_A = 128, 256
 _OUT_OF_MEMORY = 4
 _pack_contraction = struct.Struct("4id128s").pack
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
@@ -67,7 +68,7 @@ class Contracted(NamedTuple):
 
     made: list[Any]
     numbers: Array  # complex[:, 2, 2]: a join's traces. A rescaled environment has its factor in the first.
-    diagonals: Array  # Of the joins that asked for theirs, one after another.
+    more: Array  # The diagonals that joins asked for, and the bits of draws, one after another.
 
     def tensor(self, number: int) -> BlockTensor:
         return BlockTensor(*self.made[number])
@@ -80,7 +81,7 @@ class Contractions:
         self.is_single = False  # The precision of the products that are added from now on.
         self._given: list[tuple[bytes, Array, bool]] = []
         self._list: list[list[Any]] = []
-        self._diagonal_sizes: dict[int, int] = {}
+        self._more: dict[int, Array] = {}  # By contraction: its further numbers, as they are to begin.
 
     def left_half(self, left: Operand, site: BlockTensor) -> int:
         """Its legs are (bra, qubit, ket)."""
@@ -91,8 +92,21 @@ class Contractions:
         return self._add(site, right, _SINGLE * self.is_single, _LEG_OF_FIRST)
 
     def rows_through(self, rows: BlockTensor, site: BlockTensor, weights: bytes) -> int:
-        """Row vectors times a site or its right half, with every block there. See `turning_weights`."""
+        """Row vectors times a site, with every block there. See `turning_weights`."""
         return self._add(rows, site, _FILLED, weights)
+
+    def draw(self, rows: Operand, site: BlockTensor, half: BlockTensor, frame: bytes, chances: Array) -> int:
+        """Carry each row over the site, with the qubit at a value that is drawn for that row.
+
+        The value is 1 if the row's chance is below the probability of that, which the right `half` gives.
+        The new rows have length 1, and lie at the value 0 of the middle leg. Rows that an earlier draw made
+        are used up, so a list of any length holds only a few tensors at a time.
+        """
+        branches = self._add(rows, site, _FILLED, frame)
+        closed = self._add(rows, half, _FILLED | _LAST_USE_OF_A * isinstance(rows, int), frame)
+        self._more[len(self._list)] = chances
+        self._add(closed, branches, _DRAWN | _LAST_USE_OF_A, frame)
+        return branches
 
     def close_left(
         self,
@@ -122,16 +136,17 @@ class Contractions:
         Given the size of the left bond, it also finds how much of their trace each state of that bond has.
         """
         if diagonal_size:
-            self._diagonal_sizes[len(self._list)] = diagonal_size
+            self._more[len(self._list)] = np.zeros(diagonal_size)
         precision = _SINGLE * (self._is_single(left) and self._is_single(right))
         return self._add(left, right, _TRACED | _ADJOINT_B | precision, wanted)
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists."""
         size = end = _NUMBERS * len(self._list)
-        for number, diagonal_size in self._diagonal_sizes.items():
-            self._list[number][3], end = end - _NUMBERS * number, end + diagonal_size
-        numbers, packed = np.zeros(end), b"".join([_pack_contraction(*fields) for fields in self._list])
+        for number, more in self._more.items():
+            self._list[number][3], end = end - _NUMBERS * number, end + len(more)
+        numbers = np.concatenate([np.zeros(size), *self._more.values()])
+        packed = b"".join([_pack_contraction(*fields) for fields in self._list])
         made, failure = kernel.contract(self._given, packed, numbers, threads) if packed else ([], 0)
         if failure == _OUT_OF_MEMORY:
             raise MemoryError("no room for a product of a reading")

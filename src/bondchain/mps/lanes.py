@@ -8,7 +8,7 @@ import math
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, starmap
 from typing import Protocol
 
 import numpy as np
@@ -35,12 +35,9 @@ from bondchain.mps.tensor import Array, BlockTensor, Pattern
 
 LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 LANE_AMPLITUDES = 256
-MOST_SAMPLE_LANES = 16  # Each visits the interpreter at every site, so more would only queue there.
+MOST_SAMPLE_LANES = 32  # Until each has 4,096 shots. Larger batches make quicker products.
 LEAST_SORTED_BOND = 256  # On a narrower bond, sorting vectors by sector costs more than it saves.
-RESCALE_EVERY_SITES = 8  # A shot's vector shrinks by the root of each outcome's probability.
 ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
-
-_ZERO_AND_ONE = weights_of([[1, 0], [0, 0]]), weights_of([[0, 0], [0, 1]])
 
 
 class Lane(Protocol):
@@ -231,16 +228,19 @@ def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
     return lanes
 
 
+def _is_worth_sorting(sizes: tuple[int, ...]) -> bool:
+    return len(sizes) > 1 and sum(sizes) >= LEAST_SORTED_BOND
+
+
 def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Array]:
     """Row vectors as a tensor with these sectors, and the place of each vector among its rows.
 
     With a symmetry each vector lies in one sector. Sorted by that, few of them meet each block of a site.
     """
     shape = len(vectors), 2, sum(sizes)
-    if len(sizes) == 1 or sum(sizes) < LEAST_SORTED_BOND:
-        return BlockTensor(shape, _unsorted_table(len(vectors), sizes), vectors.ravel()), np.arange(
-            len(vectors)
-        )
+    if not _is_worth_sorting(sizes):
+        unsorted = BlockTensor(shape, _unsorted_table(len(vectors), sizes), vectors.ravel())
+        return unsorted, np.arange(len(vectors))
     lives_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
     homes = lives_in.argmax(axis=1)
     order = np.argsort(homes, kind="stable")
@@ -262,7 +262,7 @@ def _to_users_frame(axis: Axis) -> bytes:
     return turning_weights(frame_matrices(np.array([axis]))[0])
 
 
-def _taken(branches: BlockTensor, places: Array, bits: Array) -> Array:
+def _taken(branches: BlockTensor, places: Array, bits: Array | int) -> Array:
     """Of each vector's two branches, the one in which the qubit has its bit."""
     return np.asarray(branches.data.reshape(-1, branches.shape[2]).take(2 * places + bits, axis=0))
 
@@ -278,24 +278,26 @@ class SampleLane:
         stream = np.random.PCG64([self._batch, self._seed]).advance(sites[0].site.index * self._shots)
         chances = np.random.Generator(stream).random((len(sites), self._shots))
         bits = np.empty(chances.shape, bool)
-        for at, resting in enumerate(sites):
-            vectors, bits[at] = self._draw(vectors, resting, chances[at], threads)
+        # The vectors are sorted for one site at a time. Over all other sites the kernel carries them itself.
+        sectors = [resting.site.tensor.pattern.left_sizes for resting in sites]
+        alone = [at for at, sizes in enumerate(sectors) if _is_worth_sorting(sizes)]
+        for own in starmap(slice, pairwise(sorted({0, len(sites), *alone, *(at + 1 for at in alone)}))):
+            vectors, bits[own] = self._draw(vectors, sites[own], chances[own], threads)
         return replace(cargo, arrays=(np.append(drawn, np.packbits(bits, axis=1)), vectors))
 
-    def _draw(self, vectors: Array, resting: Resting, chances: Array, threads: int) -> tuple[Array, Array]:
-        """It makes few calls on large arrays, as each lets go of the interpreter and must queue for it."""
-        site, turn, work = resting.site.tensor, _to_users_frame(resting.axis), Contractions()
-        rows, places = _in_blocks(vectors, site.pattern.left_sizes)
-        branches, closed = (work.rows_through(rows, each, turn) for each in (site, resting.halves[RIGHT]))
-        for value in _ZERO_AND_ONE:
-            work.join_halves(branches, closed, value, self._shots)
+    def _draw(
+        self, vectors: Array, sites: Sequence[Resting], chances: Array, threads: int
+    ) -> tuple[Array, Array]:
+        """The vectors after these sites, and the bits drawn at each, by one call of the kernel."""
+        rows, places = _in_blocks(vectors, sites[0].site.tensor.pattern.left_sizes)
+        work, sorted_chances = Contractions(), np.empty_like(chances)
+        sorted_chances[:, places] = chances
+        carried: Operand = rows
+        for resting, own in zip(sites, sorted_chances, strict=True):
+            frame = _to_users_frame(resting.axis)
+            carried = last = work.draw(carried, resting.site.tensor, resting.halves[RIGHT], frame, own)
         results = work.run(threads)
-        zero, one = (np.maximum(weights[places], 0) for weights in results.diagonals.reshape(2, -1))
-        bits = chances * (zero + one) < one
-        vectors = _taken(results.tensor(branches), places, bits)
-        if resting.site.index % RESCALE_EVERY_SITES == 0:
-            _normalise_rows(vectors)
-        return vectors, bits
+        return _taken(results.tensor(last), places, 0), results.more.reshape(chances.shape)[:, places]
 
     def finish(self, cargo: Cargo) -> bytes:
         return cargo.arrays[0].tobytes()
@@ -313,7 +315,7 @@ class SampleLane:
 
     def workspace_bytes(self, step: Step) -> int:
         """Each shot is carried through both outcomes before one is drawn."""
-        return 10 * self.cargo_bytes(step.widest_bond + len(step.sites) // 8) + 64 * step.widest_bond**2
+        return 10 * self.cargo_bytes(step.widest_bond + len(step.sites) // 4) + 64 * step.widest_bond**2
 
 
 def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:

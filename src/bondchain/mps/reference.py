@@ -29,6 +29,7 @@ UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks
 TINY_BYTES = 4 * 2**20  # A run that needs no more never looks: a look takes a tenth of such a run's time.
 
 OnGate = Callable[[int, Sequence[Site]], None]
+OnReading = Callable[[float], None]
 
 own_arithmetic = cache(fingerprint)  # The self-test takes longer than a tiny run.
 
@@ -41,6 +42,7 @@ def run_reference(
     start: Sequence[Site] | None = None,
     until: int | None = None,
     on_gate: OnGate | None = None,
+    on_reading: OnReading | None = None,
     on_point: Callable[[Point], None] | None = None,
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
@@ -48,10 +50,11 @@ def run_reference(
     With `until`, only the gates below that gate index run, and the final reading is made there. It has values
     only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
     `on_gate` gets the number of gates done and the sites, still in their frames, after every gate.
+    `on_reading` gets how many readings are left, fractions too, after every step of one.
     """
     request = request or Request()
     loop = _Loop(program, truncation, request, _first_sites(program, request, start), (), until)
-    for point in loop.read_points(on_gate):
+    for point in loop.read_points(on_gate, on_reading):
         if on_point:
             on_point(point)
     return loop.result(), loop.final_sites()
@@ -66,6 +69,7 @@ def climb_reference(
     start: Sequence[Site] | None = None,
     until: int | None = None,
     on_gate: OnGate | None = None,
+    on_reading: OnReading | None = None,
     on_point: Callable[[Climb, Callable[[], Result]], None] | None = None,
 ) -> tuple[Result, list[Site]]:
     """The same for a ladder. `on_point` gets how far it has got, and a way to the rung's result so far."""
@@ -82,7 +86,7 @@ def climb_reference(
         loop = _Loop(program, replace(truncation, max_bond=cap), request, shared_sites, shared_points, until)
         points[cap] = loop.points
         climb = climber.climb(points)
-        for point in loop.read_points(on_gate):
+        for point in loop.read_points(on_gate, on_reading):
             if point.same_from_cap is not None:
                 shared_sites, shared_points = list(loop.sites), list(loop.points)
             climb = climber.climb(points)
@@ -122,12 +126,21 @@ class _Loop:
         self.sites, self.points = list(sites), list(points)
         self._has_values = is_users_state(program, self._until)
 
-    def read_points(self, on_gate: OnGate | None) -> Iterator[Point]:
+    def read_points(self, on_gate: OnGate | None, on_reading: OnReading | None) -> Iterator[Point]:
         sites, points, reader, truncation = self.sites, self.points, self._reader, self._truncation
         gates_done = points[-1].gate_index if points else 0
         gates = islice(self._program.stored_gates(), gates_done, None)
         memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
-        for reading, whole_layers, gate_index in _stops(self._program, reader, self._until)[len(points) :]:
+        stops = _stops(self._program, reader, self._until)[len(points) :]
+        readings_left = float(len(stops))
+
+        def on_step(share: float) -> None:
+            nonlocal readings_left
+            readings_left -= share
+            if on_reading:
+                on_reading(readings_left)
+
+        for reading, whole_layers, gate_index in stops:
             if points and points[-1].final:
                 return
             with single_threaded():
@@ -140,7 +153,8 @@ class _Loop:
                         on_gate(gates_done, sites)
 
                 reading_began_s = time.perf_counter()
-                point = replace(read(reader, reading, sites), layer=whole_layers, gate_index=gate_index)
+                point = read(reader, reading, sites, on_step=on_step)
+                point = replace(point, layer=whole_layers, gate_index=gate_index)
                 is_withheld = gate_index == self._until and not self._has_values
                 points.append(_without_values(point) if is_withheld else point)
                 self._readout_s += time.perf_counter() - reading_began_s

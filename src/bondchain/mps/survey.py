@@ -160,7 +160,7 @@ class Surveyor:
             rows = np.zeros((len(read), 12))
             rows[:, :8] = results.numbers[densities].view(float).reshape(-1, 8)
             rows[:, 8:11] = [resting.axis for resting in read]
-            rows[:, 11] = _reweightings(read, results.diagonals) if by_state else 0
+            rows[:, 11] = _reweightings(read, results.more) if by_state else 0
             outcome.findings.append(Finding(Topic.QUBITS, start, len(read), rows.tobytes()))
         if pair_joins:
             joined = results.numbers[np.array(pair_joins)]

@@ -78,8 +78,22 @@ static double fill_block(Work work, const Contraction *c, View *a, View *b, Plac
     return copy(work, out, c->factor, sum), trace;
 }
 
+/* Each shot has a vector for either value of the qubit. Draw one, and put it first, with length 1. Halves of
+ * a vector stand in for real and imaginary parts, which leaves the real part of an overlap as it is. */
+static Route draw(Real *closed, Real *branches, Size shots, Size n, double *chances) {
+    Matrix x = {{branches, branches + n}, .down = 2 * n}, y = {{closed, closed + n}, .down = 2 * n};
+    for (Size k = 0; k < shots; k++) {
+        double zero = MAX(0, dot(n, at(x, 2 * k, 0), at(y, 2 * k, 0)).re);
+        double one = MAX(0, dot(n, at(x, 2 * k + 1, 0), at(y, 2 * k + 1, 0)).re);
+        Row taken = at(x, 2 * k + (Size)(chances[k] = chances[k] * (zero + one) < one), 0);
+        scale_into(n, at(x, 2 * k, 0), 1 / sqrt(squared_norm(n, taken) + 1e-300), taken);
+    }
+    return BY_GRAM;
+}
+
 Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
     const Tensor *first = tensors + c->a, *second = tensors + c->b;
+    if (c->how & DRAWN) return draw(first->data, second->data, first->left, first->right, numbers + c->more);
     bool turns_a = c->how & ADJOINT_A, turns_b = c->how & ADJOINT_B;
     Bond rows = bond_of(first, turns_a), columns = bond_of(second, !turns_b);
     if (!are_alike(bond_of(first, !turns_a), bond_of(second, turns_b))) return MISFIT;
