@@ -17,7 +17,7 @@ from bondchain.mps.request import Request
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.state import load_state, save_state
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.mps.update import may_be_warm, split_warm, stands_warm
+from bondchain.mps.update import is_thorough, may_be_warm, split_warm, stands_warm
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
@@ -74,14 +74,18 @@ def weak_gate(bond, angle, decay=8.0):
 
 
 @pytest.mark.parametrize(("bond", "angle"), [(16, 1e-3), (50, 1e-2), (130, 1e-2), (130, 0.02)])
-def test_the_kernel_follows_the_rule(bond, angle):
+@pytest.mark.parametrize("earlier", [0, 1], ids=["thorough", "plain"])
+def test_the_kernel_follows_the_rule(bond, angle, earlier):
     left, right, matrix = weak_gate(bond, angle)
-    turn = max(matrix.reshape(2, 2, 2, 2)[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
-    guess = (left.schmidt[:, None, None] * (turn @ left.tensor.dense())).reshape(2 * bond, bond)
-    expected = split_warm(after(left, right, matrix), guess)
+    right, parts = replace(right, warm_gates=earlier), matrix.reshape(2, 2, 2, 2)
+    assert is_thorough(right, matrix) != earlier
+    left_turn = max(parts[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
+    old_left = (left.schmidt[:, None, None] * (left_turn @ left.tensor.dense())).reshape(2 * bond, bond)
+    old_right = (max(parts[:, :, 0], key=np.linalg.norm) @ right.tensor.dense()).reshape(bond, 2 * bond)
+    expected = split_warm(after(left, right, matrix), old_left, old_right, 0, not earlier)
 
     _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
-    assert new.warm_gates == stands_warm(expected, bond, 1e-14) == 1
+    assert new.warm_gates - earlier == stands_warm(expected, bond, 1e-14) == 1
     assert new.discarded == pytest.approx(expected.lost, abs=4e-15)
     assert new.schmidt**2 * (1 - expected.lost) == pytest.approx(expected.weights, rel=1e-4, abs=0)
 

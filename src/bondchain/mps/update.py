@@ -18,18 +18,20 @@ truncation only in second. So the *amplitudes* that a bond's gates blur are adde
 far below the *weight* that the bond has discarded.
 
 A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
-subspace iteration from the old ones finds V, and the norms of the new left site's columns serve as Schmidt
-values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly. Four things
-make it about as good as the SVD's choice (journal/warm-gates.md):
+subspace iteration from the old left ones finds V, and the norms of the new left site's columns serve as
+Schmidt values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly.
+Three things make it about as good as the SVD's choice (journal/warm-gates.md):
 
-- One step cannot bring in a direction that the old basis lacks. So the gate stands only if the directions
-  that it loses are typically much lighter than the lightest state that it keeps. The SVD would lose them too.
-- Later gates take the bond's states for Schmidt vectors. That matters for the few heaviest ones, the *head*,
-  which therefore get a second step, and are rotated apart.
-- A step is slowest to find the lightest states, the *tail*, since the lost directions are nearly as heavy.
-  They get a second step too.
-- Below the cap a bond must be able to grow. A few *spare* vectors start as noise, and stay if the cutoff
-  needs them.
+- The heaviest states, the *head*, start half a step earlier, from their old right vectors.
+- Later gates take the bond's states for Schmidt vectors, and an observable feels in first order how far the
+  heavy ones overlap. A step hardly parts states of like weight, so those are rotated apart.
+- A few *spare* vectors start as noise. They let a bond grow, or replace states that have become too light.
+
+Most gates have a small head, and at the cap no spare vectors. At intervals, which are shorter for stronger
+gates, a *thorough* one takes all states into the head, rotates more of them, and has spare vectors.
+
+The SVD loses nothing that lies along a left vector which it keeps. What a warm gate loses there is its *lag*:
+another half step would win that weight back. The gate stands only if the lag is a small share of its loss.
 """
 
 from typing import NamedTuple
@@ -43,10 +45,11 @@ from bondchain.mps.tensor import Array
 
 SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves the state.
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
-STRONGEST_WARM = 2e-3  # That of rzz(0.063). After stronger gates, one step leaves too much undone.
-HEAD_STATES = 8
-TAIL_STATES = 32
-LOST_PER_KEPT = 0.25
+STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
+LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
+ALL_HEAD_UNTIL = 32  # The weights of a smaller sector fall steeply, and all its states need the half step.
+MOST_ROTATED = 32
+LAG_PER_LOST = 0.15
 
 
 class Update(NamedTuple):
@@ -123,45 +126,58 @@ def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
     return bool(len(found.schmidt) == max_bond and is_resolved and discards_enough)
 
 
+def strength(matrix: Array) -> float:
+    return max(effective_rank(matrix) - 1, 1e-5)
+
+
 def may_be_warm(right: Site, matrix: Array, max_bond: int) -> bool:
     """Whether a gate is tried warm. The bond's caution doubles at a failed try, and fades with each gate."""
-    strength = max(effective_rank(matrix) - 1, 1e-5)
-    is_weak = strength <= STRONGEST_WARM
-    return is_weak and 8 <= len(right.schmidt) <= max_bond and 0.96 * right.warm_caution * strength <= 1
+    is_weak, is_cautious = (
+        strength(matrix) <= STRONGEST_WARM,
+        0.96 * right.warm_caution * strength(matrix) > 1,
+    )
+    return is_weak and 8 <= len(right.schmidt) <= max_bond and not is_cautious
+
+
+def is_thorough(right: Site, matrix: Array) -> bool:
+    period = int(min(LONGEST_PERIOD, STRONGEST_WARM / strength(matrix)))
+    has_failed_lately = 0.96 * right.warm_caution * strength(matrix) > 0.1
+    return right.warm_gates % period == 0 or has_failed_lately
 
 
 class WarmSplit(NamedTuple):
     vectors: Array  # The rows of V†, heaviest first.
     weights: Array
     lost: float
-    typical_lost: float  # The mean of the lost directions' weights, each counted in proportion to itself.
+    lag: float
 
 
-def split_warm(weighted: Array, guess: Array, spare: int = 0) -> WarmSplit:
-    """Split one component of the weighted pair. `guess` holds its old left vectors, turned by the gate."""
+def split_warm(weighted: Array, old_left: Array, old_right: Array, spare: int, thorough: bool) -> WarmSplit:
+    """Split one component of the weighted pair, keeping as many states as before.
 
-    def step(left: Array) -> Array:
-        return np.asarray(np.linalg.qr(weighted.conj().T @ left).Q)
+    The old left vectors are columns, times their Schmidt values, and the old right ones are rows. Both have
+    been turned as the gate turns their qubit.
+    """
+    count = len(old_right)
+    head = count if thorough or count < ALL_HEAD_UNTIL else count // 4
+    rotated = min(MOST_ROTATED, max(2 + count // 8, count // (2 if thorough else 4)))
+    noise = np.random.default_rng(0).normal(size=(len(weighted), spare))
 
-    head = min(HEAD_STATES, 2 + guess.shape[1] // 8)
-    noise = np.random.default_rng(0).normal(size=(len(guess), spare))
-    better_head = weighted @ step(guess[:, :head])
-    rotation = np.linalg.svd(weighted.conj().T @ better_head, full_matrices=False).Vh  # By Jacobi's method.
-    vectors = step(np.hstack([better_head @ rotation.conj().T, guess[:, head:], noise]))
-    tail = min(TAIL_STATES, 8 + vectors.shape[1] // 64 * 8)
-    better_tail = weighted.conj().T @ (weighted @ vectors[:, -tail:])
-    vectors = np.linalg.qr(np.hstack([vectors[:, :-tail], better_tail])).Q
-    kept = weighted @ vectors
-    weights = np.sum(abs(kept) ** 2, axis=0)
-    order = np.argsort(-weights, kind="stable")
-    lost = np.linalg.svd(weighted - kept @ vectors.conj().T, compute_uv=False) ** 2
-    # The kernel estimates the typical weight from one probe.
-    return WarmSplit(vectors.conj().T[order], weights[order], lost.sum(), np.sum(lost**2) / lost.sum())
+    guess = np.hstack([weighted @ old_right[:head].conj().T, old_left[:, head:], noise])
+    columns = weighted.conj().T @ guess
+    columns[:, :rotated] = np.linalg.svd(columns[:, :rotated], full_matrices=False).U  # By Jacobi's method.
+    vectors = np.linalg.qr(columns).Q
+    weights = np.sum(abs(weighted @ vectors) ** 2, axis=0)
+    order = np.argsort(-weights, kind="stable")[:count]
+    vectors, weights = vectors[:, order], weights[order]
+
+    left = weighted @ vectors
+    lost = weighted - left @ vectors.conj().T
+    lag = np.sum(abs(lost.conj().T @ left) ** 2 / weights)  # The kernel estimates this from one probe.
+    return WarmSplit(vectors.conj().T, weights, np.sum(abs(lost) ** 2), lag)
 
 
 def stands_warm(found: WarmSplit, max_bond: int, cutoff: float) -> bool:
     """If not, the gate is done again in full. This is for a pair of weight 1 that is one component."""
     is_at_cap = len(found.weights) >= max_bond
-    return bool(
-        found.lost <= cutoff or (is_at_cap and found.typical_lost <= LOST_PER_KEPT * found.weights[-1])
-    )
+    return bool(found.lost <= cutoff or (is_at_cap and found.lag <= LAG_PER_LOST * found.lost))

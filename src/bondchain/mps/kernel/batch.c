@@ -16,7 +16,8 @@
 #define CLOCKS_PER_MISS 32    /* A vain try in single precision costs about a third of a gate. */
 #define WARM_BOND_FROM 8      /* Below, a warm split gains little. */
 #define WEAKEST 1e-5          /* Gates count as at least so strong, */
-#define STRONGEST_WARM 2e-3   /* and no stronger ones than this are tried warm. */
+#define STRONGEST_WARM 4e-3   /* and no stronger ones than this are tried warm. */
+#define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -88,11 +89,13 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
 
 /* Try a weak gate warm. A failed try makes the bond cautious: after two in a row, gates of that strength wait
  * a dozen turns, while weaker ones still try. */
-static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings settings, double *caution) {
-    double strength = MAX(effective_rank(matrix) - 1, WEAKEST);
+static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings settings, Record *bond) {
+    double strength = MAX(effective_rank(matrix) - 1, WEAKEST), *caution = &bond->warm_caution;
     *caution *= 0.96;
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
+    Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
     settings.is_warm = true;
+    settings.is_thorough = (Size)bond->warm_gates % period == 0 || strength * *caution > 0.1;
     Outcome out = apply_gate(left, right, matrix, settings);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
     return out;
@@ -107,7 +110,7 @@ static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
     Record *bond = &right->record;
     Settings settings = b->settings;
     if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
-        Outcome out = try_warm(left->tensor, right->tensor, matrix, settings, &bond->warm_caution);
+        Outcome out = try_warm(left->tensor, right->tensor, matrix, settings, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
     }
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;

@@ -53,9 +53,9 @@ typedef struct Gate {
     bool is_shared;
     bool (*step)(Work *work, struct Gate *gate, Size index);
     Size tiles_down, tiles_across;
-    double kept_weight, lost_limit; /* The second is for warm_split_stands. */
+    double kept_weight, lag_limit; /* The second is for warm_split_stands. */
     Outcome out;
-    const Real *left_reals, *right_reals, *matrix_reals; /* The last two only while they are merged. */
+    const Real *left_reals, *right_reals, *matrix_reals; /* The last only while they are merged. */
 } Gate;
 
 INLINE Split *split_of(const Gate *g, const Strip *strip) {
@@ -112,7 +112,6 @@ static void merge_blocks(Work work, Gate *g) {
     Size largest = 1;
     for (Size i = 0; i < g->plan.strip_count; i++) largest = MAX(largest, g->plan.strips[i].size);
     g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
-    g->right_reals = as_reals(&work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     g->matrix_reals = as_reals(&work, g->matrix, false, 32);
     share(work, g->plan.left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
 }
@@ -132,6 +131,7 @@ static double merge(Work *work, Gate *g) {
             split_of(g, plan->strips + i)->row_weights[plan->strips[i].start + a] =
                 g->matrix ? schmidt[a] * schmidt[a] : 1;
     g->left_reals = as_reals(work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
+    g->right_reals = as_reals(work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
     merge_blocks(*work, g);
     if (!g->matrix) *g->parts->split.matrix.first.re = 1;
 
@@ -150,38 +150,51 @@ INLINE Size largest_bond(const Gate *g) {
     return MIN(g->settings.max_bond, 2 * MIN(g->left.left, g->right.right));
 }
 
-/* Guess a component's block of the new left site: the old one, turned as the gate turns the left qubit.
- * Returns its number of states, or 0 unless it is one old sector, of a size that suits a warm split. */
-static Size guess_left(Work *work, const Gate *g, Size k, Split *s) {
-    /* A gate near u ⊗ v holds u times each entry of v. Take the larger entry of v's first column. */
+static void add_turned(Matrix to, Complex turn, Matrix old) {
+#define ADD_TURNED(a, j, z)                                                                                  \
+    store_until(at(to, a, 0), j, to.columns, plus(load_until(at(to, a, 0), j, to.columns), spread(turn), z))
+    FOR_EACH_PACK(old, ADD_TURNED);
+}
+
+/* Guess a component's blocks of the new sites: the old ones, turned as the gate turns each qubit. Returns its
+ * number of states, or 0 unless it is one old sector, of a size that suits a warm split. */
+static Size guess(Work *work, const Gate *g, const Component *c, Split *s) {
+    /* A gate near u ⊗ v holds u times each entry of v, and v times each of u. Take large entries. */
     const Complex(*gate)[2][2][2] = g->matrix;
-    int q = squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
+    int large_q = squared_size(gate[0][1][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
+    int large_p = squared_size(gate[1][0][0][0]) + squared_size(gate[1][1][0][0]) > 0.5;
+    bool has_spare = g->settings.is_thorough || g->right.left < largest_bond(g);
+    const Plan *plan = &g->plan;
     const Block *first = NULL;
-    for (Size i = 0, rank = MIN(s->matrix.rows, s->matrix.columns); i < g->plan.row_strip_count; i++)
-        for (const Block *x = g->plan.left_blocks[i / 2]; x < g->plan.left_blocks[i / 2 + 1]; x++) {
-            Complex turn = gate[i % 2][q][x->qubit][0];
-            if (g->plan.strips[i].component != g->plan.components + k || !squared_size(turn)) continue;
-            if (x->columns < WARM_FROM || x->columns > rank || (first && first->right != x->right))
-                return s->left.rows = 0;
-            if (!first) {
-                Size spare = g->right.left < largest_bond(g) ? 1 + x->columns / 16 : 0;
-                first = x, s->left = take_matrix(work, s->matrix.rows, MIN(x->columns + spare, rank));
-                clear(s->left.rows * s->left.down, s->left.first);
-            }
-            Matrix old = view(g->left_reals, x->offset, x->rows, x->columns, x->down);
-            Matrix to = block(s->left, g->plan.strips[i].start, 0, x->rows, x->columns);
-#define ADD_TURNED(a, j, z) store(at(to, a, 0), j, plus(load(at(to, a, 0), j), spread(turn), z))
-            FOR_EACH_PACK(old, ADD_TURNED);
+    for (Size i = 0, rank = MIN(c->rows, c->columns); i < plan->row_strip_count; i++)
+        for (const Block *x = plan->left_blocks[i / 2]; x < plan->left_blocks[i / 2 + 1]; x++) {
+            Complex turn = gate[i % 2][large_q][x->qubit][0];
+            if (plan->strips[i].component != c || !squared_size(turn)) continue;
+            Size n = x->columns, spare = has_spare ? MIN(MOST_SPARE, 1 + n / 20) : 0;
+            if (n < WARM_FROM || n > rank || (first && first->right != x->right)) return s->left.rows = 0;
+            if (!first) first = x, s->left = take_zeros(work, c->rows, MIN(n + spare, rank));
+            add_turned(block(s->left, plan->strips[i].start, 0, x->rows, n), turn,
+                       view(g->left_reals, x->offset, x->rows, n, x->down));
         }
-    return first ? first->columns : 0;
+    if (!first) return 0;
+    Size head = first->columns / (g->settings.is_thorough || first->columns < ALL_HEAD_UNTIL ? 1 : 4);
+    s->head = take_zeros(work, head, c->columns);
+    for (const Block *y = plan->right_blocks[first->right]; y < plan->right_blocks[first->right + 1]; y++)
+        for (int q = 0; q < 2; q++) {
+            const Strip *strip = plan->strips + column_strip(plan, q, y->right);
+            if (strip->component != c) continue;
+            add_turned(block(s->head, 0, strip->start, head, y->columns), gate[large_p][q][0][y->qubit],
+                       view(g->right_reals, y->offset, head, y->columns, y->down));
+        }
+    return first->columns;
 }
 
 static bool weigh_component(Work *work, Gate *g, Size k) {
     Split *s = &g->parts[k].split;
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     Work before = *work; /* A guess that is given up must leave all the memory for the full split. */
-    Size old_count = !IS_SINGLE && g->settings.is_warm ? guess_left(work, g, k, s) : 0;
-    if (old_count) return split_warm(work, s, old_count), isfinite(s->rest);
+    Size old_count = !IS_SINGLE && g->settings.is_warm ? guess(work, g, g->plan.components + k, s) : 0;
+    if (old_count) return split_warm(work, s, old_count, g->settings.is_thorough), isfinite(s->rest);
     return *work = before, find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 
@@ -222,7 +235,7 @@ static bool choose_kept(Gate *g) {
     /* A warm split can add only a few states. So it must be within the cutoff, or have no room for more. */
     bool is_within_cutoff = tail <= cutoff * total;
     if (g->settings.is_warm && !is_within_cutoff && kept < largest_bond(g)) return false;
-    g->lost_limit = is_within_cutoff ? INFINITY : LOST_PER_KEPT * last;
+    g->lag_limit = is_within_cutoff ? INFINITY : LAG_PER_LOST * tail;
 
     /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
@@ -235,8 +248,8 @@ static bool write_component(Work *room, Gate *g, Size k) {
     Split *s = &g->parts[k].split;
     Work work = *room;
     Matrix left = s->left;
-    if (left.rows && !warm_split_stands(work, s, g->lost_limit)) return false;
     if (!c->kept) return true;
+    if (left.rows && !warm_split_stands(work, s, c->kept, g->lag_limit)) return false;
     if (!left.rows) {
         if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
         multiply(work, left = take_matrix(&work, c->rows, c->kept), SET, s->matrix, conjugated(s->vectors));

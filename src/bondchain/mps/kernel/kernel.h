@@ -29,7 +29,7 @@ bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
 void share(Work work, Size count, Task *task, void *job);      /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
-void await(_Atomic Size *progress, Size least);       /* Of an earlier task, which shares nothing. */
+void await(_Atomic Size *progress, Size least);                /* Of an earlier task, which shares nothing. */
 EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
 EXPORT void drop_core(void);
 EXPORT Times thread_times(void);
@@ -85,6 +85,7 @@ typedef struct {
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
     bool is_warm;           /* Components start from the old basis, where they can. That may fail. */
+    bool is_thorough;       /* They take more care then: see update.py. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;

@@ -33,7 +33,8 @@ static bool project_out(Work work, Matrix rows, const double *values, double clo
 
 /* Make rows start..stop orthonormal, and orthogonal to those before. With `values`, they are real
  * eigenvectors, and only those whose values are `close` need to be compared. */
-static bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start, Size stop) {
+static bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start,
+                           Size stop) {
     return project_out(work, rows, values, close, start, stop) ||
            project_out(work, rows, values, close, start, stop);
 }

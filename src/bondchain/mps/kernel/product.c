@@ -15,6 +15,10 @@ INLINE Matrix take_matrix(Work *work, Size rows, Size columns) {
     Size down = ROUND_UP(columns, LANES) | LANES; /* An odd number of cache lines: rows share no sets. */
     return (Matrix){take_row(work, rows * down), rows, columns, down, 1, 1};
 }
+INLINE Matrix take_zeros(Work *work, Size rows, Size columns) {
+    Matrix m = take_matrix(work, rows, columns);
+    return clear(rows * m.down, m.first), m;
+}
 INLINE Matrix interleaved(const Real *data, Size rows, Size columns) {
     return (Matrix){{(Real *)data, (Real *)data + 1}, rows, columns, 2 * columns, 2, 1};
 }

@@ -20,6 +20,7 @@ typedef struct {
     Size count;
     Matrix vectors; /* conj(V). */
     Matrix left;    /* Only in a warm split: first a guess at matrix V, and then that product. */
+    Matrix head;    /* And a guess at the first rows of V†. */
 
     bool is_by_gram; /* Then the vectors are yet to be found, from what follows. */
     Reduction reduction;

@@ -45,7 +45,7 @@ typedef uint64_t Word;
 #undef MAX
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
-#define DIVIDE_UP(a, step) (((a) + (step)-1) / (step))
+#define DIVIDE_UP(a, step) (((a) + (step) - 1) / (step))
 #define ROUND_UP(a, step) (DIVIDE_UP(a, step) * (step))
 
 typedef ptrdiff_t Size;
