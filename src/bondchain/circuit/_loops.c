@@ -93,22 +93,17 @@ static Matrix within(Row block, Row gate, const Matrix *matrices) {
     return out;
 }
 
-typedef struct {
-    Matrix *matrices; /* Those given, then the products. NULL if these are only to be counted. */
-    int64_t given, total;
-} Table;
-
-/* Give a block the product of two gates that it holds. Either may be the block itself. */
-static void combine(Table *table, Row *block, Row later, Row earlier) {
-    Matrix *all = table->matrices;
-    if (block->number < table->given) block->number = table->total++;
+/* Give a block the product of two gates that it holds. Either may be the block itself. Of the `total`
+ * matrices, the first are `given` and the others are products. With none, these are only counted. */
+static void combine(Matrix *all, int64_t given, int64_t *total, Row *block, Row later, Row earlier) {
+    if (block->number < given) block->number = (*total)++;
     if (all) all[block->number] = multiply(within(*block, later, all), within(*block, earlier, all));
 }
 
 /* Fuse rows in place, and return the new number of matrices. A row that went into another gets the number
  * NONE. `last` has room for the row of each qubit's last block, and begins as NONE. */
 int64_t fuse(Row *rows, int64_t count, int32_t *last, Matrix *matrices, int64_t given) {
-    Table table = {matrices, given, given};
+    int64_t total = given;
     for (int64_t k = 0, barrier = NONE; k < count; k++) {
         Row gate = rows[k];
         if (gate.first == NONE) {
@@ -118,23 +113,23 @@ int64_t fuse(Row *rows, int64_t count, int32_t *last, Matrix *matrices, int64_t 
         int32_t qubits[2] = {gate.first, gate.second == NONE ? gate.first : gate.second};
         int32_t before[2] = {last[qubits[0]], last[qubits[1]]};
         if (before[0] == before[1] && before[0] > barrier) { /* An earlier block holds all of its qubits. */
-            combine(&table, rows + before[0], gate, rows[before[0]]);
+            combine(matrices, given, &total, rows + before[0], gate, rows[before[0]]);
             rows[k].number = NONE;
             continue;
         }
         if (qubits[0] > qubits[1]) {
-            rows[k] = (Row){qubits[1], qubits[0], table.total++};
+            rows[k] = (Row){qubits[1], qubits[0], total++};
             if (matrices) matrices[rows[k].number] = within(rows[k], gate, matrices);
         }
         for (int side = 0; side < 2; side++) {
             last[qubits[side]] = k;
             bool follows_lone_qubit = before[side] > barrier && rows[before[side]].second == NONE;
             if (!follows_lone_qubit) continue;
-            combine(&table, rows + k, rows[k], rows[before[side]]);
+            combine(matrices, given, &total, rows + k, rows[k], rows[before[side]]);
             rows[before[side]].number = NONE;
         }
     }
-    return table.total;
+    return total;
 }
 
 /* `free_from` has room for each qubit's first free layer, and begins as 0. */

@@ -16,8 +16,7 @@ static View *view_blocks(Work *work, const Tensor *t, bool is_adjoint) {
     list_blocks(t->table, blocks, (Block **)take_doubles(work, t->table->left_count + 1));
     for (Size i = 0; i < count; i++) {
         Place p = places(t->table)[i];
-        Matrix m = interleaved(reals + 2 * blocks[i].offset, blocks[i].rows, blocks[i].columns);
-        m.down = 2 * blocks[i].down;
+        Matrix m = view(reals, blocks[i].offset, blocks[i].rows, blocks[i].columns, blocks[i].down);
         views[i] = is_adjoint ? (View){{p.right, p.qubit, p.left}, adjoint(m)} : (View){p, m};
     }
     return views[count] = (View){0}, views;
@@ -111,8 +110,8 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     }
     if (!lay_out_product(work, c, a, b, rows, columns, out)) return end_work(), OUT_OF_MEMORY;
     double trace = 0;
-    for (View *view = view_blocks(&work, out, false); view->matrix.rows; view++)
-        trace += fill_block(work, c, a, b, view->place, view->matrix);
+    for (View *z = view_blocks(&work, out, false); z->matrix.rows; z++)
+        trace += fill_block(work, c, a, b, z->place, z->matrix);
     /* The limit is LEAST_WEIGHT in environment.py. */
     Real *reals = out->data, factor = numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
     for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;

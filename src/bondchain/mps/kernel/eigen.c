@@ -88,8 +88,9 @@ void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, do
         Search searches[GROUP];
         Sample samples[GROUP];
         for (int g = 0; g < GROUP; g++) {
-            Vec index = (double)(start + g * WIDTH) + (Vec){EACH_LANE()};
-            index = choose((Bits)(index < (double)stop), index, splat(stop - 1));
+            Vec index = {0};
+            unrolled (int lane = 0; lane < WIDTH; lane++)
+                index[lane] = MIN(start + g * WIDTH + lane, stop - 1);
             searches[g] = (Search){.low = splat(-0x1p-10),
                                    .high = splat(1 + 0x1p-9),
                                    .rank = t->n - 1.0 - index,

@@ -62,10 +62,6 @@ INLINE Split *split_of(const Gate *g, const Strip *strip) {
     return &g->parts[strip->component - g->plan.components].split;
 }
 
-INLINE Matrix view(const Real *data, Size offset, Size rows, Size columns, Size down) {
-    return block(interleaved(data + 2 * offset, rows, down), 0, 0, rows, columns);
-}
-
 /* One tile of the pair between a left and a right sector: multiply the blocks, and then apply the gate. */
 INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector, Size top, Size left) {
     const Plan *plan = &g->plan;

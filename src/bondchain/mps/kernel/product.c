@@ -19,8 +19,10 @@ INLINE Matrix take_zeros(Work *work, Size rows, Size columns) {
     Matrix m = take_matrix(work, rows, columns);
     return clear(rows * m.down, m.first), m;
 }
-INLINE Matrix interleaved(const Real *data, Size rows, Size columns) {
-    return (Matrix){{(Real *)data, (Real *)data + 1}, rows, columns, 2 * columns, 2, 1};
+/* Of a tensor's data, whose parts are interleaved. `offset` and `down` count complex numbers. */
+INLINE Matrix view(const Real *data, Size offset, Size rows, Size columns, Size down) {
+    Real *first = (Real *)data + 2 * offset;
+    return (Matrix){{first, first + 1}, rows, columns, 2 * down, 2, 1};
 }
 INLINE Row at(Matrix m, Size i, Size j) { return from(m.first, i * m.down + j * m.across); }
 INLINE Matrix block(Matrix m, Size i, Size j, Size rows, Size columns) {
@@ -230,11 +232,6 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
 
 /* `c` must have across = 1. */
 static void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
-
-/* The upper half of a†Wa. */
-static void gram_matrix(Work work, Matrix c, Matrix a, const double *row_weights) {
-    run(work, c, UPPER, adjoint(a), a, row_weights);
-}
 
 #define COPY_ROWS 32
 

@@ -118,7 +118,7 @@ static bool append_right_vectors(Work work, const Split *s, Matrix rows, Size kn
 /* A wide matrix has the smaller Gram matrix on its other side. */
 static bool weights_of_wide(Work *work, Split *s) {
     Matrix gram = take_matrix(work, s->wide.rows, s->wide.rows);
-    gram_matrix(*work, gram, adjoint(s->wide), NULL);
+    multiply(*work, gram, UPPER, s->wide, adjoint(s->wide));
     return weights_by_gram(work, s, gram);
 }
 
@@ -144,7 +144,7 @@ static bool weights_of_smaller_side(Work *work, Split *s) {
         return s->wide = weighted_copy(work, s), weights_of_wide(work, s);
     if (IS_SINGLE) s->origins = sort_columns(work, s->matrix, s->row_weights, NULL);
     Matrix gram = take_matrix(work, s->matrix.columns, s->matrix.columns);
-    gram_matrix(*work, gram, s->matrix, s->row_weights);
+    run(*work, gram, UPPER, adjoint(s->matrix), s->matrix, s->row_weights);
     return weights_by_gram(work, s, gram);
 }
 

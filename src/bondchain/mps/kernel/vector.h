@@ -41,8 +41,6 @@ typedef uint64_t Word;
 
 #define INLINE static inline __attribute__((always_inline))
 #define unrolled(...) _Pragma("GCC unroll 16") for (__VA_ARGS__)
-#undef MIN
-#undef MAX
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
 #define DIVIDE_UP(a, step) (((a) + (step) - 1) / (step))
@@ -77,30 +75,22 @@ INLINE Vec splat(Real x) {
     return lanes;
 }
 
-/* The even and the odd lanes of two registers, and the two halves of their interleaving. */
+/* Lane i gets lane `first + i / 2 * step + i % 2 * jump` of the two registers, laid end to end. */
+INLINE Vec shuffle(Vec a, Vec b, int first, int step, int jump) {
+    Bits lanes = {0};
+    unrolled (int i = 0; i < WIDTH; i++) lanes[i] = first + i / 2 * step + i % 2 * jump;
 #if defined(__clang__)
-#define SHUFFLE(a, b, lanes) __builtin_shufflevector(a, b, lanes)
+    Vec both[] = {a, b};
+    unrolled (int i = 0; i < WIDTH; i++) a[i] = both[lanes[i] / WIDTH][lanes[i] % WIDTH];
+    return a;
 #else
-#define SHUFFLE(a, b, lanes) __builtin_shuffle(a, b, (Bits){lanes})
+    return __builtin_shuffle(a, b, lanes);
 #endif
-#if WIDTH == 16
-#define EACH_LANE(f)                                                                                         \
-    f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7), f(8), f(9), f(10), f(11), f(12), f(13), f(14), f(15)
-#elif WIDTH == 8
-#define EACH_LANE(f) f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7)
-#elif WIDTH == 4
-#define EACH_LANE(f) f(0), f(1), f(2), f(3)
-#else
-#define EACH_LANE(f) f(0), f(1)
-#endif
-#define EVEN(i) 2 * i
-#define ODD(i) 2 * i + 1
-#define LOW(i) i / 2 + i % 2 * WIDTH
-#define HIGH(i) LOW(i) + WIDTH / 2
-INLINE Vec evens(Vec a, Vec b) { return SHUFFLE(a, b, EACH_LANE(EVEN)); }
-INLINE Vec odds(Vec a, Vec b) { return SHUFFLE(a, b, EACH_LANE(ODD)); }
-INLINE Vec zip_low(Vec a, Vec b) { return SHUFFLE(a, b, EACH_LANE(LOW)); }
-INLINE Vec zip_high(Vec a, Vec b) { return SHUFFLE(a, b, EACH_LANE(HIGH)); }
+}
+INLINE Vec evens(Vec a, Vec b) { return shuffle(a, b, 0, 4, 2); }
+INLINE Vec odds(Vec a, Vec b) { return shuffle(a, b, 1, 4, 2); }
+INLINE Vec zip_low(Vec a, Vec b) { return shuffle(a, b, 0, 1, WIDTH); }
+INLINE Vec zip_high(Vec a, Vec b) { return shuffle(a, b, WIDTH / 2, 1, WIDTH); }
 
 /* a * b + c, rounded once. A processor that cannot do that gets other bits, and so another fingerprint. */
 INLINE Vec fused(Vec a, Vec b, Vec c) {
@@ -180,9 +170,7 @@ INLINE void clear(Size n, Row x) { memset(x.re, 0, n * sizeof(Real)), memset(x.i
 
 /* y = factor x */
 INLINE void scale_into(Size n, Row y, Real factor, Row x) {
-    Size i = 0;
-    for (; i + WIDTH <= n; i += WIDTH) store(y, i, (Pack){VEC(x.re + i) * factor, VEC(x.im + i) * factor});
-    if (i < n) {
+    for (Size i = 0; i < n; i += WIDTH) {
         Pack z = load_until(x, i, n);
         store_until(y, i, n, (Pack){z.re * factor, z.im * factor});
     }

@@ -75,17 +75,14 @@ Times thread_times(void) {
 }
 
 /* Denormals are a hundred times slower, and bits must not depend on a mode that some library left behind. */
-#if defined(__x86_64__)
 #define FLUSH_TO_ZERO 0x9FC0
 static unsigned long swap_float_mode(unsigned long mode) {
-    unsigned long before = _mm_getcsr();
-    _mm_setcsr(mode);
+    unsigned long before = mode;
+#if defined(__x86_64__)
+    before = _mm_getcsr(), _mm_setcsr(mode);
+#endif
     return before;
 }
-#else
-#define FLUSH_TO_ZERO 0
-static unsigned long swap_float_mode(unsigned long mode) { return mode; }
-#endif
 
 static bool make_room(Thread *thread, Size doubles) {
     Size bytes = ROUND_UP(doubles * (Size)sizeof(double), HUGE_PAGE_BYTES);
