@@ -11,6 +11,7 @@ from setuptools.command.build_ext import build_ext
 
 SAME_BITS_EVERYWHERE = ["-ffp-contract=off"]
 KERNEL = Path("src/bondchain/mps/kernel")
+KERNEL_SOURCES = "module.c", "single.c", "mixed.c", "work.c"  # They include the rest.
 KERNEL_FLAGS = ["-O3", "-g0", "-fno-math-errno", "-fno-wrapv", "-fvisibility=hidden", "-pthread"]
 KERNEL_BUILDS = {"portable": []}  # One for each instruction set; bondchain.mps.native chooses among them.
 if platform.machine() == "x86_64":
@@ -43,7 +44,7 @@ records = Extension("bondchain.runtime._records", sources=["src/bondchain/runtim
 kernels = [
     Extension(
         f"bondchain.mps._kernel_{build}",
-        sources=[str(KERNEL / name) for name in ("module.c", "single.c", "work.c")],  # They include the rest.
+        sources=[str(KERNEL / name) for name in KERNEL_SOURCES],
         depends=["setup.py", *sorted(map(str, KERNEL.glob("*.[ch]")))],
         include_dirs=[numpy.get_include()],
         define_macros=[("MODULE_INIT", f"PyInit__kernel_{build}"), ("SOURCE_DIGEST", f'"{KERNEL_DIGEST}"')],

@@ -48,12 +48,21 @@ def warm_gate(bond, cap, cutoff=1e-14):
     )
 
 
+def graded_warm_gate(bond):
+    """The outer bond's weights fade too, so that most rows of the pair are light."""
+    fading = np.cumprod(np.full(bond, 1 - 8 / bond))
+    left = dense_site(0, noise(bond, 2, bond, seed=1) * fading, fading)
+    right = dense_site(1, noise(bond, 2, bond, seed=2) * fading, fading)
+    matrix = np.diag(1 + 0.01j * np.array([1, -1, -1, 1])) / np.sqrt(1.0001)
+    return outcome((left, right, matrix), 2 * bond, 1e-9, precision="auto", update="auto")
+
+
 def outcome(gate, cap, cutoff=1e-14, precision="double", update="full"):
     left, right, matrix = gate
     right = replace(right, discarded=1.0) if precision == "auto" else right
     left, right = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, precision, update), threads=2)
     assert right.warm_gates == (update == "auto")
-    assert right.single_precision_gates == (precision == "auto")
+    assert right.single_precision_gates == (precision == "auto" and update == "full")
     errors = np.array([right.discarded, right.discarded_amplitude])  # The log is the C library's.
     return left.tensor.dense(), right.tensor.dense(), right.schmidt, errors
 
@@ -90,6 +99,7 @@ ROUTES = {
     "warm: at the cap": partial(warm_gate, 41, cap=41),
     "warm: with spare vectors": partial(warm_gate, 70, cap=100, cutoff=1e-6),
     "warm: on threads": partial(warm_gate, 300, cap=300),
+    "warm: light rows in single": partial(graded_warm_gate, 150),
     "the readout's product": lambda: [matmul(noise(400, 300), noise(300, 150, seed=1))],
 }
 

@@ -17,7 +17,7 @@ from bondchain.mps.request import Request
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.state import load_state, save_state
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.mps.update import is_thorough, may_be_warm, split_warm, stands_warm
+from bondchain.mps.update import is_thorough, light_weight, may_be_warm, split_warm, stands_warm
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
@@ -136,6 +136,30 @@ def test_any_pattern_of_blocks_in_any_gauge_gets_a_true_projection(seed, room, c
     assert len(new[1].schmidt) == cap or new[1].discarded <= cutoff + 1e-14
 
 
+def lossy(left, right, matrix):
+    """The same gate, on a bond whose earlier gates have each lost far more than it will."""
+    return left, replace(right, discarded=1e-3), matrix
+
+
+@pytest.mark.parametrize(("bond", "decay"), [(57, 8), (64, 5), (130, 8), (131, 10), (300, 8)])
+def test_light_rows_in_single_precision_hardly_move_the_state_or_the_lost_weight(bond, decay):
+    left, right, matrix = case = lossy(*weak_gate(bond, 0.01, decay))
+    mixed, double = (apply_gate(*case, 0, Truncation(bond, precision=how)) for how in ("auto", "double"))
+    assert mixed[1].warm_gates == double[1].warm_gates == 1
+    assert np.sum(left.schmidt**2 < light_weight(right, matrix)) > 16 and bits(mixed) != bits(double)
+
+    lost = infidelity(*case, *mixed)
+    assert mixed[1].discarded - right.discarded == pytest.approx(lost, rel=0.05)
+    assert infidelity(*double, np.eye(4), *mixed) < 1e-6 * lost
+
+
+def test_a_bond_that_has_lost_nothing_stays_in_double_precision():
+    case = weak_gate(130, 0.01)
+    assert light_weight(*case[1:]) == 0
+    mixed, double = (apply_gate(*case, 0, Truncation(130, precision=how)) for how in ("auto", "double"))
+    assert bits(mixed) == bits(double)
+
+
 def test_a_gate_that_would_bring_in_new_directions_is_done_in_full():
     left, right, matrix = weak_gate(40, 0.02, decay=2)
     tensor = left.tensor.dense() * np.where(np.arange(40) < 30, 1, 1e-4)  # Ten states hold next to nothing.
@@ -160,7 +184,7 @@ def test_strong_gates_are_never_tried():
 
 @pytest.mark.parametrize("cap", [200, 400], ids=["at the cap", "with spare vectors"])
 def test_bits_depend_on_no_thread_register_or_scratch_memory(cap, monkeypatch):
-    found, poison, case = [], np.full((700, 1), complex(np.nan, np.inf)), weak_gate(200, 1e-3)
+    found, poison, case = [], np.full((700, 1), complex(np.nan, np.inf)), lossy(*weak_gate(200, 1e-3))
     builds = [build for build in kernel.builds() if build != "portable"] or ["portable"]
     for threads, build in zip((1, 3, 8), builds * 3, strict=False):
         monkeypatch.setattr(gate, "kernel", Kernel(build))

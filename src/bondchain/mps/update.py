@@ -32,6 +32,10 @@ gates, a *thorough* one takes all states into the head, rotates more of them, an
 
 The SVD loses nothing that lies along a left vector which it keeps. What a warm gate loses there is its *lag*:
 another half step would win that weight back. The gate stands only if the lag is a small share of its loss.
+
+Rounding is in proportion to each row of the pair, and most rows are *light*. A warm gate multiplies those in
+single precision, and only the heavy ones in double. That moves its lost weight by about 1% either way, and
+the state by far less than the loss does (journal/cheaper-warm-gates.md).
 """
 
 from typing import NamedTuple
@@ -50,6 +54,7 @@ LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
 ALL_HEAD_UNTIL = 32  # The weights of a smaller sector fall steeply, and all its states need the half step.
 MOST_ROTATED = 32
 LAG_PER_LOST = 0.15
+LIGHT_PER_LOST = 2e5
 
 
 class Update(NamedTuple):
@@ -143,6 +148,18 @@ def is_thorough(right: Site, matrix: Array) -> bool:
     period = int(min(LONGEST_PERIOD, STRONGEST_WARM / strength(matrix)))
     has_failed_lately = 0.96 * right.warm_caution * strength(matrix) > 0.1
     return right.warm_gates % period == 0 or has_failed_lately
+
+
+def light_weight(right: Site, matrix: Array) -> float:
+    """A row of the pair is light if its Schmidt weight, on the pair's left bond, is below this.
+
+    It is a multiple of the weight that the gate will lose, for which we take the lesser of two guesses. The
+    first holds for a bond that is being cut. The second keeps all rounding small beside the bond's tally.
+    """
+    at_the_cut = 20 * (effective_rank(matrix) - 1) * right.schmidt.min() ** 2
+    mean_so_far = 2 * right.discarded / (right.clock + 2)  # About half of a site's gates are on this bond.
+    lost = float(min(at_the_cut, mean_so_far))
+    return LIGHT_PER_LOST * lost if lost > 1e-15 else 0.0  # Less than that may be only rounding.
 
 
 class WarmSplit(NamedTuple):

@@ -90,7 +90,7 @@ static void reflect_both_sides(Work work, Matrix h, Matrix band, Matrix u) {
 
 /* The reflector that each sweep makes `level` steps down the band. They lie end to end, with 0 between. */
 static Matrix bulge_chain(const Reduction *r, Size level) {
-    Size count = r->n - 1 - level * BAND, before = level * (r->n - 1) - level * (level - 1) / 2 * BAND;
+    Size count = r->t.n - 1 - level * BAND, before = level * (r->t.n - 1) - level * (level - 1) / 2 * BAND;
     return (Matrix){from(r->bulges, 1 + before * (BAND + 1)), count, count, BAND, 1, 1};
 }
 
@@ -128,7 +128,7 @@ typedef struct {
  * band, one level apart, within a task and from one task to the next. */
 static void chase_task(Work work, void *job, Size index) {
     Chase c = *(Chase *)job;
-    Size n = c.r->n, first = index * SWEEPS;
+    Size n = c.r->t.n, first = index * SWEEPS;
     for (Size step = 0; step < DIVIDE_UP(n - first, BAND) + SWEEPS; c.done[index + 1].value = ++step) {
         await(&c.done[index].value, step + 1 + SWEEPS);
         for (Size sweep = first, level = step; sweep < first + SWEEPS && level >= 0; sweep++, level--) {
@@ -145,7 +145,7 @@ static void chase_task(Work work, void *job, Size index) {
 }
 
 static void reduce_in_two_stages(Work *kept, Reduction *r) {
-    Size n = r->n, levels = DIVIDE_UP(n - 1, BAND), width = 3 * BAND + LANES;
+    Size n = r->t.n, levels = DIVIDE_UP(n - 1, BAND), width = 3 * BAND + LANES;
     r->bulges = take_row(kept, 1 + (levels * (n - 1) - levels * (levels - 1) / 2 * BAND) * (BAND + 1));
     set(r->bulges, 0, (Complex){0, 0});
 

@@ -18,6 +18,7 @@
 #define WEAKEST 1e-5          /* Gates count as at least so strong, */
 #define STRONGEST_WARM 4e-3   /* and no stronger ones than this are tried warm. */
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
+#define LIGHT_PER_LOST 2e5    /* Rounding lighter rows to single blurs the lost weight by about 1%. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -87,14 +88,23 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
     return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
 }
 
+/* The weight below which a warm gate's rows are light. update.py explains it. */
+static double light_weight(Tensor right, const void *matrix, const Record *bond) {
+    double least = 1;
+    for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i] * right.schmidt[i]);
+    double lost = MIN(20 * (effective_rank(matrix) - 1) * least, 2 * bond->discarded / (bond->clock + 2));
+    return lost > 1e-15 ? LIGHT_PER_LOST * lost : 0; /* Less than that may be only rounding. */
+}
+
 /* Try a weak gate warm. A failed try makes the bond cautious: after two in a row, gates of that strength wait
  * a dozen turns, while weaker ones still try. */
-static Outcome try_warm(Tensor left, Tensor right, const void *matrix, Settings settings, Record *bond) {
+static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond) {
     double strength = MAX(effective_rank(matrix) - 1, WEAKEST), *caution = &bond->warm_caution;
     *caution *= 0.96;
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
     Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
-    settings.is_warm = true;
+    Settings settings = b->settings;
+    settings.is_warm = true, settings.light = b->allows_single ? light_weight(right, matrix, bond) : 0;
     settings.is_thorough = (Size)bond->warm_gates % period == 0 || strength * *caution > 0.1;
     Outcome out = apply_gate(left, right, matrix, settings);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
@@ -110,7 +120,7 @@ static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
     Record *bond = &right->record;
     Settings settings = b->settings;
     if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
-        Outcome out = try_warm(left->tensor, right->tensor, matrix, settings, bond);
+        Outcome out = try_warm(left->tensor, right->tensor, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
     }
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;

@@ -63,9 +63,8 @@ static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, B
 
 /* Of a Hermitian block, only the upper half is multiplied out. Returns the real part of its trace. */
 static double fill_block(Work work, const Contraction *c, View *a, View *b, Place place, Matrix out) {
-    Matrix sum = take_matrix(&work, out.rows, out.columns), term = take_matrix(&work, out.rows, out.columns);
+    Matrix sum = take_zeros(&work, out.rows, out.columns), term = take_matrix(&work, out.rows, out.columns);
     int u = place.qubit, how = c->how & HERMITIAN && place.left == place.right ? UPPER : SET;
-    clear(sum.rows * sum.down, sum.first);
     FOR_EACH_TERM(u, x->place.left == place.left) {
         if (y->place.right != place.right) continue;
         multiply(work, term, how, x->matrix, y->matrix);

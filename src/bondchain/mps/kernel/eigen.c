@@ -171,13 +171,13 @@ static bool is_eigenvector(const Tridiagonal *t, double value, const double *x, 
     return fits;
 }
 
-static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *noise,
+static bool find_batch(Work work, const Tridiagonal *t, const double *values, const double *starts,
                        Matrix rows, Size start, Size stop) {
     Filter filter = make_filter(&work, t, values + start, stop - start);
     Matrix x = filter.solution, batch = block(rows, start, 0, stop - start, rows.columns);
     Matrix halves = {{x.first.re, at(x, rows.columns, 0).re}, rows.columns, batch.rows, x.down, 1, 1};
     for (Size i = 0; i < t->n; i++)
-        for (Size c = 0; c < x.columns; c += WIDTH) VEC(at(x, i, c).re) = VEC(noise + start + i + c);
+        for (Size c = 0; c < x.columns; c += WIDTH) VEC(at(x, i, c).re) = VEC(starts + start + i + c);
     apply_filter(filter, t);
     for (int round = 0; round < ROUNDS; round++) {
         apply_filter(filter, t), copy(work, batch, 1, transposed(halves));
@@ -197,13 +197,9 @@ bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Si
                        Size down) {
     Size half = DIVIDE_UP(t->n, 2), batch = t->n < 512 ? 16 : 32;
     Matrix real_rows = {{rows, rows + half}, count, half, down, 1, 1};
-    double *noise = take(&work, t->n + count + LANES);
-    uint64_t state = 1;
-    for (Size i = 0; i < t->n + count + LANES; i++) {
-        state = state * 6364136223846793005u + 1442695040888963407u;
-        noise[i] = (int32_t)(state >> 32) * 0x1p-31;
-    }
+    double *starts = take(&work, t->n + count + LANES);
+    for (Size i = 0; i < t->n + count + LANES; i++) starts[i] = noise(i).re + noise(i).im / 256;
     for (Size start = 0; start < count; start += batch)
-        if (!find_batch(work, t, values, noise, real_rows, start, MIN(start + batch, count))) return false;
+        if (!find_batch(work, t, values, starts, real_rows, start, MIN(start + batch, count))) return false;
     return true;
 }

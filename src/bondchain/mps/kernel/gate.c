@@ -55,7 +55,7 @@ typedef struct Gate {
     Size tiles_down, tiles_across;
     double kept_weight, lag_limit; /* The second is for warm_split_stands. */
     Outcome out;
-    const Real *left_reals, *right_reals, *matrix_reals; /* The last only while they are merged. */
+    const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
 
 INLINE Split *split_of(const Gate *g, const Strip *strip) {
@@ -70,13 +70,17 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     if (height <= 0 || width <= 0) return;
     Matrix before = take_matrix(&work, 4 * height, width); /* (s t a) b */
     bool is_there[4] = {false};
+    const double *schmidt = g->left.schmidt + top;
+    for (Size i = 0; i < sector; i++) schmidt += plan->left->lists[i];
     for (Block *x = plan->left_blocks[sector]; g->matrix && x < plan->left_blocks[sector + 1]; x++)
         for (Block *y = plan->right_blocks[x->right]; y < plan->right_blocks[x->right + 1]; y++) {
             if (y->right != right_sector) continue;
             int st = 2 * x->qubit + y->qubit;
-            multiply(work, block(before, st * height, 0, height, width), is_there[st] ? ADD : SET,
-                     view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down),
-                     view(g->right_reals, y->offset + left, y->rows, width, y->down));
+            Matrix to = block(before, st * height, 0, height, width);
+            Matrix a = view(g->left_reals, x->offset + top * x->down, height, y->rows, x->down);
+            Matrix b = view(g->right_reals, y->offset + left, y->rows, width, y->down);
+            is_there[st] ? multiply(work, to, ADD, a, b)
+                         : multiply_graded(work, to, a, b, schmidt, sqrt(g->settings.light), false);
             is_there[st] = true;
         }
     for (int pq = 0; pq < 4; pq++) {
@@ -104,14 +108,6 @@ static void merge_task(Work work, void *job, Size index) {
     for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
 }
 
-static void merge_blocks(Work work, Gate *g) {
-    Size largest = 1;
-    for (Size i = 0; i < g->plan.strip_count; i++) largest = MAX(largest, g->plan.strips[i].size);
-    g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
-    g->matrix_reals = as_reals(&work, g->matrix, false, 32);
-    share(work, g->plan.left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
-}
-
 /* Fill each component's matrix and the weights of its rows. Returns the weight of the whole pair. */
 static double merge(Work *work, Gate *g) {
     const Plan *plan = &g->plan;
@@ -128,7 +124,11 @@ static double merge(Work *work, Gate *g) {
                 g->matrix ? schmidt[a] * schmidt[a] : 1;
     g->left_reals = as_reals(work, g->left.data, g->left.is_single, 2 * g->left.entry_count);
     g->right_reals = as_reals(work, g->right.data, g->right.is_single, 2 * g->right.entry_count);
-    merge_blocks(*work, g);
+    g->matrix_reals = as_reals(work, g->matrix, false, 32);
+    Size largest = 1;
+    for (Size i = 0; i < plan->strip_count; i++) largest = MAX(largest, plan->strips[i].size);
+    g->tiles_down = DIVIDE_UP(largest, MERGE_ROWS), g->tiles_across = DIVIDE_UP(largest, MERGE_COLUMNS);
+    share(*work, plan->left->left_count * g->tiles_down * g->tiles_across, merge_task, g);
     if (!g->matrix) *g->parts->split.matrix.first.re = 1;
 
     double weight = 0;
@@ -190,7 +190,7 @@ static bool weigh_component(Work *work, Gate *g, Size k) {
     if (s->weight < LEAST_COMPONENT_WEIGHT) return true;
     Work before = *work; /* A guess that is given up must leave all the memory for the full split. */
     Size old_count = !IS_SINGLE && g->settings.is_warm ? guess(work, g, g->plan.components + k, s) : 0;
-    if (old_count) return split_warm(work, s, old_count, g->settings.is_thorough), isfinite(s->rest);
+    if (old_count) return split_warm(work, s, old_count, g->settings), isfinite(s->rest);
     return *work = before, find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 

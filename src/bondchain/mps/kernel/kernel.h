@@ -1,5 +1,5 @@
-/* What the kernel's three pieces have in common. They are work.c, with the memory and the threads; module.c,
- * which includes the arithmetic in double precision; and single.c, which includes it in single. */
+/* What the kernel's pieces have in common. They are work.c, with the memory and the threads; module.c, which
+ * includes the arithmetic in double precision; single.c, which includes it in single; and mixed.c. */
 #pragma once
 
 #include <stdlib.h>
@@ -50,7 +50,7 @@ INLINE const Real *as_reals(Work *work, const void *numbers, bool are_single, Si
     return reals;
 }
 INLINE Row take_row(Work *work, Size count) {
-    Real *re = take(work, count), *im = take(work, count);
+    void *re = take(work, count), *im = take(work, count);
     return (Row){re, im};
 }
 
@@ -84,6 +84,7 @@ typedef struct {
     double cutoff;
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
+    double light;           /* A warm gate multiplies rows of less weight in single precision. */
     bool is_warm;           /* Components start from the old basis, where they can. That may fail. */
     bool is_thorough;       /* They take more care then: see update.py. */
 } Settings;
@@ -106,6 +107,5 @@ typedef struct {
     double factor, weights[2][2][2][2];
 } Contraction; /* As environment.py packs it. */
 
-Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix,
-                             Settings settings); /* May fail. */
+Outcome apply_gate_in_single(Tensor left, Tensor right, const void *matrix, Settings); /* May fail. */
 Route contract_in_single(const Contraction *, const Tensor *tensors, Tensor *out, double *, bool may_share);

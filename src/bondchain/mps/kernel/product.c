@@ -8,7 +8,7 @@
 typedef struct {
     Row first;
     Size rows, columns, down, across;
-    Real sign;
+    float sign;
 } Matrix;
 
 INLINE Matrix take_matrix(Work *work, Size rows, Size columns) {
@@ -21,7 +21,7 @@ INLINE Matrix take_zeros(Work *work, Size rows, Size columns) {
 }
 /* Of a tensor's data, whose parts are interleaved. `offset` and `down` count complex numbers. */
 INLINE Matrix view(const Real *data, Size offset, Size rows, Size columns, Size down) {
-    Real *first = (Real *)data + 2 * offset;
+    Stored *first = (Stored *)data + 2 * offset;
     return (Matrix){{first, first + 1}, rows, columns, 2 * down, 2, 1};
 }
 INLINE Row at(Matrix m, Size i, Size j) { return from(m.first, i * m.down + j * m.across); }
@@ -33,7 +33,7 @@ INLINE Matrix conjugated(Matrix m) { return m.sign = -m.sign, m; }
 INLINE Matrix adjoint(Matrix m) { return conjugated(transposed(m)); }
 
 /* With UPPER, what is below the diagonal is undefined. With PACKED, the bits do not depend on c's shape. */
-enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8 };
+enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 
 #define DEPTH 128
 #define TILE_ROWS (PARTS == 2 ? 6 : 8) /* A tile fills the registers. */
@@ -46,6 +46,7 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8 };
 #define SMALL_UNTIL 48            /* A product is multiplied directly if all three sizes are small, */
 #define THIN_UNTIL 16             /* or if one is thin and the others are at most DIRECT_UNTIL. */
 #define DIRECT_UNTIL 256
+#define MIXED_FROM 48 /* Columns. In a narrower product, single precision gains nothing. */
 
 typedef struct {
     Matrix c, a, b;
@@ -194,8 +195,7 @@ static void product_task(Work work, void *job, Size index) {
     }
 }
 
-#define KEEP(i, j, z)                                                                                        \
-    strip[i] = (Pack) { (z).re, (z).im *(m.sign * a.sign) }
+#define KEEP(i, j, z) strip[i] = ((Pack){(z).re, (z).im * (m.sign * a.sign)})
 
 /* For small or thin matrices, packing and half-empty tiles cost more than the fourth real product does. */
 INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const double *weights) {
@@ -219,7 +219,10 @@ INLINE void multiply_directly(Matrix c, int how, Matrix a, Matrix b, const doubl
     }
 }
 
+void run_mixed(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights); /* See mixed.c. */
+
 INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *weights) {
+    if (!IS_SINGLE && how & MIXED) return run_mixed(work, c, how, a, b, weights);
     bool is_thin = MIN(MIN(c.rows, c.columns), a.columns) <= THIN_UNTIL;
     bool is_direct = MAX(MAX(c.rows, c.columns), a.columns) <= (is_thin ? DIRECT_UNTIL : SMALL_UNTIL);
     if (is_direct && !(how & PACKED)) return multiply_directly(c, how, a, b, weights);
@@ -232,6 +235,22 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
 
 /* `c` must have across = 1. */
 static void multiply(Work work, Matrix c, int how, Matrix a, Matrix b) { run(work, c, how, a, b, NULL); }
+
+/* c = a b, where the rows of `a` have these weights; or with `is_sum` those of `b` do, and c = a W b. Runs of
+ * rows below `light` are multiplied in single precision. They go first, as that rounds what it adds to. */
+static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const double *weights, double light,
+                            bool is_sum) {
+    if (c.columns < MIXED_FROM || !light) return run(work, c, SET, a, b, is_sum ? weights : NULL);
+    for (int is_light = 1, run_count = 0; is_light >= 0; is_light--)
+        for (Size i = 0, n, end = is_sum ? b.rows : a.rows; i < end; i += n + 1) {
+            for (n = 0; i + n < end && (weights[i + n] < light) == is_light;) n++;
+            if (n == 0) continue;
+            int how = (is_sum && run_count++ ? ADD : SET) | (is_light && n > THIN_UNTIL ? MIXED : 0);
+            if (is_sum)
+                run(work, c, how, block(a, 0, i, c.rows, n), block(b, i, 0, n, c.columns), weights + i);
+            if (!is_sum) multiply(work, block(c, i, 0, n, c.columns), how, block(a, i, 0, n, a.columns), b);
+        }
+}
 
 #define COPY_ROWS 32
 

@@ -6,7 +6,6 @@
 
 /* H = Q T Q†. Q is a product of reflectors 1 - u u†, with |u|² = 2, and of a diagonal of phases. */
 typedef struct {
-    Size n;
     Tridiagonal t;
     Row phases;
     Matrix reflectors; /* One in each row j, from column j + band on. */

@@ -71,7 +71,7 @@ static void fill_tiles(Tile *tiles, Size count, Matrix h) {
 /* LAPACK reads the matrix once to update it and once more to multiply by the next reflector. Here each update
  * waits for the next reflector, which needs only one column of it, and both are done in one pass. */
 static void reduce_in_one_stage(Work work, Reduction *r) {
-    Size n = r->n, padded = ROUND_UP(n, LANES), count = padded / LANES;
+    Size n = r->t.n, padded = ROUND_UP(n, LANES), count = padded / LANES;
     Tile *tiles = (Tile *)take(&work, count * (count + 1) / 2 * sizeof(Tile) / sizeof(Real));
     Row v = take_row(&work, padded), w = take_row(&work, padded), y = take_row(&work, padded);
     fill_tiles(tiles, count, r->reflectors);
@@ -108,7 +108,7 @@ static void reduce_in_one_stage(Work work, Reduction *r) {
 static Reduction tridiagonalise(Work *work, Matrix h) {
     Size n = h.rows;
     Tridiagonal t = {n, take_doubles(work, n), take_doubles(work, n + 1), .close = CLOSE};
-    Reduction r = {n, t, take_row(work, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
+    Reduction r = {t, take_row(work, n), .reflectors = h, .band = n < TWO_STAGES_FROM ? 1 : BAND};
     for (Size j = 0; IS_SINGLE && j < n; j++) scale_into(n - j, at(h, j, j), SCALE, at(h, j, j));
     if (r.band == 1)
         reduce_in_one_stage(*work, &r);
@@ -159,7 +159,7 @@ typedef struct {
 static void strip_task(Work work, void *job, Size index) {
     WayBack s = *(WayBack *)job;
     const Reduction *r = s.reduction;
-    Size n = r->n, left = index * STRIP_COLUMNS;
+    Size n = r->t.n, left = index * STRIP_COLUMNS;
     Size count = DIVIDE_UP(MIN(STRIP_COLUMNS, s.columns.columns - left), WIDTH);
     Pack *strips = (Pack *)take(&work, 2 * WIDTH * n * count);
     for (Size v = 0, first = left; v < count; v++, first += WIDTH)
@@ -181,10 +181,10 @@ static void strip_task(Work work, void *job, Size index) {
 }
 
 /* How many reflectors are applied together. */
-INLINE Size block_size(const Reduction *r) { return r->n < 1000 ? 32 : r->n < 1600 ? 64 : 8 * LANES; }
+INLINE Size block_size(const Reduction *r) { return r->t.n < 1000 ? 32 : r->t.n < 1600 ? 64 : 8 * LANES; }
 
 INLINE Matrix block_of(const Reduction *r, Size j) {
-    Size rest = r->n - r->band - j;
+    Size rest = r->t.n - r->band - j;
     return block(r->reflectors, j, j + r->band, MIN(block_size(r), rest), rest);
 }
 
@@ -214,8 +214,8 @@ static void blocks_task(Work work, void *job, Size index) {
 static void transform_back(Work work, const Reduction *r, const Real *rows, Size down, Matrix columns) {
     WayBack way = {r, rows, down, piece_size(work, columns.columns, 4 * LANES, BLOCK_COLUMNS), columns};
     share(work, DIVIDE_UP(columns.columns, STRIP_COLUMNS), strip_task, &way);
-    if (r->n < BLOCKS_FROM) return;
-    way.mixings = take_matrix(&work, r->n - r->band, block_size(r));
+    if (r->t.n < BLOCKS_FROM) return;
+    way.mixings = take_matrix(&work, r->t.n - r->band, block_size(r));
     share(work, DIVIDE_UP(way.mixings.rows, block_size(r)), mixing_task, &way);
     share(work, DIVIDE_UP(columns.columns, way.width), blocks_task, &way);
 }

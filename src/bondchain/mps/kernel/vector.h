@@ -25,6 +25,9 @@ typedef uint64_t Word;
 #define LANES 8
 #define INTRINSIC(name) name##_pd
 #endif
+#ifndef Stored
+typedef Real Stored; /* Only mixed.c stores other numbers than it computes with. */
+#endif
 
 #if defined(__AVX512F__)
 #define PARTS 1 /* How many registers hold LANES numbers. */
@@ -48,6 +51,7 @@ typedef uint64_t Word;
 
 typedef ptrdiff_t Size;
 typedef Real Vec __attribute__((vector_size(64 / PARTS), aligned(sizeof(Real))));
+typedef Stored StoredVec __attribute__((vector_size(WIDTH * sizeof(Stored)), aligned(sizeof(Stored))));
 typedef Word Bits __attribute__((vector_size(64 / PARTS)));
 
 typedef struct {
@@ -61,7 +65,7 @@ typedef struct {
 
 /* The parts lie apart, so that no product needs a shuffle. */
 typedef struct {
-    Real *re, *im;
+    Stored *re, *im;
 } Row;
 
 #define VEC(pointer) (*(Vec *)(pointer))
@@ -104,21 +108,21 @@ INLINE Vec fused(Vec a, Vec b, Vec c) {
 }
 
 /* Load or store only the first `count` lanes, which may be none or all. The others read as zero. */
-#if PARTS == 1
+#if PARTS == 1 && !defined(Stored)
 INLINE unsigned first_lanes(Size count) { return (1 << MAX(0, MIN(count, WIDTH))) - 1; }
 INLINE Vec load_some(const Real *p, Size n) { return INTRINSIC(_mm512_maskz_loadu)(first_lanes(n), p); }
 INLINE void store_some(Real *p, Vec x, Size n) { INTRINSIC(_mm512_mask_storeu)(p, first_lanes(n), x); }
 #else
-INLINE Vec load_some(const Real *p, Size count) {
-    if (count >= WIDTH) return VEC(p);
+INLINE Vec load_some(const Stored *p, Size count) {
+    if (count >= WIDTH) return __builtin_convertvector(*(StoredVec *)p, Vec);
     Vec x = {0};
     unrolled (int i = 0; i < WIDTH - 1; i++)
         if (i < count) x[i] = p[i];
     return x;
 }
-INLINE void store_some(Real *p, Vec x, Size count) {
+INLINE void store_some(Stored *p, Vec x, Size count) {
     if (count >= WIDTH)
-        VEC(p) = x;
+        *(StoredVec *)p = __builtin_convertvector(x, StoredVec);
     else
         unrolled (int i = 0; i < WIDTH - 1; i++)
             if (i < count) p[i] = x[i];
@@ -126,7 +130,7 @@ INLINE void store_some(Real *p, Vec x, Size count) {
 #endif
 
 /* Read up to WIDTH rows of up to WIDTH numbers, `down` reals apart, into one register for each column. */
-INLINE void load_turned(Vec out[WIDTH], const Real *p, Size down, Size rows, Size columns) {
+INLINE void load_turned(Vec out[WIDTH], const Stored *p, Size down, Size rows, Size columns) {
     unrolled (int i = 0; i < WIDTH; i++) out[i] = load_some(p + i * down, i < rows ? columns : 0);
     unrolled (int round = 1; round < WIDTH; round *= 2) {
         Vec in[WIDTH];
@@ -142,6 +146,13 @@ INLINE void set(Row x, Size i, Complex z) { x.re[i] = z.re, x.im[i] = z.im; }
 INLINE Complex bar(Complex z) { return (Complex){z.re, -z.im}; }
 INLINE Complex scaled(Complex z, Real factor) { return (Complex){z.re * factor, z.im * factor}; }
 INLINE Real squared_size(Complex z) { return z.re * z.re + z.im * z.im; }
+
+/* Fixed numbers with no pattern, of about size 1. */
+INLINE Complex noise(uint64_t index) {
+    uint64_t bits = (index + 1) * 0x9E3779B97F4A7C15u;
+    bits = (bits ^ bits >> 32) * 0x9E3779B97F4A7C15u;
+    return (Complex){(int8_t)(bits >> 56) / 128.0, (int8_t)(bits >> 48) / 128.0};
+}
 
 INLINE Pack spread(Complex z) { return (Pack){splat(z.re), splat(z.im)}; }
 INLINE Pack load(Row x, Size i) { return (Pack){VEC(x.re + i), VEC(x.im + i)}; }

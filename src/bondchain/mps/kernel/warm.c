@@ -8,13 +8,6 @@
 #define ROTATED_WEIGHT 1e-3 /* if the sector has this much of the weight. */
 #define LAG_PER_LOST 0.15
 
-/* Fixed numbers with no pattern, of about size 1. */
-INLINE Complex noise(uint64_t index) {
-    uint64_t bits = (index + 1) * 0x9E3779B97F4A7C15u;
-    bits = (bits ^ bits >> 32) * 0x9E3779B97F4A7C15u;
-    return (Complex){(int8_t)(bits >> 56) / 128.0, (int8_t)(bits >> 48) / 128.0};
-}
-
 /* Gram-Schmidt in which nearly all is large products. A projection is repeated where it cancels too much. */
 static void orthonormalise_by_halves(Work work, Matrix rows) {
     if (rows.rows <= 8) return (void)orthonormalise(work, rows, NULL, 0, 0, rows.rows);
@@ -31,23 +24,23 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
 }
 
 /* `s->left` holds a guess for each old state, and then the spare ones. `s->head` holds the head's guesses. */
-static void split_warm(Work *room, Split *s, Size old_count, bool is_thorough) {
+static void split_warm(Work *room, Split *s, Size old_count, Settings settings) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
-    Size rotated = MIN(MOST_ROTATED, MAX(2 + old_count / 8, old_count / (is_thorough ? 2 : 4)));
+    Size rotated = MIN(MOST_ROTATED, MAX(2 + old_count / 8, old_count / (settings.is_thorough ? 2 : 4)));
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
     Work work = *room;
-    Matrix rows = take_matrix(&work, count, n);
-    multiply(work, block(s->left, 0, 0, s->left.rows, s->head.rows), SET, s->matrix, adjoint(s->head));
-    run(work, rows, SET, adjoint(s->left), s->matrix, s->row_weights);
+    Matrix rows = take_matrix(&work, count, n), head = block(s->left, 0, 0, s->left.rows, s->head.rows);
+    multiply_graded(work, head, s->matrix, adjoint(s->head), s->row_weights, settings.light, false);
+    multiply_graded(work, rows, adjoint(s->left), s->matrix, s->row_weights, settings.light, true);
     for (Size i = 0; i < rotated; i++) s->weights[i] = squared_norm(n, at(rows, i, 0));
     for (Size i = 0; i < rotated && s->weight > ROTATED_WEIGHT; i++) /* One sweep of Jacobi's method. */
         for (Size j = i + 1; j < rotated; j++)
             rotate_apart(n, at(rows, i, 0), at(rows, j, 0), s->weights + i, s->weights + j, 0, 1e-15);
     orthonormalise_by_halves(work, rows);
-    multiply(work, s->left, SET, s->matrix, adjoint(rows));
+    multiply_graded(work, s->left, s->matrix, adjoint(rows), s->row_weights, settings.light, false);
     Size *origins = sort_columns(&work, s->left, s->row_weights, s->weights);
     for (Size j = count - 1; j >= 0; j--)
         scale_into(n, at(s->vectors, 0, j), 1, at(rows, origins[j], 0)), s->rest += s->weights[j];
