@@ -7,7 +7,7 @@ from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.status import run_status
 from tests.simulation.cluster import Cluster, Shape
 from tests.simulation.people import Researcher
-from tests.simulation.simulation import finish, substitutes
+from tests.simulation.simulation import finish, overlapping_moves, substitutes
 from tests.simulation.workloads import Workload, brickwork
 from tests.simulation.world import World
 
@@ -56,5 +56,5 @@ class Scene(Cluster):
 @contextmanager
 def scene(moves_per_s=None, **shape):
     world = World(0, print)
-    with substitutes(world, moves_per_s=moves_per_s):
+    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s):
         yield Scene(world, Shape(**shape))

@@ -2,7 +2,7 @@
 
 import math
 import sys
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from itertools import pairwise
 from random import Random
@@ -100,8 +100,9 @@ def simulate(seed, trace=None, as_first_release=False):
             world.spawn(impose_handicap(cluster, world.between(0.3, trouble_s), trouble_s))
         if is_gentle and seed % KEPT_RUNS_EVERY == 3 and not (node_count or as_first_release):
             faults.inflict(Faults.failover_with_kept_runs)
-        while world.now_s < trouble_s and not _is_over(researchers, world):
-            world.run_for(1.0)
+        with overlapping_moves(moves_per_s):
+            while world.now_s < trouble_s and not _is_over(researchers, world):
+                world.run_for(1.0)
         world.say("fault", "all is healed")
         faults.heal()
         finish(cluster, lambda: not faults.under_way and all(each.is_content for each in researchers))
@@ -171,6 +172,13 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
         for name, value in changes.items():
             stack.enter_context(patch(f"bondchain.{name}", value))
         yield
+
+
+def overlapping_moves(moves_per_s):
+    """Forced moves do not wait for the one before. Real moves overlap too, but only when nodes must go."""
+    return (
+        patch("bondchain.protocol.conductor._has_settled", lambda *_: True) if moves_per_s else nullcontext()
+    )
 
 
 class RestlessBalancer(Balancer):

@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from bondchain.protocol import layout
-from tests.simulation.simulation import SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
+from tests.simulation import handicaps
+from tests.simulation.simulation import LADDERS_FROM, SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
 
 # journal/bugs-found.md says what they found. A seed tells another story once the code has changed, so each
 # bug also has a scripted test.
@@ -56,6 +57,16 @@ def test_faults_change_only_the_speed_when_all_cuts_swing(seed, monkeypatch):
 def test_faults_change_only_the_speed_when_a_step_of_a_reading_has_four_sites(seed, monkeypatch):
     monkeypatch.setattr("tests.simulation.simulation.WINDOW_SITES", (4,))
     simulate(seed)
+
+
+@pytest.mark.parametrize("latency_s", [0.40, 0.45, 0.49])
+def test_a_run_ends_although_moves_are_wanted_faster_than_messages_travel(latency_s, monkeypatch):
+    def slow_network(cluster, *_):
+        cluster.network.latency_s = latency_s
+        return lambda: None
+
+    monkeypatch.setattr(handicaps, "KINDS", [slow_network] * len(handicaps.KINDS))
+    simulate(LADDERS_FROM + 8)  # It draws ten forced moves a second, and a handicap that is never healed.
 
 
 def test_a_seed_tells_the_same_story_in_any_process():

@@ -242,7 +242,7 @@ class Conductor:
             self._end_attempt(draft, "resumed after a suspension")
             draft.record("suspended")
         elif is_loaded:
-            self._rebalance(draft, plan, workers)
+            self._rebalance(draft, plan, reports, workers)
             self._checkpoints.name(draft, reports, progress, at_once=self._suspending or must_save)
         if lacks_machine or (must_save and len(roster.homes()) < roster.copy_count):
             return Trouble(why_nothing_is_saved(roster))
@@ -335,7 +335,16 @@ class Conductor:
                 self.errands.supply(file, self._roster.nodes[name].identity.machine)
         return True
 
-    def _rebalance(self, draft: Draft, plan: Plan, workers: list[Worker]) -> None:
+    def _rebalance(
+        self, draft: Draft, plan: Plan, reports: dict[str, RunReport], workers: list[Worker]
+    ) -> None:
+        """Unless a node has to be emptied, a move waits for the one before it.
+
+        If layouts changed faster than sites travel, each site would arrive only to be sent on.
+        """
+        may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
+        if may_keep_its_nodes and not _has_settled(plan, reports):
+            return
         now_s = self._roster.clock.now_s
         if workers and (move := self.balancer.propose(now_s, self.progress.chain(), workers, plan.layout)):
             self._move(draft, move)
@@ -412,6 +421,10 @@ def _has_loaded(plan: Plan, reports: dict[str, RunReport]) -> bool:
     """Only once every site has been loaded is it known how large they are."""
     loaders = (name for name, member in plan.members.items() if member.loads[1])
     return all(name in reports and reports[name].loaded for name in loaders)
+
+
+def _has_settled(plan: Plan, reports: dict[str, RunReport]) -> bool:
+    return all(name in reports and reports[name].settled_epoch == plan.epoch for name in plan.members)
 
 
 def most_state_bytes(site_count: int, max_bond: int) -> int:
