@@ -255,6 +255,31 @@ def test_a_machine_with_a_slow_link_is_used_only_for_large_gates(bond: int, is_u
     assert ("slow link: n3" in driver.balancer.nodes_reason) != is_used
 
 
+def test_the_first_layout_does_not_go_by_timings_of_earlier_runs() -> None:
+    driver = Driver(brickwork(1500, 1000), machines(24), cap=64)
+    for place, stopwatch in enumerate(driver.stopwatches):
+        stopwatch.add(1e-3, 40 if place == 1 else 100, 100, 100)
+        driver.workers[place] = replace(driver.workers[place], timings=stopwatch.timings)
+    assert min(driver.run(chain(1500, 1, layer=0), for_s=0.05).values()) > 55
+
+
+@pytest.mark.parametrize(("depth", "does_move"), [(120, False), (1200, True)])
+def test_a_run_that_will_be_over_in_a_second_keeps_its_layout(depth: int, does_move: bool) -> None:
+    driver = Driver(brickwork(1200, depth), machines(24, gbit_per_s=10))
+    driver.run(chain(1200, 64, layer=0, horizon=120), for_s=0.05)
+    state = chain(1200, 64, layer=100, hot=slice(600, 630), horizon=120)
+    state.layers[550:680] = 60
+    driver.run(state, for_s=1)
+    assert (len(driver.reasons) > 1) == does_move
+
+
+def test_a_hot_spot_is_spread_over_nodes_of_one_thread() -> None:
+    driver, state = Driver(brickwork(1500, 800), crew(32), cap=128), chain(1500, 1)
+    state.bonds[700:790] = 64
+    driver.run(state)
+    assert len({driver.layout.owner(site) for site in range(700, 790)}) >= 22
+
+
 def test_one_chain_of_gates_stays_on_one_machine() -> None:
     bonds = np.tile(np.r_[0:199, 198:-1:-1], 10)
     write_program(file := io.BytesIO(), 200, np.arange(len(bonds)), bonds, 0 * bonds, np.eye(4)[None])

@@ -3,7 +3,8 @@
 The nodes' timings say what gates cost and how fast each node is (speeds.py), and their links say what a cut
 costs (crossing.py). The forecast says how much work each bond should get next (forecast.py). From these come
 a few layouts, some faster and some cheaper to reach (options.py). The cuts move once staying has cost more
-than moving would (Nicol and Saltz 1988).
+than moving would (Nicol and Saltz 1988). That rule may move just before the run ends, and the price is then
+lost. So a run that is too short to bear such a loss keeps its first layout.
 """
 
 import math
@@ -29,6 +30,8 @@ CALM_PAUSES = 4  # While little changes, it thinks this many times less often.
 # What any move costs, however few sites travel: every node calls its sites back, and the swings fall out of
 # step. Between machines that takes several times as long as on one host, so it grows with the links' delay.
 COMMIT_S, COMMIT_DELAYS, LONGEST_COMMIT_S = 0.02, 300, 0.2
+BEARABLE_LOSS = 0.1  # As a share of the whole run, for a move that turns out to be in vain.
+OLDEST_REPORT_S = 0.25  # What is known of the slowest site may be so old.
 MOVE_DELAY_S = 0.15  # From the reports that call for a move to its effect.
 ANNOUNCE_S = 1e-6  # Times the square of the nodes: each is sent the whole layout.
 STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would last this long.
@@ -53,7 +56,7 @@ class Balancer:
         self.nodes_reason = "" if balance else "balancing is off, so it uses all the nodes that it is given"
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
-        self._thought_s = -math.inf
+        self._began_s, self._thought_s = math.inf, -math.inf  # When it first thought, and last.
         self._thought_size = 0.0  # The state's size times the number of workers, when it last thought.
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
         self._useful = -1, 1  # The sum of the layers, and the useful threads then.
@@ -102,6 +105,7 @@ class Balancer:
     ) -> Move | None:
         elapsed_s = min(now_s - self._thought_s, CALM_PAUSES * _pause_s(workers))
         self._thought_s, self._thought_size = now_s, _size(chain, workers)
+        self._began_s = min(self._began_s, now_s)
         # In this order at first, so that neighbours share machines.
         workers = sorted(workers, key=lambda worker: (_natural(worker.machine), _natural(worker.name)))
         if not self._balance:
@@ -114,7 +118,10 @@ class Balancer:
         self._link = typical_link(each.link for each in workers)
         is_chosen, forecast = self._choose_workers(now_s, chain, workers, speeds * threads, current)
         left_out = [each.name for each in compress(workers, ~is_chosen)]
+        is_short = self._is_too_short_for_moves(now_s, chain)
         if current and not forced_by and (holders := sorted(current.by_node.keys() & left_out)):
+            if is_short:
+                return None
             forced_by = f"moving off {', '.join(holders)}, for a slow link"
         workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
         options = Options(chain, forecast, workers, speeds * threads[is_chosen], current)
@@ -130,13 +137,24 @@ class Balancer:
             per_pace = lasts_s / options.best.pace_s
             choice = min(options.all(), key=lambda option: per_pace * option.pace_s + option.travel_s)
             return Move(choice.layout, forced_by or "a node is short of memory")
-        if better := self._worth_moving_to(options, forecast, elapsed_s, len(current.ranges)):
+        better = self._worth_moving_to(options, forecast, elapsed_s, len(current.ranges))
+        if better and not is_short:
             self._regret_s, slowest = 0.0, options.present.slowest
             fault = f"{workers[slowest].name} {'is slow' if speeds[slowest] < SLOW else 'has too much work'}"
             fault = "gates wait for the links" if options.present.waits_for_links else fault
             gain = 1 - better.pace_s / options.present.pace_s
             return Move(better.layout, f"{fault}: expecting to save {gain:.0%}")
         return None
+
+    @property
+    def _commit_s(self) -> float:
+        return min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
+
+    def _is_too_short_for_moves(self, now_s: float, chain: Chain) -> bool:
+        """This goes by the slowest site's pace so far, since the forecast expects every hot spot to last."""
+        seen_s = now_s - self._began_s - OLDEST_REPORT_S
+        whole_run_s = seen_s * self._depth / max(1, int(chain.layers.min()))
+        return self._commit_s > BEARABLE_LOSS * whole_run_s
 
     def _choose_workers(
         self, now_s: float, chain: Chain, workers: list[Worker], cores: Array, current: Layout | None
@@ -173,8 +191,7 @@ class Balancer:
         slowdown = options.present.pace_s / options.best.pace_s
         gain = 1 - 1 / slowdown - NOISE
         self._regret_s = max(0.0, self._regret_s + gain * elapsed_s)
-        commit_s = min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
-        commit_s += ANNOUNCE_S * node_count**2
+        commit_s = self._commit_s + ANNOUNCE_S * node_count**2
         if gain <= 0 or self._regret_s < commit_s:
             return None
         # The imbalance will probably last as long again as it has, unless the run ends first.

@@ -25,8 +25,8 @@ USUAL_SWING = 16  # Of those that will do, a cut gets the nearest to this, so th
 NO_HINDRANCE = 0.3  # Of a layer's time. A cut that is so quick need not be any quicker.
 MESSAGES_PER_SWING = 4
 # From a gate to the link, and from there to the next gate: the rest of a tile, and the waits for a busy core
-# and for the interpreter. An idle link's delay shows none of it.
-HANDLING_S = 3e-3
+# and for the interpreter. An idle link's delay shows none of it. A node with few threads has shorter queues.
+HANDLING_S, HANDLING_S_PER_THREAD = 3e-3, 5e-4
 SITE_CPU_S, CPU_S_PER_BYTE = 1e-4, 5e-10  # What sending a site costs the sender, and again the receiver.
 FAR_WORSE = 4  # Measurements of equal links differ by less than this factor.
 BUSY_ENOUGH = 0.7  # When waiting sets the pace, a node that is no busier than this does not hold it up.
@@ -67,7 +67,8 @@ class Crossings:
         self._cost_s, self._threads = cost_s, threads
         swings = SWINGS[:, None]
         site_s = _means_around(size_bytes) / link.bytes_per_s
-        wait_s = link.delay_s + HANDLING_S + np.maximum(1, swings / MESSAGES_PER_SWING) * site_s
+        handling_s = min(HANDLING_S, HANDLING_S_PER_THREAD * threads)
+        wait_s = link.delay_s + handling_s + np.maximum(1, swings / MESSAGES_PER_SWING) * site_s
         self.single_wait_s: Array = wait_s[0]  # For one site, at each cut.
         # The least time of a layer, by swing and cut.
         self._layer_s = np.maximum(_means_around(gate_s) + wait_s / swings, site_s + SITE_CPU_S)

@@ -5,7 +5,8 @@ it happens to hold. To tell these apart, timings are kept by *size class*. What 
 class corrects the model, and a node's speed is how it compares with that on its own mix of classes.
 
 Machines that look alike differ, and change as their other tenants come and go. So timings fade quickly, and a
-node that has run only a few gates lately is taken for nearly typical.
+node that has run only a few gates lately is taken for nearly typical. What it did before the run does not
+count: that was other work, and a first layout cut by it was no better than an even one.
 """
 
 import math
@@ -24,7 +25,6 @@ CLASS_COSTS_S = SMALLEST_CLASS_S * 4.0 ** np.arange(
 )  # The modelled cost of a gate in the middle of each size class.
 MEMORY_S = 1.0  # Timings fade over this much work on each of a node's cores,
 MEMORY_GATES = 30  # or over this many of the costliest gates on the whole node, if that is longer.
-EARLIER_SHARE = 0.6  # Of such a memory, for what a node did before the run.
 FORGIVE_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
 DOUBT_S, DOUBT_GATES = 0.03, 2  # Every node is credited with this much work at the typical speed.
 WARM_UP_S = 0.6  # And with more until each core has been watched this long: first gates are erratic.
@@ -103,10 +103,7 @@ class Speeds:
 
         memory_s = np.maximum(MEMORY_S * threads, MEMORY_GATES * gate_s)
         keep = np.exp(-(_core_s(added).sum(axis=1) + threads * elapsed_s / FORGIVE_AFTER) / memory_s)
-        # A worker that is new to this run is judged by all that it has done before, but only faintly.
-        earlier_share = EARLIER_SHARE * memory_s / np.maximum(_core_s(totals).sum(axis=1), memory_s)
-        earlier = earlier_share[:, None, None] * totals
-        recent = added + keep[:, None, None] * list(map(self._recent.get, names, earlier))
+        recent = added + keep[:, None, None] * list(map(self._recent.get, names, np.zeros_like(totals)))
         self._totals = dict(zip(names, totals, strict=True))
         self._recent = dict(zip(names, recent, strict=True))
         return np.asarray(recent)
