@@ -55,6 +55,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [time-left.md](time-left.md) | The time left is work left over work done lately |
 | [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [measured-links.md](measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
+| [short-runs.md](short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
 | [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
 | [small-runs.md](small-runs.md) | Small runs stay in the caller's process |
 | [quick-start.md](quick-start.md) | Start a job's processes side by side, before the command has finished importing |

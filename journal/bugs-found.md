@@ -145,45 +145,19 @@ of that scene's world, two victims and both values, 3 of 48 trials missed the wa
 core in windows of 1.5 s of work, one after another. A window that began with healthy work, however long before, gave a share of a third, so noticing could
 take 2.6 s of starved work. The window now slides, and all 48 pass. `tests/protocol/test_slowness.py` tries every phase.
 
+## Layouts that changed faster than messages
+
+Seed 10**15 + 8 failed with "never stuck" at commit 255d74c, when an experiment with a constant shifted its random draws. It drew ten forced, random layouts
+a second, and a network that stayed slow for good, at 0.36 s a message. A site is sent to the node that the present layout names. By the time it arrived the
+layout had changed, so it was usually sent on again. The run had 3,687 layouts, and sent about 21,000 parcels for 1,527 tasks. The answer was right, but late.
+
+The real balancer weighs what a move costs, and did not crawl. But nothing in the protocol made a layout last until the sites had reached their places.
+Now [a move waits for the one before](short-runs.md#a-move-waits-for-the-one-before). With delays of 0.40, 0.45 and 0.49 s the seed took 822, 1,196 and 1,432 virtual
+seconds, and now takes 94, 100 and 101. All three are in `test_seeds.py`.
+
 ## Still open
 
 **The files of abandoned readings stay until their run is deleted.** An attempt that dies may have written a point that is never saved, as in 8 of 597
 runs of one campaign. Nothing goes on computing: the nodes of a run that was cancelled while it drew 100,000 shots were idle 1.5 s later, on crowded cores.
 Only whole folders are deleted, and only those that can never be needed again, so that a late order does no harm. An order to delete one point would not be
 safe in that way, since a finished run can be extended and write the same bytes again. A folder of points for each attempt would be.
-
-**A run crawls when its layout changes faster than a message travels.** With `LEAST_RUN_AHEAD_S` set to 3.0 as an experiment, at commit
-255d74c, seed 10**15 + 8 of `test_ladders.py` failed with "never stuck". It is no deadlock: given more time, the run ends with the right
-answer. The seed draws ten forced, random layouts a second from the simulator's `RestlessBalancer`, and a network that stays slow for
-good, at 0.36 s a message. A site or a piece of a reading is sent to the node that the present layout names. By the time it arrives the
-layout has changed, so it is usually sent on again. The run had 3,687 layouts, and sent about 21,000 such parcels, where the cluster ran
-1,527 tasks.
-
-The constant is not the cause. It only shifts the random draws, so that the seed gets another lasting fault.
-
-| `LEAST_RUN_AHEAD_S` | Lasting fault | Layouts | Ends after, in virtual seconds (about 610 are allowed) |
-|---|---|---|---|
-| 1.0 | A broken disk | Forced | 55 |
-| 3.0 | Delay of 0.36 s | Forced | 706 |
-| 3.0 | Delay of 0.36 s | Forced, but 0.3 a second from 30 s on | 93 |
-| 3.0 | Delay of 0.36 s | The real balancer's, from 10 s on | 73 |
-| 1.0 | Delay of 0.40, 0.45 or 0.49 s, imposed by hand | Forced | 822, 1,196 or 1,432 |
-
-So any seed that draws both can fail, with the constant as it is. This replays it at commit d063ccf, with no edit:
-
-```python
-from tests.simulation import handicaps, simulation
-
-
-def slow_network(cluster, *_):
-    cluster.network.latency_s = 0.45
-    return lambda: None
-
-
-handicaps.KINDS[:] = [slow_network] * len(handicaps.KINDS)
-simulation.simulate(10**15 + 8)
-```
-
-The real balancer weighs what a move costs, and did not crawl here. But nothing in the protocol makes a layout last until the sites have
-reached their places. The likely fix is for the conductor to hold back a move that is not needed until the one before has settled. That
-changes the timing of all balancing, so it needs benchmarks and a campaign, and has not been tried. The test is unchanged.

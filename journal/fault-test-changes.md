@@ -72,6 +72,7 @@ as strict as before. New faults and new tests need no entry.
 | The campaign's "lose a rack" | It no longer waits for one of the load's researchers to have a run. The runs that there are must go on, as before. It now also submits a run of its own, which must end, and reads every result whose files are on the other disks (`outages.py`). It draws nothing new, still strikes straight after any other fault, and has the same limits | [Seed 72001](bugs-found.md#a-rack-lost-before-an-empty-disk-was-repaired): all the researchers may rightly be waiting for results that are in the rack. The seed takes six minutes, so its sequence joins the suite as a scene | Not yet checked |
 | `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Not yet checked |
 | The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Not yet checked |
+| `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | Not yet checked |
 
 ## The restorations, read again
 

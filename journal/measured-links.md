@@ -1,6 +1,7 @@
 # The balancer measures its links, and chooses the swings and the number of nodes from them
 
 This continues [measured-balancing.md](measured-balancing.md). The forecast, the partitioner and the cheap moves stay.
+[short-runs.md](short-runs.md) has later corrections: to the first layout, to the 3 ms of a crossing, and to moves in short runs.
 
 ## The problem
 Three million gates of a disordered chain took 24 s on 8 machines and 27 s on 96. The balancer's link was a constant, so it took every

@@ -27,6 +27,16 @@ The wait is now 3 ms divided by the node's threads, and ends when a thread is id
 one. On 24 machines `disordered` with fixed cuts then took 3.65 s, against 4.6 and 5.1, though on another set of machines.
 Giving gates near a cut a lead of several layers gained nothing, in the model or in real runs. Nearness only breaks ties.
 
+Real runs later agreed that one message for a swing is the slower design. Seconds of gates on four nodes of 8 threads (EPYC), with links of 1.5 Gbit/s and
+a round trip of 1 ms, three times in turn:
+
+| A site may wait for others | For a whole swing | As now | Not at all |
+|---|---|---|---|
+| `lab`, 750 qubits, cap 8; medians of three | 0.65, 0.59, 0.57 | 0.53, 0.55, 0.52 | 0.66, 0.66, 0.66 |
+| `fsim`, 250 qubits, cap 64 | 2.29, 2.41, 2.17 | 1.97, 2.27, 1.78 | 1.98, 2.42, 1.94 |
+
+In all three the wait ends when a thread has nothing else to do.
+
 ## Tiles, both ways
 1. **Python plans them** (bf37d78). A task takes the sites around the ready gate with the lowest clock, and the kernel runs all the gates
    among them. In brickwork, w sites should give a diamond of w²/4 gates.
@@ -80,7 +90,7 @@ also has warm gates and a new balancer. Its two shapes gave the same bits.
 | `front`, 800 layers | 3.2, 3.2, 3.1 | **3.7, 3.5, 3.4** | 1.6, 1.6, 1.5 | 1.35 to 1.48 |
 
 On 32 nodes the gates of `front` are 9 to 14% **slower** than before, though its whole job is not (5.1 to 5.5 s against 5.4 to 5.9).
-We have not found out why. Its cuts now move half as often.
+The cause was [found later](short-runs.md#front-on-32-nodes-of-one-core), in the planner.
 
 ## Urgency
 A gate at a cut, or far behind, used to take cores from other gates. It had never shown a gain on one host. We tried it where it

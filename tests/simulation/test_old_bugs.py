@@ -160,3 +160,15 @@ def test_a_file_whose_first_read_never_returns_is_read_again(label):
         cluster.submit_workload(workload, Tuning())
         cluster.finish()
         assert lost
+
+
+def test_a_drain_does_not_wait_for_an_earlier_move_to_settle(monkeypatch):
+    monkeypatch.setattr("bondchain.protocol.link.Link.has_delivered", lambda *_: False)
+    with scene(machine_count=4) as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        for machine in ("m2", "m3"):
+            epoch = cluster.run.epoch
+            cluster.world.spawn(insist(cluster, Declare(machine, "draining")))
+            cluster.until(lambda epoch=epoch: cluster.run.epoch > epoch, within_s=5)
+        assert cluster.run.attempt == 1 and len(cluster.run.plan.layout.ranges) == 2
