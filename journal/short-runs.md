@@ -3,38 +3,62 @@
 This continues [measured-links.md](measured-links.md).
 
 ## Balancing made short runs slower
-On 8 and 24 machines of 8 cores, runs of one or two seconds took 15 to 70% longer with balancing than with `--no-balance`.
+On 8 and 24 machines of 8 cores, runs of one or two seconds took up to 70% longer with balancing than with `--no-balance`.
 We suspected too few machines, or the horizon. The histories of those runs showed three other causes.
 
 | Seen in the histories | Cause | Now |
 |---|---|---|
 | `fsim` made no move, and took 2.2 s against 1.7. One range had 22 to 26 sites, where the mean was 62 | A node was judged by its timings in earlier runs. That one had been slow, so it got a narrow range, whose cuts could swing only 8 layers. But these runs wait for the cuts, and their cores are busy for a third of the time | Timings from before a run do not count. That removes a constant |
-| `lab` at cap 8 began on 16, 8 and 11 of 24 machines, in three runs in a row | The same timings corrected the cost of a gate, so the circuits that ran before chose the number of machines | The same cure. It begins on 9 |
+| `lab` at cap 8 began on 16, 8 and 11 of 24 machines, in three runs in a row | The same timings corrected the cost of a gate, so the circuits that ran before chose the number of machines | The same cure. It begins on 8 every time |
 | `windows` and `hotspot` moved most of the chain after 0.6 s, expecting to save 50 to 70%. Even cuts were done after 0.75 to 0.85 s | The forecast expects a hot spot to last. Moving once staying has cost as much is a good rule for a long run, but it can double the time of a short one | A run is not balanced while a move's fixed price is over a tenth of its expected length |
 | Those two also left a node "for a slow link" after 0.15 s | That move counted as forced, so it had no price | The same cure |
 
-The fixed price grows with the links' delay. So the rule holds back runs of under 1.7 s on those machines, and of under 0.3 s on one host.
-Draining and shortage of memory are not held back. A run's length is expected from the pace of its slowest site so far. We first took the mean of all sites,
-but cheap sites reach their last layer early, and so a long run looked short.
+The fixed price grows with the links' delay. So the rule holds back runs of under about 2 s on those machines, and of under 0.3 s on one host.
+Draining and shortage of memory are not held back. A run's length is expected from the pace of its slowest site so far.
 
-**What it costs.** A run of about two seconds now moves later, also where an early move was right. These are **modelled** seconds
-(`benchmarks/balance_model.py`, 24 machines, 2 Gbit/s, a round trip of 1 ms). The first three columns are means of five seeds. The last two are one seed
-on 8 machines, with gates made cheaper so that the runs last about as long as the real ones.
+Seconds of gates on 24 virtual machines of 8 cores, with seed 41 and all variants in turn on one running cluster. Every run is shown, and all runs of a circuit
+gave the same bits. The links measured 0.3 to 1.7 Gbit/s and round trips of 1.2 to 3.4 ms, and gates took up to 1.4 times as long as on the machines above.
 
-| | `jump` | `front` | `windows` | `windows`, 120 layers | `hotspot`, 80 layers |
-|---|---|---|---|---|---|
-| Before | 21.0 | 1.63 | 1.67 | 0.64 | 0.86 |
-| Now | 21.7 | 1.96 | 1.79 | 0.59 | 0.75 |
-| By the mean of all sites, one seed | 22.6 | 2.02 | 2.05 | 0.59 | 0.75 |
+| | `--no-balance` | Both old rules | An even first layout | **And no move in a short run** |
+|---|---|---|---|---|
+| `windows`, 120 layers | 1.45, 1.07, 1.11 | 1.55, 1.62, 1.23 | 1.42, 1.91, 1.19 | 1.17, 1.12, 1.02 |
+| `hotspot`, 80 layers | 1.12, 1.10, 1.14; 1.13, 1.10, 1.11, 1.15 | 1.87, 1.52, 1.21 | 1.42, 1.16, 1.22 | **1.58**, 1.12, 1.17; **1.41, 1.60**, 1.05, 1.15 |
+| `fsim` | 2.38, 2.16, 2.45 | 2.20, 2.13, 2.00 | | 2.22, 2.06, 2.41; 2.15, 2.07, 1.92, 2.01 |
+| `lab`, cap 8 | 0.93, 0.88, 0.77 | 0.79, 0.66, 0.67 | | 0.45, 0.42, 0.42 |
+| `front`, 800 layers | 1.45, 1.43 | | 1.39, 1.36 | 1.51, 1.46 |
+| `disordered`, 3 million gates | 7.50, 7.79 | 8.05, 6.13 | | 7.26, 6.44 |
 
-`front` takes 2.30 with even cuts, so it keeps half its gain. A machine that is really slow now gets an even share at first, until it has been timed.
-The rule leaves out the time that sites travel, since that would hold back `jump` for many seconds. So a run of two or three seconds whose hot spot
-ends just after a move can still lose more than a tenth.
+`fsim` did not show its old loss with the old rules either, so the cause given above for it is not proven.
 
-MEASURED
+**`hotspot` still loses in three runs of seven.** Its first hot spot holds the slowest site back from the start, so after 0.65 s the run seems to be a long one.
+It then moves most of the chain, and whether that pays is luck. Expecting the length from halfway between the slowest site and the mean stops that move in the model. But it also gives up most
+of what balancing gains in two seconds, so we did not take it. **Modelled** seconds on 24 machines, at 2 Gbit/s and a round trip of 1 ms; means of five seeds:
 
-**Tried, and dropped.** A first horizon as far as the run would get in a second with every bond at the cap: `lab` at cap 8 took 0.52 to 0.55 s with it,
-and 0.50 to 0.59 without, on four nodes of 8 threads with slow links. Limiting swings to 16 cost that run 15%, and a limit of 32 changed nothing.
+| `benchmarks/balance_model.py` | `jump` | `front` | `windows`, 200 layers |
+|---|---|---|---|
+| Before | 21.0 | 1.63 | 1.67 |
+| **By the slowest site** | 21.7 | 1.96 | 1.79 |
+| Halfway to the mean | 22.7 | 2.15 | 2.04 |
+| Even cuts | | 2.30 | 2.16 |
+
+**What it costs.** As that table shows, a run of about two seconds now moves later, also where an early move was right. Real runs agree. On one host, as eight nodes of 4 threads with
+`BONDCHAIN_LINK=1.5,1`, three seeds in turn with 7d6cd4f:
+
+| | `front`, 800 layers | `windows`, 600 qubits, 240 layers | `hotspot`, 600 qubits, 200 layers | `disordered`, 500 qubits, 2,000 layers |
+|---|---|---|---|---|
+| Before | 1.75, 2.09, 1.74 | 4.33, 3.78, 3.94 | 4.45, 4.52, 4.80 | 3.57, 2.87, 4.45 |
+| Now | **2.18, 2.31, 2.25** | 4.37, 3.71, 3.91 | 4.56, 4.40, 4.66 | 3.72, 2.94, 4.39 |
+
+A machine that is really slow now gets an even share until it has been timed. And the rule leaves out the time that sites travel, which would hold `jump` back for many seconds.
+
+**Tried on the 24 machines, and dropped,** since none gained beyond the noise:
+
+| | With | Without |
+|---|---|---|
+| A first horizon as far as the run would get in a second with every bond at the cap: `fsim`, medians of seven | 2.04 | 2.07 |
+| ... `disordered` | 7.48, 6.80 | 7.26, 6.44 |
+| Swings of at most 16, as even cuts have: `fsim` | 2.25, 2.19, 2.35 | 2.22, 2.06, 2.41 |
+| Handling of 7 ms at a crossing, not 3: `fsim` | 2.05, 2.18, 2.09 | The same |
 
 **Tried without, and kept.** In the model, with four seeds, `front` on 32 nodes of one core took 11% longer without `Fronts`, and 9% longer without
 the reserve for spare nodes.
