@@ -15,6 +15,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
 | [single-precision.md](single-precision.md) | Single precision where truncation hides it |
 | [warm-gates.md](warm-gates.md) | Weak gates with no eigenproblem |
+| [cheaper-warm-gates.md](cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
 | [native-size.md](native-size.md) | How much is C, and what less would cost |
 
 | From circuit to program | |

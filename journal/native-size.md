@@ -12,13 +12,16 @@ These went to make room, beside what those entries name. Times are of a busy Xeo
 | The C library's `log1p` in place of our series; the processor's flags read in Python | −18 | The fingerprint's self-test now covers `log1p`, and the pinned digests leave it out |
 | No fused multiply-add for ARM, and no guards for other systems than Linux | −13 | Neither was ever tested. ARM gets the portable build |
 
-Later these went too, with no change of any bit. Times are of `distinct`, 300 qubits × 1,000 layers, three times in turn on that Xeon.
+Later these went too, to make room for [cheaper warm gates](cheaper-warm-gates.md) among others. The first two were timed on `distinct`, 300 qubits × 1,000 layers, three times in turn on that Xeon.
 
 | Change | Lines | What it cost |
 |---|---|---|
 | Python blanks out comments before the scanner runs, and fusing uses C's complex numbers | −17 | With a comment in the file, compiling took 1.5 to 1.6 s for 1.2 to 1.6 |
 | Python gives arrays their type and layout, and the kernel borrows them as bytes | −12 | Up to 4 µs for a gate that Python calls by itself, and nothing for one in the loop of tiles |
 | The eigenvectors are transposed by the ordinary copy, and one routine weighs columns | −15 | Not measured apart |
+| One shuffle, one view of a tensor's data, and fewer special cases (c6c1e31) | −27 | Nothing beyond noise, in gates from bond 4 to 512. Its branch for Clang has not been compiled |
+
+Dropping the prefetch of a product's result and the special case for whole tiles (−6) cost 7 to 10% at bond 512, so those stay.
 
 We also tried again without blocks of reflectors (−49 lines). A full gate at bond 1,024 took 15 to 25% longer in both precisions, so they stay.
 The rest of this entry is about the earlier limit.
