@@ -176,8 +176,8 @@ def split_warm(weighted: Array, old_left: Array, old_right: Array, spare: int, t
     been turned as the gate turns their qubit.
     """
     count = len(old_right)
-    head = count if thorough or count < ALL_HEAD_UNTIL else count // 4
-    rotated = min(MOST_ROTATED, max(2 + count // 8, count // (2 if thorough else 4)))
+    head = count if thorough or count < ALL_HEAD_UNTIL else count // 3
+    rotated = min(MOST_ROTATED, max(2 + count // 8, count // (2 if thorough else 3)))
     noise = np.random.default_rng(0).normal(size=(len(weighted), spare))
 
     guess = np.hstack([weighted @ old_right[:head].conj().T, old_left[:, head:], noise])

@@ -26,7 +26,7 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
 /* `s->left` holds a guess for each old state, and then the spare ones. `s->head` holds the head's guesses. */
 static void split_warm(Work *room, Split *s, Size old_count, Settings settings) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
-    Size rotated = MIN(MOST_ROTATED, MAX(2 + old_count / 8, old_count / (settings.is_thorough ? 2 : 4)));
+    Size rotated = MIN(MOST_ROTATED, MAX(2 + old_count / 8, old_count / (settings.is_thorough ? 2 : 3)));
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
