@@ -63,6 +63,7 @@ CASES = [
     Case("disordered", 18, 4000, 32, has_symmetry=True),
     Case("tilted", 16, 4000, 32),
     Case("tilted", 12, 4000, 64),  # The cap never cuts.
+    *(Case("random_chain", 16, layers, 64) for layers in (200, 400, 4000)),
     *(Case("held", 14, layers, 32) for layers in (400, 4000, 16000)),
 ]
 QUICK_CASES = [
@@ -78,6 +79,16 @@ def tilted(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
     field = rng.uniform(0.45, 0.55) * X + rng.uniform(0.2, 0.3) * Z
     step = expm(-10j / layers * (np.kron(Z, Z) + np.kron(field, np.eye(2)) + np.kron(np.eye(2), field)))
     return [(layer, left, step) for layer in range(layers) for left in range(layer % 2, qubits - 1, 2)]
+
+
+def random_chain(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
+    """Each bond has a random Hamiltonian of its own, in steps until time 6.
+
+    The full update's error is about as small as its discarded weight here, so any first-order effect shows.
+    """
+    terms = rng.normal(size=(qubits - 1, 4, 8)).view(complex)
+    steps = [expm(-2j / layers * (term + term.conj().T)) for term in terms]
+    return [(layer, b, steps[b]) for layer in range(layers) for b in range(layer % 2, qubits - 1, 2)]
 
 
 def held(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
@@ -97,7 +108,7 @@ def held(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
     return [(layer, left, matrix(layer)) for layer in all_layers for left in range(layer % 2, qubits - 1, 2)]
 
 
-OWN_CIRCUITS = {"tilted": tilted, "held": held}
+OWN_CIRCUITS = {"tilted": tilted, "random_chain": random_chain, "held": held}
 
 
 def program_of(qubits: int, gates: Gates) -> Program:

@@ -46,6 +46,14 @@ def test_a_state_in_another_gauge_is_refused(tmp_path):
         reloaded(tmp_path, [*EXACT[:2], left, right, *EXACT[4:]])
 
 
+def test_a_bond_that_is_turned_further_than_warm_gates_leave_it_is_refused(tmp_path):
+    schmidt = np.sqrt([0.7, 0.3])
+    turn = np.array([[np.cos(0.25), np.sin(0.25)], [-np.sin(0.25), np.cos(0.25)]], complex)
+    first = dense_site(0, (schmidt[:, None] * turn).reshape(1, 2, 2), np.ones(1))
+    with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
+        reloaded(tmp_path, [first, dense_site(1, turn.T.reshape(2, 2, 1), schmidt)])
+
+
 def test_rows_that_are_not_orthogonal_are_refused(tmp_path):
     first = dense_site(0, np.eye(2, dtype=complex).reshape(1, 2, 2) / 2**0.5, np.ones(1))
     second = dense_site(1, np.array([[1, 0], [0.6, 0.8]], complex).reshape(2, 2, 1), np.full(2, 0.5**0.5))

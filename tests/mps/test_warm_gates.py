@@ -230,7 +230,7 @@ def test_a_state_can_be_continued_after_the_strongest_warm_gates_among_strong_on
         (
             layer,
             bond,
-            expm(-1j * rng.choice([0.031, 0.7]) * np.kron(X, Z)) @ np.kron(*unitary_group.rvs(2, 2, rng)),
+            expm(-1j * rng.choice([0.0445, 0.7]) * np.kron(X, Z)) @ np.kron(*unitary_group.rvs(2, 2, rng)),
         )
         for layer in range(40)
         for bond in range(layer % 2, 7, 2)

@@ -27,7 +27,7 @@ CANONICAL_FIX = (
 )
 EXACT_TOLERANCE = 1e-3  # For a state that declares no truncation.
 TOLERANCE_PER_AMPLITUDE = 10.0  # Saved states stray far less: see journal/wiped-out-states.md.
-WARM_TOLERANCE = 0.25  # Warm gates have left up to 0.07.
+WARM_TOLERANCE = 0.05  # Warm gates have left up to 0.017.
 LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
 
 
