@@ -123,7 +123,7 @@ and 68 MiB (three alternating timings). `tests/mps/test_site.py` provokes the re
 ## A rack lost before an empty disk was repaired
 
 Campaign seed 72001 failed at commit d063ccf, with 17 alarms. "Empty disk" wiped machine m0, and 3.6 s later "lose a rack" switched off c2 and m3,
-which held the only other copies of 35 files. Each researcher of the load came to retry a correct 503 for such a result, so nobody submitted a run.
+which held the only other copies of 44 files. Each researcher of the load came to retry a correct 503 for such a result, so nobody submitted a run.
 The fault waited for a run before it would switch the rack on again, and gave up after 120 s.
 
 Could the cluster have done better? The 3.6 s mislead. For 3.5 of them m0 was off, which is within the grace period and looks like a reboot. It
@@ -134,7 +134,8 @@ two neighbours that it switches off may hold both copies of a result.
 
 We first meant to wait for two copies before losing a rack. That would have removed the overlap, which is worth testing. Instead the fault
 [asks for what is promised](fault-test-changes.md): a new run ends, and every result whose files are within reach is served. The seed then passed,
-with the same gap of 3.6 s and with three researchers waiting for stranded results. `test_racks.py` has the sequence as a scene.
+with the same gap of 3.6 s and with three researchers waiting for stranded results. `test_racks.py` has the two losses as a scene, and `make faults` runs the seed.
+An independent review agreed, but [had to tighten the new form](fault-test-changes.md#the-lost-rack-reviewed).
 
 A result that is out of reach is waited for, and is not computed again unless its machines are declared gone. That choice stands.
 

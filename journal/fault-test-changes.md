@@ -69,10 +69,37 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's observer | It also checks "never backwards": manifests are in order of layer, and a named checkpoint is beyond them all. No other check changed | [Campaign seed 71011](bugs-found.md#a-checkpoint-that-went-backwards) | Stricter: it only adds |
 | `test_warm_gates.py` (not listed when it was made) | Its circuit is `steps_u1`, where it was `disordered` | It failed. Warm gates were confined to weaker gates, and that circuit has none left | As strict. The old form fails only because it finds no warm gate. In the new one, 338 of the 460 gates between layers 40 and 80, where the faults strike, are warm |
 | The campaign's `KERNEL_COUNTS` | A result's count of warm gates must equal the reference's too | An independent check found it missing | Stricter: it only adds |
-| The campaign's "lose a rack" | It no longer waits for one of the load's researchers to have a run. The runs that there are must go on, as before. It now also submits a run of its own, which must end, and reads every result whose files are on the other disks (`outages.py`). It draws nothing new, still strikes straight after any other fault, and has the same limits | [Seed 72001](bugs-found.md#a-rack-lost-before-an-empty-disk-was-repaired): all the researchers may rightly be waiting for results that are in the rack. The seed takes six minutes, so its sequence joins the suite as a scene | Not yet checked |
-| `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Not yet checked |
-| The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Not yet checked |
+| The campaign's "lose a rack" | It no longer waits for one of the load's researchers to have a run. The runs that there are must go on, as before. It now also submits a run of its own, which must end, and reads every result whose files are on the other disks (`outages.py`). It draws nothing new, still strikes straight after any other fault, and has the same limits | [Seed 72001](bugs-found.md#a-rack-lost-before-an-empty-disk-was-repaired): all the researchers may rightly be waiting for results that are in the rack. The seed takes six minutes, so its sequence joins the suite as a scene | The test was wrong. Its replacement was **weakened, and is restored**: see [the review](#the-lost-rack-reviewed) |
+| `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Stricter about copies: the count remains, and the forged record passes without the names. **Two slips are mended:** the wait for the store had 240 s of its own inside the limit of 120 s, and a campaign that could not read the names fell back to counting in silence |
+| The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Seed 72001 deals the same faults at the same workers up to the lost rack, and the damage is the same code. **Weakened, and restored:** the revocation came before the last count of copies, so it gave earlier repairs more time, and could set off one that was stuck. Two copies, in two racks, are now also required before it |
+| All that the three rows above call restored or mended | As they say. `make faults` ends with seed 72001. `_signal` moved to `damage.py`, unchanged | Made by the one who checked those rows | Each only adds a condition or shortens a wait. Nobody else has read them yet |
 | `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | Not yet checked |
+
+## The lost rack, reviewed
+
+An independent review read the record, the disks and the store's log of seed 72001. **The test was wrong.** Each of the 44 stranded points had been
+saved on m0 and in the lost rack, and was intact there. Within 20 s all six researchers were asking for such a result. Two copies are promised to
+survive one loss at a time, and a saved reading is waited for.
+
+The replacement excused more than that, in three ways.
+
+| What it let pass | What is required now |
+|---|---|
+| No run of the load, for any reason at all | A run within 120 s, as at first. The only excuse is that every researcher's latest call asks for a result with a file that is only in the rack |
+| 120 s each for listing the runs, submitting, ending and every reading, where a run once had to be under way in 120 s | One limit of 120 s for the new run and all results. If the load had no run, it is what is left of the first limit |
+| A cluster that deleted a result's reachable copy while the new run went on, and so no longer owed that result | Files that were in reach before the new run count too |
+
+A planted bug refused the researchers' submissions while any node was silent. With two researchers of short runs and an outage of 40 s, the first form
+failed with "waited 120 s for a run", **the replacement passed**, and the present form fails like the first. With no bug, and both researchers'
+results stranded by hand, the present form passes. It also grants the excuse to the record of seed 72001. A second bug, which gives up the files of a
+silent machine, fails the scene.
+
+The scene is not the seed's exact sequence: its rack is off before the empty disk returns, and it has no load. So `make faults` now ends with the
+seed itself. A seed does not fix the scheduling, and in three later runs at most three researchers were stranded. Those passes did not try the excuse.
+The last of them had the present form: 29 faults, 151 results and no breach.
+
+On a crowded host, reading the results once took 75 s of the 120. The twenty callers are one user, who gets two answers at a time, so most
+calls ran into their timeout of 5 s and joined the queue again. The researchers' own results took 5 s at most.
 
 ## The restorations, read again
 

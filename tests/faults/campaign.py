@@ -12,7 +12,6 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import suppress
 from pathlib import Path
 
 from tests.faults import losses, namespaces, record
@@ -53,17 +52,16 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
     access = ["--servers", ",".join(cluster.servers), "--token-file", folder / "keys" / "operator.token"]
     load = tool("load", *access, "--ca", cluster.ca, "--seed", seed)
     try:
-        Nemesis(cluster, network, traps, seed).campaign(fault_count, only)
+        (nemesis := Nemesis(cluster, network, traps, seed)).campaign(fault_count, only)
         load.terminate()
         load.wait()
-        cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S, in_racks=bool(cluster.config.racks))
+        nemesis.wait_for_repairs()
+        cluster.record.add("saved", files=cluster.saved_files(RECOVER_WITHIN_S))
     except TimeoutError as error:
         cluster.record.add("trouble", what=str(error))
         subprocess.run(
             ["cp", "--archive", "--sparse=always", folder / "disks", folder / "remains"], check=False
         )
-    with suppress(TimeoutError):  # Waiting for the copies has failed already, then.
-        cluster.record.add("saved", files=cluster.saved_files())
     for crash in cluster.crashes():
         cluster.record.add("trouble", what=crash)
     for process in (load, watcher):

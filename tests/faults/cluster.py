@@ -39,6 +39,12 @@ def wait_for(what: str, look: Callable[[], T | None], within_s: float = 240.0) -
     return found
 
 
+def countdown(within_s: float) -> Callable[[], float]:
+    """One limit for several waits: the function that is returned tells how much of it is left."""
+    deadline_s = time.monotonic() + within_s
+    return lambda: max(0.0, deadline_s - time.monotonic())
+
+
 def loopback_hosts(names: Sequence[str]) -> dict[str, str]:
     """Addresses of their own, so that clusters side by side can all use the same ports."""
     a, b = (random.SystemRandom().randrange(1, 255) for _ in range(2))
@@ -147,7 +153,7 @@ class Cluster:
         running = self._running.get(machine)
         return psutil.Process(running.pid).children(recursive=True) if running else []
 
-    def saved_files(self) -> dict[str, list[str]]:
+    def saved_files(self, within_s: float = 240.0) -> dict[str, list[str]]:
         """The names of each run's inputs and saved readings, those of all rungs included."""
 
         def read() -> list[dict[str, bytes]] | None:
@@ -158,7 +164,7 @@ class Cluster:
                     return [store.read(prefix)]
 
         prefix, files = saved_key(""), {}
-        [entries] = wait_for("the store to answer", read)
+        [entries] = wait_for("the store to answer", read, within_s)
         for key, value in entries.items():
             saved = msgspec.msgpack.decode(value, type=Saved)
             inputs = [name for name in saved.copies if "/input/" in name]
@@ -176,11 +182,12 @@ class Cluster:
         operator = self.operator()
         listing = wait_for("the runs", lambda: (call := operator.runs())["code"] == 200 and call, within_s)
         pending = {run["run"] for run in listing["body"]}
+        left_s = countdown(within_s)
 
         def are_there() -> bool:
             calls = self.call_for_each(sorted(pending), Caller.status)
             point_counts = {call["run"]: call["body"]["point_count"] for call in calls if call["code"] == 200}
-            saved, files = self.saved_files(), self.intact_files([without])
+            saved, files = self.saved_files(left_s()), self.intact_files([without])
             disks = by_rack(files, self.config.racks) if in_racks else files.values()
             short = short_of_copies(point_counts, saved, disks, copies)
             pending.difference_update(point_counts.keys() - set(short))

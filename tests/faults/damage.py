@@ -1,8 +1,9 @@
-"""Ways to harm the disk of a machine that is switched off."""
+"""Ways to harm a process, or the disk of a machine that is switched off."""
 
 import os
 import random
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -29,3 +30,10 @@ def corrupt(disk: Path, seed: float) -> None:
                 offset = draw.randrange(used)
                 byte = os.pread(file.fileno(), 1, offset)[0] ^ 1 << draw.randrange(8)
                 os.pwrite(file.fileno(), bytes([byte]), offset)
+
+
+def signal_if_alive(pid: int | None, number: int) -> None:
+    """Among several faults at once, another may have ended the process already."""
+    if pid is not None:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)

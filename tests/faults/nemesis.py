@@ -1,6 +1,5 @@
 """The faults of the campaign. Each is a generator that does harm, yields while it lasts, and undoes it."""
 
-import os
 import random
 import resource
 import shutil
@@ -19,14 +18,14 @@ import psutil
 from tests.faults import namespaces
 from tests.faults.caller import Caller
 from tests.faults.check import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WARNINGS, WORKERS_CUT
-from tests.faults.cluster import Cluster, wait_for
-from tests.faults.damage import corrupt, empty, roll_back
+from tests.faults.cluster import Cluster, countdown, wait_for
+from tests.faults.damage import corrupt, empty, roll_back, signal_if_alive
 from tests.faults.flood import flood
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
 from tests.faults.load import CLIMBERS
 from tests.faults.namespaces import Network
-from tests.faults.outages import expect_service_without, expect_shut_out, settled
+from tests.faults.outages import expect_service_without, expect_shut_out, runs_unless_stranded, settled
 from tests.faults.record import Line, Record
 from tests.faults.scene import Traps
 
@@ -125,6 +124,7 @@ class Nemesis:
             self._strike(name := deck.pop(), least_s)
             count -= name != CONTROL
         for name in (name for name in self.faults if not only and name not in self._deck):
+            self.wait_for_repairs()  # A further fault could set off one that was stuck, and so hide it.
             self._strike(name, least_s)
 
     def _strike(self, name: str, least_s: float) -> None:
@@ -146,6 +146,9 @@ class Nemesis:
             harmed = {"damages": self._damages, "victims": self._victims}
             self._cluster.record.add("fault", fault=name, began=began, **harmed)
         self.wait_until_well(before)
+
+    def wait_for_repairs(self) -> None:
+        self._cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S, in_racks=bool(self._cluster.config.racks))
 
     def wait_until_well(self, before: dict[str, Line]) -> None:
         """Every machine answers, every store member votes, and these runs have got further than they were."""
@@ -225,13 +228,13 @@ class Nemesis:
     # Processes.
 
     def _kill(self, machine: str, port: int) -> Harm:
-        _signal(self._network.listener(machine, port), signal.SIGKILL)
+        signal_if_alive(self._network.listener(machine, port), signal.SIGKILL)
         yield
 
     def _pause(self, machine: str, port: int) -> Harm:
-        _signal(pid := self._network.listener(machine, port), signal.SIGSTOP)
+        signal_if_alive(pid := self._network.listener(machine, port), signal.SIGSTOP)
         yield
-        _signal(pid, signal.SIGCONT)
+        signal_if_alive(pid, signal.SIGCONT)
 
     def _squeeze(self, machine: str, port: int) -> Harm:
         node, unlimited = psutil.Process(self._network.listener(machine, port) or -1), resource.RLIM_INFINITY
@@ -287,11 +290,11 @@ class Nemesis:
         with contextmanager(self._switch_off)(*rack):
             yield
             time.sleep(cluster.config.grace_s)  # Gates that were under way are no sign of going on.
-            # There may be none, if every researcher is waiting for a result whose last copy is in the rack.
-            runs = settled("the runs", self._operator.runs, RECOVER_WITHIN_S)["body"]
-            before = {run["run"]: run for run in runs if run["state"] in ("running", "paused")}
-            wait_for("the runs to go on without a rack", partial(self._all_go_on, before), RECOVER_WITHIN_S)
-            expect_service_without(cluster, rack, RECOVER_WITHIN_S)
+            left_s = countdown(RECOVER_WITHIN_S)
+            if before := runs_unless_stranded(cluster, rack, left_s):
+                wait_for("progress without a rack", partial(self._all_go_on, before), RECOVER_WITHIN_S)
+                left_s = countdown(RECOVER_WITHIN_S)
+            expect_service_without(cluster, rack, left_s())
 
     def _fail_over_with_kept_files(self) -> Harm:
         """No disk is harmed, so no leader may resign over one. The kept runs are deleted afterwards."""
@@ -491,10 +494,3 @@ class Nemesis:
 
 def _delete(caller: Caller, run: str) -> Line:
     return settled("a leader", lambda: caller.delete(run))
-
-
-def _signal(pid: int | None, number: int) -> None:
-    """Among several faults at once, another may have ended the process already."""
-    if pid is not None:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
