@@ -73,7 +73,7 @@ as strict as before. New faults and new tests need no entry.
 | `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Stricter about copies: the count remains, and the forged record passes without the names. **Two slips are mended:** the wait for the store had 240 s of its own inside the limit of 120 s, and a campaign that could not read the names fell back to counting in silence |
 | The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Seed 72001 deals the same faults at the same workers up to the lost rack, and the damage is the same code. **Weakened, and restored:** the revocation came before the last count of copies, so it gave earlier repairs more time, and could set off one that was stuck. Two copies, in two racks, are now also required before it |
 | All that the three rows above call restored or mended | As they say. `make faults` ends with seed 72001. `_signal` moved to `damage.py`, unchanged | Made by the one who checked those rows | Each only adds a condition or shortens a wait. Nobody else has read them yet |
-| `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | Not yet checked |
+| `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | As strict, by an independent review. While faults strike, moves overlap as they did; what changed after the healing is the system. Seeds 0 to 39 make 570 moves, where they made 714, and the planted bugs in migrations, convoys and swings are still caught. **A gap:** the simulator's forced moves never meet the real wait during faults. The scene "cuts jump" does, and fails if moves stop |
 
 ## The lost rack, reviewed
 
