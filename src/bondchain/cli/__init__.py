@@ -29,3 +29,5 @@ def main() -> None:
     except (BadInput, RunFailed, Unreachable) as error:
         print(f"bondchain: {error}", file=sys.stderr)
         sys.exit(1 if isinstance(error, Unreachable) else 2)
+    finally:
+        gc.freeze()  # What was imported later would slow the exit too.

@@ -1,6 +1,10 @@
 """Which processes a host runs. As a program, all those of a one-host cluster."""
 
 import gc
+
+if __name__ == "__main__":
+    gc.disable()  # Until all is imported. Modules are never garbage, and a job is waiting.
+
 import importlib
 import os
 from collections.abc import Callable, Sequence
@@ -83,6 +87,8 @@ if __name__ == "__main__":
     # There is time to import the web server while the caller gets ready. Forks then share all that is loaded.
     importlib.import_module("bondchain.service.server")
     gc.freeze()
+    gc.enable()
     if wanted := local.wait_for_start():
         log_as_json()
         run_everything(*wanted)
+        os._exit(0)  # The children are gone, and the caller need not wait for modules to be taken apart.
