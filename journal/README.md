@@ -57,6 +57,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [measured-links.md](measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
 | [short-runs.md](short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
+| [hot-regions.md](hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
 | [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
 | [small-runs.md](small-runs.md) | Small runs stay in the caller's process |
 | [quick-start.md](quick-start.md) | Start a job's processes side by side, before the command has finished importing |

@@ -76,7 +76,7 @@ threads, with `BONDCHAIN_LINK=10,0.2`:
 | `moving`, 300 qubits | 13.1, 13.1, 12.8 | 1.41, 1.43, 1.41 |
 
 On eight cores a smaller `jump` took 1.18 times the bound on one node, and 1.65 on two. We take it that a region has only a handful of its largest
-gates in a layer, which whole sites cannot share evenly among nodes, and that a node cannot lend its cores to another. We did not trace it.
+gates in a layer, which whole sites cannot share evenly among nodes, and that a node cannot lend its cores to another. [Traces](hot-regions.md) have since shown that this is the smaller part.
 
 ## Small runs beside a large one
 Shares were turned into nodes afresh at each tick, so every small run pushed a large one off a node, and it moved back a second later.

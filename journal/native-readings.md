@@ -58,7 +58,9 @@ one node of 32 threads. Seconds for the whole job.
 | `far` | 5.2 to 6.2 | 4.7 to 4.8 | 2.4 to 2.9; 3.1 |
 
 Two things fall short. **Error bars cost about twice a short job:** 1.9 to 2.2 times here, and 1.5 to 2.4 times for a series of 30 points on
-120 qubits that takes 2 to 3 s on 8 cores. And **at bond 2 threads gain nothing,** as all is Python: `dense-2` takes 6.0 s on one node of
+120 qubits that takes 2 to 3 s on 8 cores. On 32 cores the rung at half the cap takes as long as a whole plain run, 1.8 s, and the other 2.4 s.
+Each needs the node's interpreter for about a second, whatever its cap, and a profile has no part above a sixth. Rungs side by side would share that
+interpreter, so we found nothing cheap. And **at bond 2 threads gain nothing,** as all is Python: `dense-2` takes 6.0 s on one node of
 8 threads, 5.6 s on one thread, and 2.9 s on 8 nodes. Steps of 256 sites, in place of 64, made no clear difference. The steps account for only
 about 1 s of it, and we have not traced the rest.
 
@@ -85,11 +87,26 @@ A draw lies between one site's products and the next's, so samples cannot be lis
 |---|---|---|
 | Products in the kernel, all else in NumPy as before (3ab7a71) | 13.0 s | 25.8 s |
 | The draw in the kernel too (b641ea7) | **1.4 s** | **1.2 s** |
-| Weights by the kernel's traces, one large NumPy call a site, 16 batches and not 32 (kept) | 4.2 to 4.6 s | 2.5 to 2.8 s |
+| Weights by the kernel's traces, one large NumPy call a site, 16 batches and not 32 | 4.2 to 4.6 s | 2.5 to 2.8 s |
 
-The native draw is better, and simpler in Python. It lost only because its 47 lines do not fit within the limit on native code, and it is
-the first thing to bring back if room is made. As it is, samples scale with nodes but hardly with threads. Saving two more releases of the
-interpreter at each site, in `np.zeros` and `np.arange`, gained nothing that we could measure.
+The native draw was better, but its 47 lines did not fit within the limit on native code. Saving two more releases of the interpreter
+at each site, in `np.zeros` and `np.arange`, gained nothing that we could measure.
+
+**What is kept is a draw of 17 lines** (8c0f821). The two products stay ordinary contractions. A third entry in the list compares them row by row,
+and moves the vector that it draws to the place where the next site's products look. So one call crosses up to 64 sites, and there are 32 batches again.
+Wide bonds in blocks still go a site at a time, since Python sorts their vectors by sector. We did not build the way with no C, to carry all outcomes
+of several qubits before drawing any: for three qubits it takes nearly twice the products.
+
+| The same two cases, in seconds | 7d6cd4f | Now |
+|---|---|---|
+| Dense, 6 Xeon threads | 3.6, 3.7, 4.1 | 1.8, 1.7 |
+| Blocks, 6 Xeon threads | 2.4, 2.6, 2.7 | 1.6, 1.3 |
+| Dense, 32 AMD cores, default settings, in turn | 7.1, 7.2, 7.0 | 1.2, 1.3, 1.2 |
+| Blocks, likewise | 2.2, 2.3, 2.1 | **2.1, 2.2, 2.3** |
+
+The third row had a second cause. That circuit has so few gates that it [never left the command's own process](small-runs.md), and was read on one core;
+with `--threads 32` the old code took 3.4 s. The last row needs 6.5 s of CPU time where it needed 15, but is no quicker, and slower than on six
+threads. We have not found why. Samples were the same on 3 nodes and on 6 and 32 threads, on both processors.
 
 Each batch now has one stream of random numbers, which a step advances to its first site; seeding a generator at every site cost too much.
 A test of the distribution then failed at its one seed, with p = 0.00035. Over 400 seeds of a like circuit the p-values are uniform

@@ -23,6 +23,17 @@ Later these went too, to make room for [cheaper warm gates](cheaper-warm-gates.m
 
 Dropping the prefetch of a product's result and the special case for whole tiles (−6) cost 7 to 10% at bond 512, so those stay.
 
+**Prefetching stays out,** as a second look did not find that 10%. With every core running gates, and the two builds in turn:
+
+| | Without | With |
+|---|---|---|
+| Six Xeon cores of a busy host, ms for a gate at bond 256 in double; in single precision. The best and the median of eight | 47, 62; 25, 31 | 48, 57; 25, 32 |
+| The same at bond 512 | 369, 433; 190, 249 | 365, 448; 182, 247 |
+| 32 AMD cores, seconds for the gates of `lab` at bond 256 | 3.9, 4.5, 3.6 | 3.7, 4.4, 4.2 |
+| The same at bond 512 | 5.5, 7.2, 4.8 | 5.2, 5.7, 6.1 |
+
+Both hosts were noisy, so a gain of a few percent is not ruled out. The free lines went to [drawing samples](native-readings.md#samples).
+
 We also tried again without blocks of reflectors (−49 lines). A full gate at bond 1,024 took 15 to 25% longer in both precisions, so they stay.
 The rest of this entry is about the earlier limit.
 

@@ -35,3 +35,7 @@ of another core, so nothing is started ahead on two cores or fewer.
 The supervisor's imports, about half a second, are now the longest path. With the test tools installed, `httpcore` and `typer` also import
 `trio` and `pydantic` merely because they are there, which adds 0.2 s. So time this in an environment from `make setup`.
 There, on a quiet EPYC and six times in turn with 23a2faa, the time outside compiling, gates and the reading fell from 1.18-1.41 s to 0.71-0.94 s.
+
+The supervisor now imports with the garbage collector off too, and ends without taking its modules apart. For the same job, in turn, that time had a
+median of 0.69 s before and 0.64 s after on six Xeon cores (12 pairs; 0.59 to 0.80 s now), and of 0.69 and 0.67 s on 32 AMD cores (8 pairs; 0.64 to 0.96 s).
+Of what is left, imports are 0.3 s, the first call and the submission 0.1 s, and stopping 0.1 s. The aim of 0.3 s would take a cluster that is already running.

@@ -32,7 +32,8 @@ whole run took 0.65 s.
 
 Start the reference's loop. Every 20 ms, multiply the gates that are left by the time of the last few. If that is more
 than a cluster would cost, throw the work away and start one. A long run gives itself away early, because it has many
-gates left. In a sweep, the start of the cluster is shared among the runs that remain, so each is held to little more
+gates left. Readings are judged likewise, by their steps: 4,096 shots after a few thousand gates had stayed on one core for 7 s.
+In a sweep, the start of the cluster is shared among the runs that remain, so each is held to little more
 than the cost of one submission; once one moves, all the rest do, and run side by side.
 
 A file over 200 kB is not tried at all, so that its nodes start while it compiles. Nor is a run for which `--dir`,
@@ -51,7 +52,7 @@ A file over 200 kB is not tried at all, so that its nodes start while it compile
 
 - Up to about a second is thrown away (fourth row).
 - A run in the caller's process has no checkpoints. It is expected to end within seconds.
-- The last reading is not foreseen, so a shallow circuit with a million shots stays on one core unless `nodes` is given.
+- A long reading is noticed only once it has begun, so the gates before it are run twice.
 - A sweep of runs under 0.15 s each stays on one core. Side by side they were 27 times slower.
 
 ## The command's own start

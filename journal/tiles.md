@@ -111,3 +111,7 @@ also lie between these two commits. It was not tried on separate machines.
 |---|---|---|---|---|
 | 0.1 | 3.6, 3.3 | 3.8, 3.7 | 7.1, 8.5 | 9.1, 8.9 |
 | Now | 2.2, 2.2 | 2.5, 2.8 | 6.0, 7.1 | 5.5, 5.9 |
+
+It was checked again with default settings on six cores of a busy Xeon, in 14 cases with caps from 1 to 512 and from 38 to 150,000 gates. Each ran
+three times in turn with 0.1, at 7d6cd4f or soon after. All 42 jobs were quicker, and took 0.47 to 0.90 of 0.1's time.
+On two cores, eight of nine were quicker. The other, at cap 1, took 2.88 s against 2.76.

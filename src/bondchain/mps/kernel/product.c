@@ -42,7 +42,7 @@ enum { SET = 0, ADD = 1, SUBTRACT = 2, UPPER = 4, PACKED = 8, MIXED = 16 };
 #define TILE_COLUMNS (2 * WIDTH)
 #define TASK_ROWS 384
 #define TASK_COLUMNS (16 * LANES) /* DEPTH rows of these, packed, stay in the second-level cache. */
-#define SHARED_FROM (1 << 19)     /* Terms. Fewer take no longer than waking a helper. */
+#define SHARED_FROM (1 << 21)     /* Terms. Fewer take no longer than waking a helper. */
 #define SMALL_UNTIL 48            /* A product is multiplied directly if all three sizes are small, */
 #define THIN_UNTIL 16             /* or if one is thin and the others are at most DIRECT_UNTIL. */
 #define DIRECT_UNTIL 256
