@@ -59,7 +59,7 @@ one node of 32 threads. Seconds for the whole job.
 
 Two things fall short. **Error bars cost about twice a short job:** 1.9 to 2.2 times here, and 1.5 to 2.4 times for a series of 30 points on
 120 qubits that takes 2 to 3 s on 8 cores. On 32 cores the rung at half the cap takes as long as a whole plain run, 1.8 s, and the other 2.4 s.
-Each needs the node's interpreter for about a second, whatever its cap, and a profile has no part above a sixth. Rungs side by side would share that
+Each needs the node's interpreter for about a second, whatever its cap, a third of it for the steps of readings and a quarter for taking sites in and out of the loop. Rungs side by side would share that
 interpreter, so we found nothing cheap. And **at bond 2 threads gain nothing,** as all is Python: `dense-2` takes 6.0 s on one node of
 8 threads, 5.6 s on one thread, and 2.9 s on 8 nodes. Steps of 256 sites, in place of 64, made no clear difference. The steps account for only
 about 1 s of it, and we have not traced the rest.

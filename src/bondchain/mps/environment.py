@@ -102,6 +102,7 @@ class Contractions:
         The new rows have length 1, and lie at the value 0 of the middle leg. Rows that an earlier draw made
         are used up, so a list of any length holds only a few tensors at a time.
         """
+        assert half.shape == site.shape, "the kernel compares the two products without a check"
         branches = self._add(rows, site, _FILLED, frame)
         closed = self._add(rows, half, _FILLED | _LAST_USE_OF_A * isinstance(rows, int), frame)
         self._more[len(self._list)] = chances
