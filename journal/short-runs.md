@@ -78,7 +78,15 @@ for each thread, up to the 3 ms. Seconds of gates on 32 quiet cores (EPYC), with
 | ... and moves at a third of the price | 2.82, 2.65, 2.69 | 10 to 13 |
 | ... or swings as wide as a range | 3.21, 3.30, 3.10 | 8 or 9 |
 
-Our first guess, that the cuts moved too seldom, explains little.
+Our first guess, that the cuts moved too seldom, explains little. Then whole jobs on 32 nodes of one core, in turn with 23a2faa, on three fresh seeds.
+The new code also has quicker gates. The host withheld some of its time during the first runs of 23a2faa.
+
+| Seconds of gates | 23a2faa | f540483 |
+|---|---|---|
+| `front`, 800 layers, each seed twice | 4.13, 3.61; 2.73, 3.10; 2.67, 2.48 | 2.75, 2.74; 2.52, 2.79; 2.59, 2.58 |
+| `hotspot`, 160 layers | 11.6, 8.1, 8.2 | 6.8, 6.8, 6.9 |
+| `windows`, 120 layers | 5.2, 5.5, 4.4 | 4.4, 4.5, 3.7 |
+| `lab`, 512 qubits, cap 64 | 4.59, 4.43, 4.47 | 4.51, 4.50, 4.47 |
 
 ## A move waits for the one before
 [The simulator](bugs-found.md#layouts-that-changed-faster-than-messages) showed that a run crawls if layouts change faster than a message travels. Now each node reports when
