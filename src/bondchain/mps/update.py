@@ -52,7 +52,7 @@ DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of i
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
 LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
 ALL_HEAD_UNTIL = 32  # The weights of a smaller sector fall steeply, and all its states need the half step.
-MOST_ROTATED = 32
+MOST_ROTATED = 32  # Or an eighth of a large sector.
 LAG_PER_LOST = 0.15
 LIGHT_PER_LOST = 2e5
 
@@ -177,7 +177,7 @@ def split_warm(weighted: Array, old_left: Array, old_right: Array, spare: int, t
     """
     count = len(old_right)
     head = count if thorough or count < ALL_HEAD_UNTIL else count // 3
-    rotated = min(MOST_ROTATED, max(2 + count // 8, count // (2 if thorough else 3)))
+    rotated = max(2 + count // 8, min(MOST_ROTATED, count // (2 if thorough else 3)))
     noise = np.random.default_rng(0).normal(size=(len(weighted), spare))
 
     guess = np.hstack([weighted @ old_right[:head].conj().T, old_left[:, head:], noise])
