@@ -158,6 +158,10 @@ seconds, and now takes 94, 100 and 101. All three are in `test_seeds.py`.
 
 ## Still open
 
+**`tests/service/test_desk.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did
+not wait for all nodes before a run whose shards must be spread, which it now does. And it suspends a run that lasts only seconds: held up for 4 s before
+that call, it fails with "run r1 has ended", and for 1.5 s it passes. Whether either was the cause is not known.
+
 **The files of abandoned readings stay until their run is deleted.** An attempt that dies may have written a point that is never saved, as in 8 of 597
 runs of one campaign. Nothing goes on computing: the nodes of a run that was cancelled while it drew 100,000 shots were idle 1.5 s later, on crowded cores.
 Only whole folders are deleted, and only those that can never be needed again, so that a late order does no harm. An order to delete one point would not be

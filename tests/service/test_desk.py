@@ -22,6 +22,9 @@ from tests.service.clusters import bell, one_host, submission
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with one_host(tmp_path_factory.mktemp("desk"), nodes=4, machines=4) as cluster:
+        # A run that began before the last node had joined could leave all its shards on the leader's machine.
+        machines = cluster.operator.machines
+        eventually(lambda: sum(node.threads for each in machines() for node in each.nodes) == 4)
         yield cluster
 
 
