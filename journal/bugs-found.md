@@ -156,6 +156,13 @@ The real balancer weighs what a move costs, and did not crawl. But nothing in th
 Now [a move waits for the one before](short-runs.md#a-move-waits-for-the-one-before). With delays of 0.40, 0.45 and 0.49 s the seed took 822, 1,196 and 1,432 virtual
 seconds, and now takes 94, 100 and 101. All three are in `test_seeds.py`.
 
+## A failed write that the history did not mention
+
+The scene "one is reported and the run saves elsewhere" failed once on crowded cores. A shard's fsync failed and the run moved off that machine, but no
+`checkpoint_failed` ever came. Three checkpoints had been dropped in silence around that moment, as they are when a node hears of one too late. A node told the
+leader only about the present checkpoint, so the failure of a write for a dropped one was lost, and no later one was written there. Nodes now report their last
+failed write whatever has become of its checkpoint. The scene is unchanged, and `test_saving.py` scripts the race.
+
 ## Still open
 
 **`tests/service/test_desk.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did

@@ -240,3 +240,21 @@ def test_nodes_let_go_of_old_values_that_a_checkpoint_has_overtaken():
     with scene(gate_s=0.005) as cluster:
         start_a_run_that_gathers_pace(cluster)
         assert not stale_retained_layers(cluster)
+
+
+def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_history():
+    with scene(machine_count=4, grace_s=10.0) as cluster:
+        cluster.submit(depth=1000)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests and not cluster.run.plan.mark)
+        machine, tally = cluster.machines["m1"], cluster.world.tally
+        machine.volume.slowness = 100
+        cluster.until(lambda: any(job.label == "write shard" for job in machine.jobs))
+        mark = cluster.run.plan.mark
+        cluster.processes["n2"].core.parts["r1"].segment.snapshot.miss()  # As if it had heard too late.
+        cluster.until(lambda: cluster.run.plan.mark != mark)
+        assert not tally["history: checkpoint_failed"]
+        machine.volume.full = True
+        cluster.until(lambda: cluster.processes["n1"].core._disk_errors)
+        machine.volume.full, machine.volume.slowness = False, 1.0
+        cluster.finish()
+        assert tally["history: checkpoint_failed"] == 1

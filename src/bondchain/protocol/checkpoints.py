@@ -48,6 +48,7 @@ class Checkpoints:
         self._lacked_values_count = 0  # Checkpoints in a row for which retained values were missing.
         self._shortfall: tuple[int, float] | None = None  # A count of sites not yet given, and since when.
         self._problem = ""  # Why the last checkpoint failed, if it did.
+        self._told_serial = 0  # Of the last checkpoint whose failure is in the history.
         self._step_count, self._last_step_s = 0, 0.0  # Shards written and copies made, for the pending one.
         self._misses = 0
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
@@ -104,6 +105,7 @@ class Checkpoints:
     def collect(self, draft: Draft, reports: dict[str, RunReport], progress: Progress) -> bool:
         """Commit the named checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
         plan, roster, now_s = draft.run.plan, self._roster, self._roster.clock.now_s
+        self._tell_of_late_failures(draft, reports)
         if plan is None or (mark := plan.mark) is None:
             return False
         if mark.layer <= draft.saved.newest_layer:
@@ -262,12 +264,24 @@ class Checkpoints:
             shards=list(map(describe, shards)),
         )
 
+    def _tell_of_late_failures(self, draft: Draft, reports: dict[str, RunReport]) -> None:
+        """A disk may refuse a shard after its checkpoint was dropped for merely coming too late.
+
+        The run then leaves that machine, so no later checkpoint would fail there and give the reason.
+        """
+        pending = draft.run.plan and draft.run.plan.mark
+        for name, report in reports.items():
+            serial, error = report.failed_write
+            if serial > self._told_serial and not (pending and pending.serial == serial):
+                self._told_serial, machine = serial, self._roster.nodes[name].identity.machine
+                draft.record("checkpoint_failed", reason=f"{machine}: {error}")
+
     def _drop(self, draft: Draft, problem: str) -> bool:
         """A checkpoint that is dropped never existed. One that merely came too late is not worth a line."""
         draft.replan(mark=None)
         self._named_s = -float("inf")
         if problem:
-            self._problem = problem
+            self._problem, self._told_serial = problem, draft.run.mark
             self._not_before_s = self._roster.clock.now_s + RETRY_AFTER_ERROR_S
             draft.record("checkpoint_failed", reason=problem)
         return False

@@ -52,6 +52,7 @@ class Segment:
         self._suspect_layers = range(*plan.suspect_layers)
         self.horizon = plan.start_layer
         self.snapshot: Snapshot | None = None
+        self.write_errors: dict[int, str] = {}  # Of shards, by the serial of their checkpoint.
         self.retained = RetainedSites()
         self.points = Points(run, host)
         self.finished_tasks = self.running_tasks = self._reading_tasks = 0
@@ -106,10 +107,10 @@ class Segment:
     def adopt(self, plan: Plan) -> None:
         """Look again at all sites. One whose gate is under way moves when that is done."""
         self._layout, self._owned = plan.layout, plan.layout.by_node.get(self._name, range(0))
-        if plan.mark != (self.snapshot and self.snapshot.mark):
-            self.snapshot = Snapshot(self._run, plan.mark, self._host) if plan.mark else None
-            if plan.mark and plan.mark.from_retained:
-                self._retain(plan.mark.layer, self.retained.take(plan.mark.layer))
+        if (mark := plan.mark) != (self.snapshot and self.snapshot.mark):
+            self.snapshot = Snapshot(self._run, mark, self._host, self.write_errors) if mark else None
+            if mark and mark.from_retained:
+                self._retain(mark.layer, self.retained.take(mark.layer))
         resting, self._parked = [*self._parked.values(), *self.gates.adopt(plan.layout)], {}
         self.readings.adopt(plan.layout)
         self._place_all(sorted(resting, key=lambda traveller: traveller.layer))

@@ -21,8 +21,9 @@ REWRITE_BYTES_PER_S = 1e6
 class Snapshot:
     """The sites that reached one checkpoint's layer on this node. Sites are immutable, so nothing waits."""
 
-    def __init__(self, run: str, mark: Mark, host: Host) -> None:
-        self._run, self.mark, self._host = run, mark, host
+    def __init__(self, run: str, mark: Mark, host: Host, write_errors: dict[int, str]) -> None:
+        """An error is put in `write_errors`, by the serial, as it may come after the snapshot is dropped."""
+        self._run, self.mark, self._host, self._write_errors = run, mark, host, write_errors
         self.shards: list[Shard] = []
         self.missed = False  # The checkpoint cannot be completed.
         self.write_s = 0.0
@@ -76,6 +77,8 @@ class Snapshot:
 
         def failed(error: Exception) -> None:
             host.on_disk_error(error)
+            if not isinstance(error, FileNotFoundError):  # Then the checkpoint's folder had been deleted.
+                self._write_errors[self.mark.serial] = str(error)
             self.miss()
 
         fill = partial(write_sites, sites=sites)
