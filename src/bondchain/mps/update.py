@@ -38,6 +38,7 @@ single precision, and only the heavy ones in double. That moves its lost weight 
 the state by far less than the loss does (journal/cheaper-warm-gates.md).
 """
 
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -52,7 +53,7 @@ DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of i
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
 LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
 ALL_HEAD_UNTIL = 32  # The weights of a smaller sector fall steeply, and all its states need the half step.
-MOST_ROTATED = 32  # Or an eighth of a large sector.
+MOST_ROTATED = 128
 LAG_PER_LOST = 0.15
 LIGHT_PER_LOST = 2e5
 
@@ -177,12 +178,14 @@ def split_warm(weighted: Array, old_left: Array, old_right: Array, spare: int, t
     """
     count = len(old_right)
     head = count if thorough or count < ALL_HEAD_UNTIL else count // 3
-    rotated = max(2 + count // 8, min(MOST_ROTATED, count // (2 if thorough else 3)))
+    rotated = min(MOST_ROTATED, max(2 + count // 8, count // (2 if thorough else 3)))
     noise = np.random.default_rng(0).normal(size=(len(weighted), spare))
 
     guess = np.hstack([weighted @ old_right[:head].conj().T, old_left[:, head:], noise])
     columns = weighted.conj().T @ guess
-    columns[:, :rotated] = np.linalg.svd(columns[:, :rotated], full_matrices=False).U  # By Jacobi's method.
+    for two in combinations(range(rotated), 2):  # One sweep of Jacobi's method.
+        directions, lengths, _ = np.linalg.svd(columns[:, two], full_matrices=False)
+        columns[:, two] = directions * lengths
     vectors = np.linalg.qr(columns).Q
     weights = np.sum(abs(weighted @ vectors) ** 2, axis=0)
     order = np.argsort(-weights, kind="stable")[:count]

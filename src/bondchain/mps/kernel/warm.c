@@ -4,7 +4,7 @@
 #define WARM_FROM 4         /* States. A smaller sector is split in full. */
 #define ALL_HEAD_UNTIL 32   /* In a smaller sector, every state belongs to the head. */
 #define MOST_SPARE 32       /* States that start as noise. */
-#define MOST_ROTATED 32     /* So many of a sector's heaviest states, or an eighth, are rotated apart, */
+#define MOST_ROTATED 128    /* So many of a sector's heaviest states, at most, are rotated apart, */
 #define ROTATED_WEIGHT 1e-3 /* if the sector has this much of the weight. */
 #define LAG_PER_LOST 0.15
 
@@ -26,7 +26,7 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
 /* `s->left` holds a guess for each old state, and then the spare ones. `s->head` holds the head's guesses. */
 static void split_warm(Work *room, Split *s, Size old_count, Settings settings) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
-    Size rotated = MAX(2 + old_count / 8, MIN(MOST_ROTATED, old_count / (settings.is_thorough ? 2 : 3)));
+    Size rotated = MIN(MOST_ROTATED, MAX(2 + old_count / 8, old_count / (settings.is_thorough ? 2 : 3)));
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
