@@ -18,8 +18,9 @@ import psutil
 
 from bondchain.client import Client
 from bondchain.mps.gate import Truncation
+from bondchain.mps.result import Frame
 from bondchain.protocol.ledger import Cluster, Draft, Inputs, Ledger, Run, Saved, Spec, timeline_key
-from bondchain.protocol.timeline import COLUMNS, FRAMES, Frame
+from bondchain.protocol.timeline import COLUMNS, FRAMES
 from bondchain.runtime import local
 from bondchain.runtime.keys import load_operator_token
 from bondchain.runtime.store import Store, open_store

@@ -8,8 +8,8 @@ The names below are imported on first use, so that a node loads none of them.
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from bondchain.api.arrays import Result, Series
     from bondchain.api.front import load, run
+    from bondchain.mps.result import Result, Series
 
 __all__ = ["Result", "Series", "load", "run"]
 

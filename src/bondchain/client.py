@@ -29,12 +29,11 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.frames import frame_matrix, in_users_basis
 from bondchain.mps.request import check_truncation
-from bondchain.mps.result import Result
+from bondchain.mps.result import Frame, Result
 from bondchain.mps.site import Site, read_sites
 from bondchain.mps.state import save_state
 from bondchain.protocol.ledger import MachineState, Shard
 from bondchain.protocol.status import MachineStatus, Status
-from bondchain.protocol.timeline import Frame
 from bondchain.runtime.config import Config, is_loopback
 from bondchain.runtime.disk import fits_name
 from bondchain.runtime.keys import load_operator_token

@@ -36,17 +36,17 @@ from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.operators import observable_texts
 from bondchain.api.progress import Display
-from bondchain.api.record import Record
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.mps.ladder import Ladder, choose_ladder
 from bondchain.mps.request import SEED_BYTES, Request, check_truncation
+from bondchain.mps.result import Result
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import classical_bits
 
 __all__ = ["Estimator", "Sampler"]
 
-Task = tuple[list[Job], Callable[[list[Record]], PubResult]]  # A pub's runs, and what makes its result.
+Task = tuple[list[Job], Callable[[list[Result]], PubResult]]  # A pub's runs, and what makes its result.
 
 
 class _Primitive:
@@ -85,11 +85,11 @@ class _Primitive:
 
         def work() -> PrimitiveResult:
             with display:
-                records = self._place.run(execution, keep=False)  # A search would fill the quota.
-            if doubtful := [record for record in records if record.warnings]:
-                worst = min(doubtful, key=lambda record: (not record.wiped_out, record.fidelity_pessimistic))
+                results = self._place.run(execution, keep=False)  # A search would fill the quota.
+            if doubtful := [result for result in results if result.warnings]:
+                worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
-            each = iter(records)
+            each = iter(results)
             results = [finish(list(islice(each, len(jobs)))) for jobs, finish in tasks]
             return PrimitiveResult(results, metadata={"version": 2})
 
@@ -124,18 +124,18 @@ class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
         for run, operator in zip(run_of, operator_of, strict=True):
             wanted[run][texts[operator]] = None
 
-        def finish(records: list[Record]) -> PubResult:
-            pairs = [(records[run], str(operator)) for run, operator in zip(run_of, operator_of, strict=True)]
-            values = np.reshape([record.observables[name] for record, name in pairs], pub.shape)
-            bars = np.array([record.error_bars.get(name, 0.0) for record, name in pairs], float)
+        def finish(results: list[Result]) -> PubResult:
+            pairs = [(results[run], str(operator)) for run, operator in zip(run_of, operator_of, strict=True)]
+            values = np.reshape([result.observables[name] for result, name in pairs], pub.shape)
+            bars = np.array([result.error_bars.get(name, 0.0) for result, name in pairs], float)
             data = DataBin(evs=values, stds=bars.reshape(pub.shape), shape=pub.shape)
-            metadata = _metadata(pub, records) | {"target_precision": pub.precision}
-            if any(record.tolerance for record in records):
+            metadata = _metadata(pub, results) | {"target_precision": pub.precision}
+            if any(result.tolerance for result in results):
                 metadata["tolerance_met"] = np.reshape(
-                    [each.tolerance_met for each in records], circuits.shape
+                    [each.tolerance_met for each in results], circuits.shape
                 )
                 metadata["max_bond"] = np.reshape(
-                    [each.settings.max_bond for each in records], circuits.shape
+                    [each.settings.max_bond for each in results], circuits.shape
                 )
             return PubResult(data, metadata)
 
@@ -172,12 +172,14 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
                 "end it with circuit.measure_all().",
             )
 
-        def finish(records: list[Record]) -> PubResult:
-            runs = [classical_bits(each.samples, each.qubit_count, each.measured_qubits) for each in records]
+        def finish(results: list[Result]) -> PubResult:
+            runs = [
+                classical_bits(each.plain_samples, each.qubit_count, each.measured_qubits) for each in results
+            ]
             bits = np.reshape(runs, (*pub.shape, pub.shots, circuit.num_clbits))
             arrays = {name: _packed(bits[..., columns]) for name, columns in registers.items()}
             data = DataBin(**arrays, shape=pub.shape)
-            return SamplerPubResult(data, _metadata(pub, records) | {"shots": pub.shots, "seed": seed})
+            return SamplerPubResult(data, _metadata(pub, results) | {"shots": pub.shots, "seed": seed})
 
         jobs = [
             self._job(each, Request(("I",), shots=int(pub.shots), seed=int(rng.integers(2**63))))
@@ -232,11 +234,11 @@ def _packed(bits: Array) -> BitArray:
     return BitArray(np.packbits(bits, axis=-1, bitorder="little")[..., ::-1].copy(), bits.shape[-1])
 
 
-def _metadata(pub: EstimatorPub | SamplerPub, records: list[Record]) -> dict[str, Any]:
+def _metadata(pub: EstimatorPub | SamplerPub, results: list[Result]) -> dict[str, Any]:
     shape = pub.parameter_values.shape
     return {
         "circuit_metadata": pub.circuit.metadata,
-        "truncation_error": np.reshape([record.truncation_error for record in records], shape),
-        "fidelity_estimate": np.reshape([record.fidelity_estimate for record in records], shape),
-        "fidelity_pessimistic": np.reshape([record.fidelity_pessimistic for record in records], shape),
+        "truncation_error": np.reshape([result.truncation_error for result in results], shape),
+        "fidelity_estimate": np.reshape([result.fidelity_estimate for result in results], shape),
+        "fidelity_pessimistic": np.reshape([result.fidelity_pessimistic for result in results], shape),
     }

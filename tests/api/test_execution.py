@@ -79,11 +79,13 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     assert not victims and len(restarts) >= 4 and min(restarts) > 0 and records[1].counts.layout_epochs > 8
 
     whole = expected[1].series
-    assert whole.layers == list(range(0, expected[1].depth + 1, 10))
+    assert whole.layers.tolist() == list(range(0, expected[1].depth + 1, 10))
     for ours, theirs in zip(records, expected, strict=True):
         assert (ours.series, ours.state_digest) == (theirs.series, theirs.state_digest)
     counts = [len(series.layers) for series in seen]
     for series, count in zip(seen, counts, strict=True):
-        assert series.observables == {key: values[:count] for key, values in whole.observables.items()}
+        assert series.plain_observables == {
+            key: values[:count] for key, values in whole.plain_observables.items()
+        }
     assert counts[before_cut] >= counts[before_cut - 1], "a point that had been shown was lost"
     assert all(told == sorted(set(told)) for told in (counts[:before_cut], counts[before_cut:]))

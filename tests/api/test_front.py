@@ -102,8 +102,8 @@ def test_the_bits_are_the_same_wherever_it_runs(where):
     with pytest.warns(UserWarning, match="fidelity estimate"):
         here, there = (bondchain.run(circuit, 4, **settings, **place) for place in ({}, where))
     assert here.state_digest == there.state_digest
-    assert here.record.discarded_amplitudes == there.record.discarded_amplitudes
-    assert here.record.series.log_fidelity_pessimistic == there.record.series.log_fidelity_pessimistic
+    assert here.discarded_amplitudes == there.discarded_amplitudes
+    assert here.series.log_fidelity_pessimistic == there.series.log_fidelity_pessimistic
     assert np.array_equal(here.samples, there.samples) and np.array_equal(
         here.series.values, there.series.values
     )
@@ -149,14 +149,14 @@ def test_a_ladder_has_each_cap_as_if_run_alone(where, tmp_path):
     assert result.max_bond == 16 and np.array_equal(result.drift, abs(alone[2].values - alone[1].values))
     assert result.drift.max() > 1e-6 and np.isnan(alone[0].drift).all()
     result.save(tmp_path / "ladder.json")
-    assert bondchain.load(tmp_path / "ladder.json").record == result.record
+    assert bondchain.load(tmp_path / "ladder.json") == result
 
 
 def test_it_stops_once_the_fidelity_has_fallen(where):
     with pytest.warns(UserWarning) as caught:
         result = bondchain.run(brickwork(12, 200), [4, 32], stop_below_fidelity=0.5, **where)
     assert any("stopped after" in str(each.message) for each in caught)
-    assert result.ladder[0].record.gate_index < result.record.gate_index < result.record.gate_count
+    assert result.ladder[0].gate_index < result.gate_index < result.gate_count
     assert result.fidelity_pessimistic < 0.5 and np.isnan(result.drift).all()
 
 
@@ -167,7 +167,7 @@ def test_a_state_that_is_wiped_out_is_told_of_wherever_it_runs(where, tmp_path):
         circuit.rzz(1e-20, bond, bond + 1)
     with pytest.warns(UserWarning, match="Truncation has wiped out the state"):
         result = bondchain.run(circuit, 1, start_state=tmp_path / "start", **where)
-    assert result.record.wiped_out and result.fidelity_estimate == result.fidelity_pessimistic == 0
+    assert result.wiped_out and result.fidelity_estimate == result.fidelity_pessimistic == 0
 
 
 @pytest.mark.parametrize("progress", [True, False])
@@ -274,3 +274,15 @@ def test_a_script_needs_no_main_guard_and_the_package_alone_loads_nothing(tmp_pa
     )
     done = subprocess.run([sys.executable, "scripts/script.py"], cwd=tmp_path, capture_output=True, text=True)
     assert done.stdout.splitlines() == ["False", "[1.]", "set()"], done.stderr
+
+
+def test_samples_can_be_turned_into_spins_and_multiplied():
+    spins = 1 - 2 * bondchain.run(ghz(3), 2, shots=1000, seed=1).samples
+    assert set(spins.flat) == {1, -1} and (spins.T @ spins == 1000).all()
+
+
+def test_what_is_asked_for_twice_is_given_twice():
+    wanted = {"observables": ["Z0", "X1", "Z0"], "amplitudes": ["000", "111", "000"]}
+    result = bondchain.run(ghz(3), 2, every_layers=1, **wanted)
+    assert np.array_equal(result.series.values[-1], result.values) and result.values.shape == (3,)
+    assert np.array_equal(result.series.amplitudes[-1], result.amplitudes) and result.amplitudes.shape == (3,)

@@ -247,7 +247,7 @@ def test_a_run_that_stops_early_names_a_state_of_the_circuit_and_reads_that(styl
     if style == "transpiled":
         circuit = transpile(circuit, basis_gates=["cz", "rz", "sx", "x"], optimization_level=1)
     result = bondchain.run(circuit, 6, stop_below_fidelity=1 - 10.0**-digits, progress=False)
-    unit, number = re.search(r"stopped \w+ (layer|barrier) (\d+)", result.record.warnings[-1]).groups()
+    unit, number = re.search(r"stopped \w+ (layer|barrier) (\d+)", result.warnings[-1]).groups()
     step_count = int(number) // (1 if unit == "barrier" else 2 + (reach > 1))
     state = Statevector(quench(step_count, "plain", reach))
     exact = [state.expectation_value(Pauli("Z"), [qubit]).real for qubit in range(8)]
@@ -272,4 +272,9 @@ def test_between_barriers_the_reference_gives_a_digest_and_no_values():
     for until in range(program.header.gate_count + 1):
         result, _ = run_reference(program, Truncation(16), request, until=until)
         assert result.state_digest and all(index % 7 == 0 for index in result.series.gate_indices)
-        assert bool(result.observables) == bool(result.samples) == (until % 7 == 0) != bool(result.warnings)
+        assert (
+            bool(result.observables)
+            == bool(result.plain_samples)
+            == (until % 7 == 0)
+            != bool(result.warnings)
+        )

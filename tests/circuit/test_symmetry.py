@@ -301,7 +301,7 @@ def test_a_saved_state_keeps_its_blocks(where, tmp_path):
     settings = {"max_bond": 64, "cutoff": 0.0, "observables": list(PAULIS), "progress": False, **where}
     bondchain.run(first, **settings, save_state=tmp_path / "state")
     result = bondchain.run(second, **settings, start_state=tmp_path / "state")
-    assert result.record.counts.block_gates == result.record.gate_count
+    assert result.counts.block_gates == result.gate_count
     np.testing.assert_allclose(result.values, exact_values(first.compose(second)), atol=1e-10)
 
 

@@ -17,7 +17,7 @@ def test_a_large_file_is_compiled_before_it_is_sent_and_gives_the_same_bits(tmp_
             app_for("submit"), ["submit", str(circuit), *settings, "--dir", str(folder)]
         )
         result = cluster.operator.wait(done.stdout.strip())
-    assert compiled and (result.state_digest, result.samples) == (
+    assert compiled and (result.state_digest, result.plain_samples) == (
         expected["state_digest"],
         expected["samples"],
     )

@@ -221,5 +221,5 @@ def test_warm_gates_are_not_mistaken_for_a_lost_branch():
     circuit.x(range(0, 40, 2))
     hopping(circuit, 60, np.full(40, 0.04))
     warm, full = run(circuit, 64), run(circuit, 64, update="full")
-    assert warm.record.counts.warm_gates > 0
+    assert warm.counts.warm_gates > 0
     assert np.median(warm.errors) < 3 * np.median(full.errors)

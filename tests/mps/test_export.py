@@ -33,7 +33,7 @@ def test_quimb_sees_the_same_state(saved):
         for word in string.split():
             changed = changed.gate(PAULIS[word[0]], int(word[1:]), contract=True)
         assert state.H @ changed == pytest.approx(result.observables[string], abs=1e-10)
-    assert state.amplitude(BITS) == pytest.approx(complex(result.amplitudes[BITS]), rel=1e-9, abs=0)
+    assert state.amplitude(BITS) == pytest.approx(complex(result.plain_amplitudes[BITS]), rel=1e-9, abs=0)
     assert state.entropy(15) == pytest.approx(result.entropies[14], abs=1e-10)
 
 

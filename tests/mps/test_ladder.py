@@ -71,7 +71,9 @@ def test_rungs_share_the_layers_before_a_cap_matters_and_keep_their_bits(caps):
     assert gates.count(32) == 1 and gates.count(program.header.gate_count) == (1 if 64 in caps else len(caps))
     for cap, rung in zip(caps, result.ladder, strict=True):
         alone, _ = run_reference(program, Truncation(cap), replace(request, probes=True))
-        assert (rung.state_digest, rung.series.observables) == (alone.state_digest, alone.series.observables)
+        assert rung.state_digest == alone.state_digest and np.array_equal(
+            rung.series.values, alone.series.values
+        )
 
 
 @pytest.mark.parametrize(

@@ -163,10 +163,10 @@ def test_a_lone_qubit_hides_its_spare_site():
     program = program_of(1, [(0, 0, np.kron([[0, 1j], [1j, 0]], np.eye(2)))])
     request = Request(amplitudes=("0", "1"), shots=2, entropies=True, correlations=("ZZ",))
     result, _ = run_reference(program, Truncation(4), request)
-    assert (result.observables, result.samples) == ({"Z0": pytest.approx(-1)}, ["1", "1"])
-    assert result.bond_dimensions == result.entropies == []
-    assert complex(result.amplitudes["1"]) == pytest.approx(1j)
-    assert complex(result.amplitudes["0"]) == pytest.approx(0)
+    assert (result.observables, result.plain_samples) == ({"Z0": pytest.approx(-1)}, ["1", "1"])
+    assert result.plain_bond_dimensions == result.plain_entropies == []
+    assert complex(result.plain_amplitudes["1"]) == pytest.approx(1j)
+    assert complex(result.plain_amplitudes["0"]) == pytest.approx(0)
 
 
 def test_empty_bond_states_and_a_vanished_state_give_finite_numbers():

@@ -40,15 +40,18 @@ def test_each_point_of_a_series_is_the_run_that_ends_there():
         on_gate=lambda done, sites: counts.append(done),
     )
     series = result.series
-    assert series.layers == [point.layer for point in points] == [0, 5, 16, 32, 40]
+    assert series.plain_layers == [point.layer for point in points] == [0, 5, 16, 32, 40]
     assert [len(point.samples) for point in points] == [0, 0, 0, 0, 2]
     assert counts == list(range(1, 141))
     for at, gate_index in enumerate(series.gate_indices):
         short, _ = run_reference(PROGRAM, CAP, Request(**wanted), until=gate_index)
         assert {key: values[at] for key, values in series.observables.items()} == short.observables
-        assert series.correlations["XZ 1-3"][at] == short.correlations["XZ 1-3"].values
-        assert series.amplitudes["01100101"][at] == short.amplitudes["01100101"]
-        assert (series.entropies[at], series.spectra[3][at]) == (short.entropies, short.spectra[3])
+        assert series.plain_correlations["XZ 1-3"][at] == short.plain_correlations["XZ 1-3"].values
+        assert series.plain_amplitudes["01100101"][at] == short.plain_amplitudes["01100101"]
+        assert (series.plain_entropies[at], series.plain_spectra[3][at]) == (
+            short.plain_entropies,
+            short.plain_spectra[3],
+        )
         assert series.truncation_error[at] == short.truncation_error
     assert result.state_digest == short.state_digest
 
@@ -65,7 +68,7 @@ def test_a_run_stops_at_the_first_check_below_the_fidelity_and_is_read_there():
     stopped, sites = run_reference(PROGRAM, CAP, Request(stop_below_fidelity=threshold, shots=5))
     expected, _ = run_reference(PROGRAM, CAP, Request(shots=5), until=whole.series.gate_indices[2])
     assert max(site.layer for site in sites) == 16
-    assert (stopped.state_digest, stopped.samples) == (expected.state_digest, expected.samples)
+    assert (stopped.state_digest, stopped.plain_samples) == (expected.state_digest, expected.plain_samples)
     assert "stopped after 16 of 40 layers" in stopped.warnings[-1]
 
     unstopped, _ = run_reference(PROGRAM, Truncation(16), Request(stop_below_fidelity=0.999))

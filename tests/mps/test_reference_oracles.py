@@ -51,14 +51,14 @@ def test_every_quantity_matches_the_state_vector(qubit_count, depth, seed):
         np.testing.assert_allclose(found, expected, rtol=0, atol=1e-8)
 
     close([result.observables[string] for string in strings], [mean(string) for string in strings])
-    close([complex(result.amplitudes[bits]) for bits in everything], state.data)
+    close([complex(result.plain_amplitudes[bits]) for bits in everything], state.data)
     table = [[mean(f"X{i} Y{j}") if i != j else 0 for j in qubits] for i in qubits]
-    close(result.correlations["XY"].values, table)
+    close(result.correlations["XY"], table)
     close(result.entropies, [entropy(partial_trace(state, range(bond + 1))) for bond in bonds])
     for bond, found in result.spectra.items():
         expected = np.linalg.svd(state.data.reshape(-1, 2 ** (bond + 1)), compute_uv=False)
         close(np.pad(found, (0, 256 - len(found))), np.pad(expected, (0, 256 - len(expected))))
-    assert all(abs(state[bits[::-1]]) > 1e-6 for bits in result.samples)
+    assert all(abs(state[bits[::-1]]) > 1e-6 for bits in result.plain_samples)
 
 
 def test_120_qubits_match_aer():
@@ -113,8 +113,8 @@ def test_a_clifford_circuit_of_1200_qubits_matches_stim():
     assert result.observables == pytest.approx(expected, abs=1e-8)
 
     # Every sample is a possible outcome, and its amplitude has the size that the oracle gives it.
-    amplitudes = simulate(circuit, Request(("Z0",), amplitudes=tuple(result.samples))).amplitudes
-    for bits in result.samples:
+    amplitudes = simulate(circuit, Request(("Z0",), amplitudes=tuple(result.plain_samples))).plain_amplitudes
+    for bits in result.plain_samples:
         measured, coin_flips = oracle.copy(), 0
         for qubit, bit in enumerate(bits):
             coin_flips += measured.peek_z(qubit) == 0
@@ -149,7 +149,7 @@ def test_hopping_on_1000_qubits_matches_free_fermions():
     result = simulate(circuit, Request(tuple(expected), ("ZZ 0-39 500-539 999",), entropies=True))
     assert result.observables == pytest.approx(expected, abs=1e-8)
 
-    (table,) = result.correlations.values()
+    (table,) = result.plain_correlations.values()
     zz = np.outer(z, z) - 4 * abs(green) ** 2
     np.fill_diagonal(zz, 1)
     np.testing.assert_allclose(table.values, zz[np.ix_(table.qubits, table.qubits)], rtol=0, atol=1e-8)

@@ -47,8 +47,8 @@ def test_a_series_skips_watches_and_ends_at_the_first_final_point():
     def point(layer, final=False):
         return Point(layer, final, gate_index=layer, observables={"Z0": layer / 100})
 
-    assert of().series.layers == []
+    assert of().series.plain_layers == []
     live = of(point(10), Point(16, False), point(0))
-    assert (live.series.observables, live.gate_index, live.state_digest) == ({"Z0": [0, 0.1]}, 10, "")
+    assert (live.series.plain_observables, live.gate_index, live.state_digest) == ({"Z0": [0, 0.1]}, 10, "")
     stopped = of(point(32, True), point(30), point(24, True), point(0))
-    assert (stopped.series.layers, stopped.observables) == ([0, 24], {"Z0": 0.24})
+    assert (stopped.series.plain_layers, stopped.observables) == ([0, 24], {"Z0": 0.24})

@@ -11,12 +11,10 @@ import pytest
 from qiskit import QuantumCircuit
 
 import bondchain as package
-from bondchain.api.record import Origin, Record
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.request import Request
-from bondchain.mps.result import assemble
-from bondchain.protocol.timeline import Frame
+from bondchain.mps.result import Frame, Origin, assemble
 from bondchain.report.figures import plates
 from bondchain.report.page import page
 from tests.circuits import brickwork
@@ -49,7 +47,7 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
 
 def test_the_figures_show_the_results_numbers():
     result = package.run(brickwork(8, 4), 16, ["X0 Y1", *(f"Z{i}" for i in range(8))], every_layers=1)
-    drawn = {plate.name: plate.figure.axes[0] for plate in plates(result.record)}
+    drawn = {plate.name: plate.figure.axes[0] for plate in plates(result)}
     mean, single = (line.get_ydata() for line in drawn["series"].lines)
     assert np.allclose(mean, result.series.values[:, 1:].mean(axis=1))
     assert np.array_equal(single, result.series.values[:, 0])
@@ -66,9 +64,9 @@ def not_converged():
 
 
 def test_page_and_table_agree_with_the_warning_and_name_the_tolerance(not_converged):
-    record = not_converged.record
-    (layer,) = re.findall(r"from about layer (\d+)", " ".join(record.warnings))
-    headline = re.search('<dl class="headline">.*?</dl>', page(record, []))[0]
+    result = not_converged
+    (layer,) = re.findall(r"from about layer (\d+)", " ".join(result.warnings))
+    headline = re.search('<dl class="headline">.*?</dl>', page(result, []))[0]
     assert f"not converged from layer {layer}<" in headline
     assert "tolerance of 0.01</dt><dd>not met" in headline
     table = repr(not_converged)  # Its rows end before the first qubit that has not converged.
@@ -76,7 +74,7 @@ def test_page_and_table_agree_with_the_warning_and_name_the_tolerance(not_conver
 
 
 def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
-    drawn = {plate.name: plate.figure.axes[0] for plate in plates(not_converged.record)}
+    drawn = {plate.name: plate.figure.axes[0] for plate in plates(not_converged)}
     series, qubits = not_converged.series, [0, 1, 34, 35]
     (table_bars,) = not_converged.correlation_error_bars.values()
     for name, across, up, bars in [
@@ -95,10 +93,8 @@ def test_the_figures_mark_exactly_what_has_not_converged(not_converged):
 def test_an_empty_circuit_with_a_hostile_name(qubits, settings):
     name = "<script>$\\oops{$"
     wanted = {name: "Z0"} if settings else None
-    record = package.run(
-        QuantumCircuit(qubits, name=name), **{"max_bond": 2, **settings}, observables=wanted
-    ).record
-    assert "<script>" not in page(record, plates(record))
+    result = package.run(QuantumCircuit(qubits, name=name), **{"max_bond": 2, **settings}, observables=wanted)
+    assert "<script>" not in page(result, plates(result))
 
 
 @pytest.mark.parametrize("every_layers", [None, 2])
@@ -108,8 +104,8 @@ def test_a_run_that_has_read_nothing_yet_still_has_its_bond_map(every_layers):
         [Frame(at, at, at / 9, (2, 4, 2), (2,)) for at in range(4)],
     )
     so_far = assemble(header, Truncation(4), Request(every_layers=every_layers), [], "")
-    drawn = plates(record := Record.of(so_far, Origin("early.qasm"), frames))
-    assert [plate.name for plate in drawn] == ["bonds", "error"] and "not finished" in page(record, drawn)
+    drawn = plates(result := so_far.with_origin(Origin("early.qasm"), frames))
+    assert [plate.name for plate in drawn] == ["bonds", "error"] and "not finished" in page(result, drawn)
 
 
 def test_a_run_can_be_reported_while_it_goes_on(tmp_path):

@@ -75,12 +75,12 @@ def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_rig
         client.result(run)
     with pytest.raises(BadInput, match="cancel it first"):
         client.delete(run)
-    so_far, frames = client.result(run, partial=True).series.observables["Z3"], client.timeline(run)
+    so_far, frames = client.result(run, partial=True).series.plain_observables["Z3"], client.timeline(run)
 
     client.change(run, suspended=False)
     result, (expected, _) = client.wait(run), reference(circuit, 24, request)
     assert (result.state_digest, result.series) == (expected.state_digest, expected.series)
-    assert 1 < len(so_far) < 61 and so_far == expected.series.observables["Z3"][: len(so_far)]
+    assert 1 < len(so_far) < 61 and so_far == expected.series.plain_observables["Z3"][: len(so_far)]
     assert frames[0] == client.timeline(run)[0] and client.timeline(run)[-1].gates_done == held.gate_count
     assert client.status(run).truncation_error == pytest.approx(expected.truncation_error)
 

@@ -27,8 +27,8 @@ def test_a_flood_of_fetches_takes_the_memory_of_a_few_and_holds_up_only_its_send
         )
         links = [stack.enter_context(cluster.connect(never_read)) for _ in range(FETCHES)]
         assert links[0].recv(12) == b"HTTP/1.1 200"
-        assert len(cluster.operator.result(run).samples) == 2**18
+        assert len(cluster.operator.result(run).plain_samples) == 2**18
         assert cluster.peak_bytes() - at_rest_bytes < 5 * one_fetch_bytes
 
         stack.close()
-        assert len(hog.client.result(run).samples) == 2**18
+        assert len(hog.client.result(run).plain_samples) == 2**18

@@ -2,7 +2,5 @@
 
 job.py        what to run, checked and compiled
 execution.py  running jobs: in this process, on a cluster started for them, or on a shared one
-record.py     what a run leaves behind, as JSON
-arrays.py     the same as NumPy arrays
 front.py      `bondchain.run`
 """

@@ -10,7 +10,8 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from functools import partial
+from functools import cache, partial
+from importlib.metadata import version
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,7 +19,6 @@ from msgspec.structs import replace
 from bondchain.api.host import RESULT_FILE, Host, HostCluster
 from bondchain.api.job import Compiled, Job, compile_jobs, seeded
 from bondchain.api.progress import Display
-from bondchain.api.record import Origin, Record, library_versions, write_json
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.mps.fidelity import pessimistic_log_of
@@ -26,12 +26,11 @@ from bondchain.mps.ladder import Climb
 from bondchain.mps.point import Point
 from bondchain.mps.program import Program
 from bondchain.mps.reference import climb_reference, is_users_state, own_arithmetic, run_reference
-from bondchain.mps.result import Result, assemble
+from bondchain.mps.result import Frame, Origin, Result, assemble
 from bondchain.mps.site import Site
 from bondchain.mps.state import load_state, save_state
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.status import Status
-from bondchain.protocol.timeline import Frame
 from bondchain.service.submission import Submission
 
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
@@ -41,7 +40,12 @@ SHOW_EVERY_S = 0.25
 RUNS_AT_ONCE = 32  # Of a sweep. More would only wait in the queue.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 
-OnPoints = Callable[[Result], None]
+OnPoints = Callable[[Result], object]
+
+
+@cache
+def library_versions() -> dict[str, str]:
+    return {name: version(name) for name in ("bondchain", "numpy")}
 
 
 def is_at_largest_cap(status: Status) -> bool:
@@ -91,7 +95,7 @@ class Execution:
         self._tuning = tuning or Tuning()
         self._began_s = time.monotonic()
         self._compiled: list[Compiled] = []
-        self._records: list[Record | None] = [None] * len(jobs)
+        self._results: list[Result | None] = [None] * len(jobs)
         self._run_ids: dict[int, str] = {}
         self._points_told = [0] * len(jobs)
         self._points_due_s = [0.0] * len(jobs)
@@ -102,13 +106,13 @@ class Execution:
         """From any thread."""
         self._cancelled.set()
 
-    def in_this_process(self, until: int | None = None) -> list[Record]:
+    def in_this_process(self, until: int | None = None) -> list[Result]:
         with self._programs():
             for at in range(len(self._jobs)):
                 self._run_here(at, math.inf, until)
         return self._finished()
 
-    def on_this_host(self, host: Host) -> list[Record]:
+    def on_this_host(self, host: Host) -> list[Result]:
         """Unless a cluster was asked for, jobs run in this process for as long as that looks quicker."""
         is_certain = host != Host() or self._tuning != Tuning() or any(job.is_large for job in self._jobs)
         with ExitStack() as stack:
@@ -130,14 +134,14 @@ class Execution:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
                     cluster.save_and_stop()
                 raise
-        records = self._finished()
+        results = self._finished()
         if host.folder:
             with suppress(OSError):  # It is only a copy: the same command would make it again.
                 (host.folder / RESULT_FILE).touch(0o600)
-                write_json(records[-1], host.folder / RESULT_FILE)
-        return records
+                results[-1].save(host.folder / RESULT_FILE)
+        return results
 
-    def on_server(self, client: Client, keep: bool = True) -> list[Record]:
+    def on_server(self, client: Client, keep: bool = True) -> list[Result]:
         """Runs that are kept go on whatever happens here. Others are deleted once nobody waits for them."""
 
         def on_submitted(run: str) -> None:
@@ -145,7 +149,7 @@ class Execution:
                 self._display.say(f"submitted as {run}")
 
         def on_outage(error: Unreachable) -> None:
-            if not (self._run_ids or any(self._records)):
+            if not (self._run_ids or any(self._results)):
                 raise error
             self._display.say(f"still waiting: {error}", "yellow")
 
@@ -233,7 +237,7 @@ class Execution:
         keep: bool = True,
     ) -> None:
         """Submit the jobs that are left, and follow them side by side."""
-        while left := [at for at, record in enumerate(self._records) if record is None][:RUNS_AT_ONCE]:
+        while left := [at for at, result in enumerate(self._results) if result is None][:RUNS_AT_ONCE]:
             try:
                 for at in left:
                     self._check_cancelled()
@@ -243,7 +247,7 @@ class Execution:
                 self._display.show(*statuses.values(), others=self._gates_apart_from(left))
                 for at, status in statuses.items():
                     self._follow(at, client, status)
-                    if self._records[at] and not keep:
+                    if self._results[at] and not keep:
                         client.delete(self._run_ids.pop(at))
             except Unreachable as error:
                 on_outage(error)
@@ -279,7 +283,7 @@ class Execution:
     def _finish(self, at: int, result: Result, timeline: Sequence[Frame] = ()) -> None:
         job = self._jobs[at]
         origin = Origin(job.name, str(job.start_state or ""), library_versions())
-        self._records[at] = Record.of(result, origin, timeline)
+        self._results[at] = result.with_origin(origin, timeline)
         self._points_due_s[at] = 0.0
         self._tell_points(at, lambda: result)
 
@@ -289,27 +293,27 @@ class Execution:
         if not (self._on_points and self._jobs[at].request.wants_series) or began_s < self._points_due_s[at]:
             return
         result = fetch()
-        is_of_last_rung = self._records[at] or result.settings.max_bond == self._jobs[at].truncation.max_bond
-        if is_of_last_rung and result.series and len(result.series.layers) > self._points_told[at]:
-            self._points_told[at] = len(result.series.layers)
+        is_of_last_rung = self._results[at] or result.settings.max_bond == self._jobs[at].truncation.max_bond
+        if is_of_last_rung and result.series and len(result.series) > self._points_told[at]:
+            self._points_told[at] = len(result.series)
             self._on_points(result)
         self._points_due_s[at] = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
 
     def _gates_apart_from(self, running: list[int]) -> tuple[int, int]:
         """How many gates the other jobs have had, and how many they have."""
         counts = [compiled.header.gate_count for compiled in self._compiled]
-        done = sum(count for count, record in zip(counts, self._records, strict=True) if record)
+        done = sum(count for count, result in zip(counts, self._results, strict=True) if result)
         return done, sum(counts) - sum(counts[at] for at in running)
 
     def _check_cancelled(self) -> None:
         if self._cancelled.is_set():
             raise RunFailed("the run was cancelled")
 
-    def _finished(self) -> list[Record]:
+    def _finished(self) -> list[Result]:
         self._display.finish()
         wall_s = time.monotonic() - self._began_s
         return [
-            replace(record, timing=replace(record.timing, compile_s=compiled.compile_s, wall_s=wall_s))
-            for record, compiled in zip(self._records, self._compiled, strict=True)
-            if record
+            replace(result, timing=replace(result.timing, compile_s=compiled.compile_s, wall_s=wall_s))
+            for result, compiled in zip(self._results, self._compiled, strict=True)
+            if result
         ]

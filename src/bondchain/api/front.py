@@ -3,23 +3,26 @@
 import operator
 import os
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from bondchain.api.arrays import Result, Series
+import msgspec
+from msgspec.structs import replace
+
 from bondchain.api.execution import Execution
 from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.operators import observable_texts
 from bondchain.api.progress import Display
-from bondchain.api.record import Record
 from bondchain.client import Client
 from bondchain.errors import BadInput
+from bondchain.mps.error_bars import ladder_with_error_bars
 from bondchain.mps.gate import Truncation
 from bondchain.mps.ladder import choose_ladder
 from bondchain.mps.request import Request
+from bondchain.mps.result import Origin, Result, Series
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -131,16 +134,44 @@ def run(
     job = Job(source, truncation, request, _path(start_state), _path(save_state), ladder=ladder)
     place = Place.choose(Host(nodes, threads, folder=_path(dir)), server, token)
 
+    def on_points(so_far: Result) -> None:
+        if on_series and so_far.series:
+            on_series(so_far.series)
+
     with Display(quiet=not progress) as display:
-        (record,) = place.run(Execution([job], display, on_points=_forward(on_series) if on_series else None))
-    for warning in record.warnings:
+        (result,) = place.run(Execution([job], display, on_points=on_points if on_series else None))
+    for warning in result.warnings:
         warnings.warn(warning, stacklevel=2)
-    return Result.of(record)
+    return result
 
 
 def load(path: PathLike) -> Result:
     """Read the JSON that `--out` or `Result.save` wrote."""
-    return Result.of(Record.read(Path(path)))
+    try:
+        return msgspec.json.decode(Path(path).read_bytes(), type=Result)
+    except (OSError, msgspec.DecodeError) as error:
+        problem = error.strerror if isinstance(error, OSError) else error
+        raise BadInput(f"{path}: cannot read a result: {problem}.", "give a file that --out wrote.") from None
+
+
+def with_history(client: Client, run: str, result: Result) -> Result:
+    """A cluster's result, with the run's name and timeline, which a report needs."""
+    return result.with_origin(Origin(client.status(run).name), client.timeline(run))
+
+
+def as_ladder(rungs: Sequence[Result]) -> Result:
+    """Separate runs side by side: the largest cap's result, with all of them in its ladder."""
+    if len(rungs) == 1:
+        return replace(rungs[0], probes=[])
+    if len({(rung.program_digest, replace(rung.settings.request, probes=False)) for rung in rungs}) > 1:
+        raise BadInput(
+            "these runs are not the rungs of one ladder: their circuits or observables differ.",
+            "name one run at a time.",
+        )
+    if not all(rung.observables for rung in rungs):
+        raise BadInput("a rung of this ladder has read nothing yet.", "wait, or name one run at a time.")
+    rungs = ladder_with_error_bars(rungs)
+    return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
 
 
 @dataclass(frozen=True)
@@ -158,7 +189,7 @@ class Place:
             return cls(host, Client.from_environment(server=server, token=token))
         return cls(host, None)
 
-    def run(self, execution: Execution, keep: bool = True) -> list[Record]:
+    def run(self, execution: Execution, keep: bool = True) -> list[Result]:
         return execution.on_server(self.client, keep) if self.client else execution.on_this_host(self.host)
 
 
@@ -172,13 +203,6 @@ def whole_number(what: str, value: Any) -> int:
         return operator.index(value)
     except TypeError:
         raise BadInput(f"{what} cannot be {value!r}.", "give a whole number.") from None
-
-
-def _forward(on_series: Callable[[Series], object]) -> Callable[[Any], None]:
-    def on_points(result: Any) -> None:
-        on_series(Series.of(result))
-
-    return on_points
 
 
 def _several(given: object) -> tuple[object, ...]:

@@ -15,9 +15,9 @@ from rich.progress_bar import ProgressBar
 from rich.table import Table
 from rich.text import Text
 
-from bondchain.api.tables import describe_climb
 from bondchain.mps.fidelity import is_doubtful
 from bondchain.mps.ladder import Climb, Ladder
+from bondchain.mps.tables import describe_climb
 from bondchain.protocol.status import Status
 
 DRAW_EVERY_S = 0.1

@@ -12,11 +12,11 @@ from msgspec.structs import replace
 from typer import Argument, Exit, Option
 
 from bondchain.api.progress import describe_phase
-from bondchain.api.tables import describe_climb
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.mps.gate import Truncation
+from bondchain.mps.tables import describe_climb
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.protocol.roster import Roster

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import math
+import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
@@ -12,13 +13,12 @@ from typer import Argument, Option
 
 from bondchain.api.job import Job
 from bondchain.api.progress import Display
-from bondchain.api.record import write_json
-from bondchain.api.tables import describe, series_table
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.ladder import choose_ladder
 from bondchain.mps.request import Request
 from bondchain.mps.result import Result
+from bondchain.mps.tables import describe, series_table
 from bondchain.protocol.ledger import MAX_UNSAVED_S, Tuning
 
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
@@ -172,18 +172,23 @@ def point_printer(display: Display) -> Callable[[Result], None]:
 
     def print_points(so_far: Result) -> None:
         nonlocal printed
-        if so_far.series and so_far.series.layers:
-            lines = series_table(so_far.series)
-            for line in lines[printed:]:
-                display.say(line, "dim")
-            printed = max(printed, len(lines))
+        lines = series_table(so_far.series) if so_far.series else []
+        for line in lines[printed:]:
+            display.say(line, "dim")
+        printed = max(printed, len(lines))
 
     return print_points
 
 
+def check_writable(path: Path) -> None:
+    """Better now than after the run."""
+    if path.is_dir() or not os.access(path if path.exists() else path.absolute().parent, os.W_OK):
+        raise BadInput(f"{path}: cannot write there.", "name a file in a folder that exists.")
+
+
 def show_result(result: Result, out: Path | None) -> None:
     if out:
-        write_json(result, out)
+        result.save(out)
     print(describe(result, SHOWN_ROWS if out else None))
     for warning in result.warnings:
         print(f"warning: {warning}", file=sys.stderr)

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.api.execution import POINTS_TIME_SHARE, is_at_largest_cap
+from bondchain.api.front import as_ladder, with_history
 from bondchain.api.job import Job, compile_jobs
 from bondchain.api.progress import Display
-from bondchain.api.record import Record, check_writable
 from bondchain.cli import options
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.client import Client
@@ -90,17 +90,17 @@ def result(
 ) -> None:
     """Print a run's result."""
     if out:
-        check_writable(out)
+        options.check_writable(out)
     if save_state:
         check_destination(save_state)
     client = connect(folder, config_file)
-    records = {
-        run: Record.fetch(client, run, _follow(client, run) if wait else client.result(run, partial))
+    results = {
+        run: with_history(client, run, _follow(client, run) if wait else client.result(run, partial))
         for run in runs
     }
-    options.show_result(Record.of_rungs(list(records.values())), out)
+    options.show_result(as_ladder(list(results.values())), out)
     if save_state:
-        client.save_state(max(runs, key=lambda run: records[run].settings.max_bond), save_state)
+        client.save_state(max(runs, key=lambda run: results[run].max_bond), save_state)
 
 
 def runs(
@@ -178,7 +178,8 @@ def _follow(client: Client, run: str) -> Result:
             has_news = status.point_count > point_count and is_at_largest_cap(status)
             if has_news and status.state == "running" and time.monotonic() >= due_s:
                 point_count, began_s = status.point_count, time.monotonic()
-                if (so_far := client.result(run, partial=True)).settings.max_bond == status.max_bond:
+                so_far = client.result(run, partial=True)
+                if so_far.max_bond == status.max_bond:
                     print_points(so_far)
                 due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
 

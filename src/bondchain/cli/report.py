@@ -5,10 +5,12 @@ from typing import Annotated, Literal
 
 from typer import Argument, Option
 
+from bondchain.api.front import as_ladder, load, with_history
 from bondchain.api.host import RESULT_FILE
-from bondchain.api.record import Record, check_writable
+from bondchain.cli.options import check_writable
 from bondchain.cli.reach import ConfigFile, connect
 from bondchain.errors import BadInput
+from bondchain.mps.result import Result
 from bondchain.runtime import local
 
 
@@ -25,11 +27,11 @@ def report(
 ) -> None:
     """Write one self-contained page about a run: its curves, bonds, cuts and error, and how to repeat it."""
     check_writable(out)
-    record = Record.of_rungs([_find(source, folder, config_file) for source in sources or [""]])
+    result = as_ladder([_find(source, folder, config_file) for source in sources or [""]])
     from bondchain.report.figures import plates  # Matplotlib takes longer to load than a small run does.
     from bondchain.report.page import page
 
-    drawn = plates(record)
+    drawn = plates(result)
     if figures:
         try:
             figures.mkdir(parents=True, exist_ok=True)
@@ -40,21 +42,21 @@ def report(
             raise BadInput(
                 f"{figures}: cannot write there: {error.strerror}.", "name another folder."
             ) from None
-    out.write_text(page(record, drawn), "utf-8")
+    out.write_text(page(result, drawn), "utf-8")
     print(out)
 
 
-def _find(source: str, folder: Path | None, config_file: Path | None) -> Record:
+def _find(source: str, folder: Path | None, config_file: Path | None) -> Result:
     if source and (Path(source).exists() or not source.isalnum()):
-        return Record.read(Path(source))
+        return load(source)
     if not source and not folder:
         raise BadInput("which run?", "give a file that --out wrote, a run's id, or its folder with --dir.")
     if not source and folder and not local.is_running(folder):
         if not (folder / RESULT_FILE).exists():
             raise BadInput(f"{folder} holds no finished run, and none is under way.", "run or resume it.")
-        return Record.read(folder / RESULT_FILE)
+        return load(folder / RESULT_FILE)
     client = connect(folder, config_file)
     if not source and not client.runs():
         raise BadInput(f"no run has been submitted in {folder} yet.")
     run = source or max(client.runs(), key=lambda run: run.submitted_at).run
-    return Record.fetch(client, run, client.result(run, partial=True))
+    return with_history(client, run, client.result(run, partial=True))

@@ -11,7 +11,6 @@ from bondchain.api.execution import Execution
 from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.progress import Display
-from bondchain.api.record import check_writable
 from bondchain.cli import options
 from bondchain.protocol.ledger import Tuning
 
@@ -51,13 +50,13 @@ def run(
     with Display() as display:
         execution = _prepare(job, out, save_state, display, tuning)
         try:
-            (record,) = execution.on_this_host(Host(nodes, threads, machines, grace, folder, racks))
+            (result,) = execution.on_this_host(Host(nodes, threads, machines, grace, folder, racks))
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             display.say(f"Interrupted. {advice} from its last checkpoint.")
             raise
-    options.show_result(record, out)
-    if folder and machines == 1 and record.counts.checkpoints:
+    options.show_result(result, out)
+    if folder and machines == 1 and result.counts.checkpoints:
         note = "note: checkpoints on one host guard against crashes, not against losing its disk"
         print(note, file=sys.stderr)
 
@@ -73,13 +72,13 @@ def reference(
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
     with Display() as display:
-        (record,) = _prepare(job, out, save_state, display).in_this_process(until)
-    options.show_result(record, out)
+        (result,) = _prepare(job, out, save_state, display).in_this_process(until)
+    options.show_result(result, out)
 
 
 def _prepare(
     job: Job, out: Path | None, save_state: Path | None, display: Display, tuning: Tuning | None = None
 ) -> Execution:
     if out:
-        check_writable(out)
+        options.check_writable(out)
     return Execution([replace(job, save_state=save_state)], display, tuning, options.point_printer(display))

@@ -14,7 +14,6 @@ import math
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import takewhile
-from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -35,8 +34,6 @@ CONTRAST_MARGIN = 1.5  # A state has more to it than two branches.
 WARM_REWEIGHTING = 0.015  # Warm gates leave a bond's Schmidt values about so far from its true weights.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 FAR_ENOUGH = 0.75  # A cap that is closer to the larger one than this share of it says little about its error.
-
-AnyResult = TypeVar("AnyResult", bound=Result)
 
 
 @dataclass(frozen=True)
@@ -142,7 +139,7 @@ def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
     return max((each for each in below if each <= FAR_ENOUGH * cap), default=min(below, default=None))
 
 
-def ladder_with_error_bars(rungs: Sequence[AnyResult]) -> list[AnyResult]:
+def ladder_with_error_bars(rungs: Sequence[Result]) -> list[Result]:
     """The results of one circuit at several caps, smallest first, with bars in place of their probes."""
     probed = {rung.settings.max_bond: rung for rung in rungs if rung.probes}
     ladder = []
@@ -152,7 +149,7 @@ def ladder_with_error_bars(rungs: Sequence[AnyResult]) -> list[AnyResult]:
     return ladder
 
 
-def with_error_bars(smaller: Result, larger: AnyResult) -> AnyResult:
+def with_error_bars(smaller: Result, larger: Result) -> Result:
     """The larger cap's result, with a bar for each of its values. Both runs must have read probes.
 
     Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
@@ -160,16 +157,16 @@ def with_error_bars(smaller: Result, larger: AnyResult) -> AnyResult:
     comparison = Comparison(smaller, larger)
     points = list(comparison.bars())
     observables = {key: [point[0][key] for point in points] for key in larger.observables}
-    tables = {key: [point[1][key] for point in points] for key in larger.correlations}
+    tables = {key: [point[1][key] for point in points] for key in larger.plain_correlations}
     final = {key: bars[-1] for key, bars in observables.items()}
     withheld_from = comparison.withheld_from(observables)
     return replace(
         larger,
         error_bars=final,
-        correlation_error_bars={key: bars[-1] for key, bars in tables.items()},
+        plain_correlation_error_bars={key: bars[-1] for key, bars in tables.items()},
         not_converged_from=withheld_from,
-        series=larger.series
-        and replace(larger.series, error_bars=observables, correlation_error_bars=tables),
+        plain_series=larger.plain_series
+        and replace(larger.plain_series, plain_error_bars=observables, plain_correlation_error_bars=tables),
         warnings=larger.warnings + _warnings(withheld_from, len(final)),
     )
 
@@ -196,14 +193,14 @@ class _Reading:
 def _readings(result: Result) -> list[_Reading]:
     history = zip(result.probes, losses_over_time(result.probes), strict=True)
     probes = {each.gate_index: (each, losses) for each, losses in history if each.has_values}
-    if series := result.series:
-        values = np.array(list(series.observables.values())).T
-        tables = series.correlations.items()
+    if series := result.plain_series:
+        values = np.array(list(series.plain_observables.values())).T
+        tables = series.plain_correlations.items()
         return [
             _Reading(*probes[gate_index], values[at], {key: each[at] for key, each in tables})
             for at, gate_index in enumerate(series.gate_indices)
         ]
-    last_tables = {key: table.values for key, table in result.correlations.items()}
+    last_tables = {key: table.values for key, table in result.plain_correlations.items()}
     last_values = np.array(list(result.observables.values()))
     return [_Reading(*each, last_values, last_tables) for each in probes.values()]
 

@@ -31,6 +31,7 @@ MODULES_WITHOUT_ARITHMETIC = {
     "bondchain.mps.cost",
     "bondchain.mps.memory",
     "bondchain.mps.result",
+    "bondchain.mps.tables",
 }
 # Outer bonds and a cutoff. With no cutoff, the gate is split by levels.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))

@@ -216,10 +216,12 @@ class Climber:
 
 def largest_bar(result: Result) -> Bar:
     """Of all observables and tables, at all points in time. None if any value has not converged."""
-    series = result.series
-    rows = list(series.error_bars.values()) if series else [list(result.error_bars.values())]
-    tables = list(result.correlation_error_bars.values())
-    tables += [table for each in series.correlation_error_bars.values() for table in each] if series else []
+    series = result.plain_series
+    rows = list(series.plain_error_bars.values()) if series else [list(result.error_bars.values())]
+    tables = list(result.plain_correlation_error_bars.values())
+    tables += (
+        [table for each in series.plain_correlation_error_bars.values() for table in each] if series else []
+    )
     rows += [row for table in tables for row in table]
     return max((bar for row in rows for bar in row), key=_width)
 

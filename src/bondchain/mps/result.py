@@ -1,10 +1,25 @@
-"""The result of a run, as users get it. The cluster and the reference both make it with `assemble`."""
+"""The result of a run. The cluster and the reference both make it with `assemble`, from the run's points.
+
+One type serves the HTTP API, `--out` and Python. Its fields are plain data, and are the keys of its JSON
+(docs/formats.md). Where an array is handier, the field is called `plain_NAME`, its key is NAME, and the
+attribute NAME reads it as NumPy arrays.
+
+Bond i joins qubits i and i+1. Character i of a bit string is qubit i, which is the reverse of Qiskit's order.
+"""
 
 import math
-from collections.abc import Sequence
+import os
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+from itertools import zip_longest
+from pathlib import Path
+from typing import Any, Generic, Self, TypeVar
 
-from msgspec import Struct
+import msgspec
+import numpy as np
+from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from bondchain.mps.charges import Symmetry, symmetry_warnings
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
@@ -14,11 +29,49 @@ from bondchain.mps.lanes import Amplitude
 from bondchain.mps.point import Correlations, Point
 from bondchain.mps.probes import Probes, pack, unpack
 from bondchain.mps.program import Header
-from bondchain.mps.request import Request
+from bondchain.mps.request import Request, observable_name
 from bondchain.mps.travel import travelled
-from bondchain.mps.wiring import count_outcomes, wiring_warnings
+from bondchain.mps.wiring import count_outcomes, sample_bits, wiring_warnings
 
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
+Floats = NDArray[np.float64]
+T = TypeVar("T")
+
+
+class _ReadAs(Generic[T]):
+    """The attribute NAME: the field `plain_NAME`, converted when it is first read."""
+
+    def __init__(self, convert: Callable[[Any], T]) -> None:
+        self._convert = convert
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, instance: object, owner: type) -> T:
+        converted = vars(instance)[self._name] = self._convert(getattr(instance, f"plain_{self._name}"))
+        return converted
+
+
+def _json_key(field: str) -> str:
+    return field.removeprefix("plain_")
+
+
+def _integers(numbers: Sequence[object]) -> NDArray[np.int64]:
+    return np.array(numbers, np.int64)
+
+
+def _floats(numbers: Sequence[object]) -> Floats:
+    """None becomes NaN."""
+    return np.array(numbers, float)
+
+
+def _floats_by_key(lists: Mapping[Any, Sequence[object]]) -> dict[Any, Floats]:
+    return {key: _floats(numbers) for key, numbers in lists.items()}
+
+
+def _observable_names(request: Request, observables: Mapping[str, object]) -> list[str]:
+    """In the order of the request, which may name one twice, or name none and so ask for the default."""
+    return list(map(observable_name, request.observables)) or list(observables)
 
 
 class Timing(Struct, frozen=True):
@@ -61,30 +114,97 @@ class Rung(Struct, frozen=True):
     worst: tuple[str, float, Bar] | None = None  # The final value with the largest bar: name, value, bar.
 
 
-class Series(Struct, frozen=True):
-    """Every list has one entry for each point in time."""
+class Origin(Struct, frozen=True):
+    """What the settings do not say about how the run began. The client fills it in."""
 
-    layers: list[int]
+    circuit: str = ""
+    start_state: str = ""
+    versions: dict[str, str] = {}  # On the machine that asked for the run.
+
+
+class Frame(Struct, frozen=True):
+    """One moment in the timeline of a run on a cluster."""
+
+    time: float
+    gates_done: int
+    truncation_error: float
+    bonds: tuple[int, ...]  # Along the chain. Of a long chain, the largest in each of a few hundred parts.
+    cuts: tuple[int, ...]  # The first site of every range but the first.
+    log_fidelity_pessimistic: float | None = None  # None in a frame of release 0.1.
+
+
+class Series(Struct, frozen=True, dict=True, rename=_json_key):
+    """What was read along the way. The first axis of every list and array is time."""
+
+    plain_layers: list[int]
     gate_indices: list[int]
-    truncation_error: list[float]
+    plain_truncation_error: list[float]
     log_fidelity_estimate: list[float]
-    bond_dimensions: list[list[int]]
-    observables: dict[str, list[float]]
-    correlations: dict[str, list[list[list[float]]]]
-    entropies: list[list[float]]
-    spectra: dict[int, list[list[float]]]
-    amplitudes: dict[str, list[Amplitude]]
+    plain_bond_dimensions: list[list[int]]
+    plain_observables: dict[str, list[float]]
+    plain_correlations: dict[str, list[list[list[float]]]]
+    plain_entropies: list[list[float]]
+    plain_spectra: dict[int, list[list[float]]]
+    plain_amplitudes: dict[str, list[Amplitude]]
     log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
-    error_bars: dict[str, list[Bar]] = {}
-    correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
+    plain_error_bars: dict[str, list[Bar]] = {}
+    plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
+    request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
+
+    layers = _ReadAs(_integers)
+    truncation_error = _ReadAs(_floats)
+    bond_dimensions = _ReadAs(_integers)  # [point, bond]
+    observables = _ReadAs(_floats_by_key)  # The columns of `values`, by name.
+    correlations = _ReadAs(_floats_by_key)  # [point, qubit, qubit]
+    entropies = _ReadAs(_floats)  # [point, bond]
+    error_bars = _ReadAs(_floats_by_key)  # NaN where a value has not converged.
+    correlation_error_bars = _ReadAs(_floats_by_key)
+
+    def __len__(self) -> int:
+        return len(self.plain_layers)
+
+    @cached_property
+    def values(self) -> Floats:
+        """[point, observable], with the observables in the order given."""
+        names = _observable_names(self.request or Request(), self.observables)
+        return np.array([self.observables[name] for name in names]).T
+
+    @cached_property
+    def errors(self) -> Floats:
+        """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
+        names = _observable_names(self.request or Request(), self.observables)
+        return np.array([self.error_bars.get(name, np.full(len(self), np.nan)) for name in names]).T
+
+    @cached_property
+    def spectra(self) -> dict[int, Floats]:
+        """For each bond [point, Schmidt value], padded with zeros."""
+        return {
+            bond: _floats(list(zip_longest(*rows, fillvalue=0.0))).T
+            for bond, rows in self.plain_spectra.items()
+        }
+
+    @cached_property
+    def amplitudes(self) -> NDArray[np.complex128]:
+        """[point, bit string]"""
+        strings = (self.request or Request()).amplitudes
+        columns = [list(map(complex, self.plain_amplitudes[bits])) for bits in strings]
+        return np.array(columns, complex).reshape(len(strings), len(self)).T
+
+    @property
+    def fidelity_estimate(self) -> Floats:
+        return np.exp(self.log_fidelity_estimate)
+
+    @property
+    def fidelity_pessimistic(self) -> Floats:
+        return np.exp(_floats(self.log_fidelity_pessimistic or [None] * len(self)))
 
 
-class Result(Struct, frozen=True, kw_only=True):
-    """Bond i joins qubits i and i+1. Character i of a bit string is qubit i: the reverse of Qiskit's."""
+class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
+    """What a run has found. With several bond caps it is the largest cap's, and `ladder` has them all."""
 
     observables: dict[str, float]
     error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
-    correlation_error_bars: dict[str, list[list[Bar]]] = {}
+    plain_correlation_error_bars: dict[str, list[list[Bar]]] = {}
     not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
     tolerance: float | None = None
     tolerance_met: bool | None = None  # Every bar is below it. None without one, and while the run goes on.
@@ -99,21 +219,21 @@ class Result(Struct, frozen=True, kw_only=True):
     swap_count: int
     depth: int
     gate_index: int  # How many gates the state has had: fewer than gate_count if the run ended early.
-    bond_dimensions: list[int]
+    plain_bond_dimensions: list[int]
     discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
     discarded_amplitudes: list[float] = []  # and the sum of their square roots.
     symmetry: Symmetry = Symmetry()
     final_axes: tuple[Axis, ...] = ()  # The frames that a cluster keeps the final state in: see frames.py.
     block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
     last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
-    correlations: dict[str, Correlations]
-    entropies: list[float]  # In bits.
-    spectra: dict[int, list[float]]  # Schmidt values, not their squares.
-    amplitudes: dict[str, Amplitude]
-    samples: list[str]
-    outcomes: dict[str, int] = {}  # The samples, counted as Qiskit counts the circuit's classical bits.
+    plain_correlations: dict[str, Correlations]
+    plain_entropies: list[float]
+    plain_spectra: dict[int, list[float]]
+    plain_amplitudes: dict[str, Amplitude]
+    plain_samples: list[str]
+    outcomes: dict[str, int] = {}  # The samples in the circuit's classical bits, as Qiskit's `get_counts`.
     measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
-    series: Series | None
+    plain_series: Series | None
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
     state_digest: str  # Empty while the run goes on.
     arithmetic: str
@@ -121,17 +241,100 @@ class Result(Struct, frozen=True, kw_only=True):
     settings: Settings
     timing: Timing
     counts: Counts
-    ladder: "tuple[Result, ...]" = ()  # With several bond caps, one for each. The rest is then the largest's.
+    ladder: "tuple[Result, ...]" = ()  # One for each bond cap, smallest first. Empty if there was only one.
     rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
+    origin: Origin = Origin()
+    timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
+
+    bond_dimensions = _ReadAs(_integers)
+    entropies = _ReadAs(_floats)  # In bits.
+    spectra = _ReadAs(_floats_by_key)  # Schmidt values, not their squares.
+    correlation_error_bars = _ReadAs(_floats_by_key)  # NaN where a value has not converged.
+
+    @cached_property
+    def values(self) -> Floats:
+        """One for each observable, in the order given."""
+        return self._in_order_given(self.observables)
+
+    @cached_property
+    def errors(self) -> Floats:
+        """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
+        return self._in_order_given(self.error_bars)
+
+    @cached_property
+    def drift(self) -> Floats:
+        """How far `values` moved between the two largest caps. NaN unless both ended at the same gate."""
+        if self.ladder and self.ladder[-2].gate_index == self.gate_index:
+            return np.abs(self.values - self.ladder[-2].values)
+        return np.full_like(self.values, np.nan)
+
+    @cached_property
+    def correlations(self) -> dict[str, Floats]:
+        """For each table, <P_i Q_j> over its qubits, with no means taken away."""
+        return {key: _floats(table.values) for key, table in self.plain_correlations.items()}
+
+    @cached_property
+    def amplitudes(self) -> NDArray[np.complex128]:
+        """In the order given. On a long chain they underflow to 0, but `log_magnitudes` do not."""
+        strings = self.settings.request.amplitudes
+        return np.array([complex(self.plain_amplitudes[bits]) for bits in strings], complex)
+
+    @cached_property
+    def log_magnitudes(self) -> Floats:
+        logs = (self.plain_amplitudes[bits].log_magnitude for bits in self.settings.request.amplitudes)
+        return _floats([-math.inf if log is None else log for log in logs])
+
+    @cached_property
+    def samples(self) -> NDArray[np.int32]:
+        """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
+        return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
+
+    @cached_property
+    def series(self) -> Series | None:
+        """None unless one was asked for. It is empty, and so false, until its first point has been read."""
+        series = self.plain_series
+        return None if series is None else replace(series, request=self.settings.request)
+
+    @property
+    def max_bond(self) -> int:
+        return self.settings.max_bond
+
+    @property
+    def seed(self) -> int | None:
+        """Give it again to draw the same samples."""
+        return self.settings.request.seed
 
     @property
     def fidelity_estimate(self) -> float:
+        """An estimate, not a bound: see docs/accuracy.md."""
         return math.exp(self.log_fidelity_estimate)
 
     @property
     def fidelity_pessimistic(self) -> float:
-        """NaN for a result of release 0.1."""
+        """The same, if the errors of each bond's gates all point one way. NaN for a result of release 0.1."""
         return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
+
+    @property
+    def record(self) -> Self:
+        """Scripts for release 0.1 look here for the warnings, settings, timing and counts."""
+        return self
+
+    def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
+        ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
+        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
+        Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n")
+
+    def __repr__(self) -> str:
+        from bondchain.mps.tables import describe  # That module imports this one.
+
+        return describe(self, most_rows=12)
+
+    def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
+        names = _observable_names(self.settings.request, self.observables)
+        return _floats([by_name.get(name) for name in names])
 
 
 def assemble(
@@ -170,21 +373,23 @@ def assemble(
         swap_count=header.swap_count,
         depth=header.depth,
         gate_index=last.gate_index,
-        bond_dimensions=last.bond_dimensions,
+        plain_bond_dimensions=last.bond_dimensions,
         discarded_weights=last.discarded_weights,
         discarded_amplitudes=last.discarded_amplitudes,
         symmetry=header.symmetry,
         final_axes=header.final_axes,
         block_gates=last.block_gates,
         last_block_layers=last.last_block_layers,
-        correlations=last.correlations,
-        entropies=last.entropies,
-        spectra=last.spectra,
-        amplitudes=last.amplitudes,
-        samples=last.samples,
+        plain_correlations=last.correlations,
+        plain_entropies=last.entropies,
+        plain_spectra=last.spectra,
+        plain_amplitudes=last.amplitudes,
+        plain_samples=last.samples,
         outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
         measured_qubits=header.wiring.measured_qubits,
-        series=_series([point for point in read if point.observables]) if request.wants_series else None,
+        plain_series=_series([point for point in read if point.observables])
+        if request.wants_series
+        else None,
         probes=[
             _probes(header, truncation, point)
             for point in points
@@ -256,15 +461,17 @@ def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
 def _series(points: Sequence[Point]) -> Series:
     last = points[-1] if points else Point(layer=0, final=False)
     return Series(
-        layers=[point.layer for point in points],
+        plain_layers=[point.layer for point in points],
         gate_indices=[point.gate_index for point in points],
-        truncation_error=[point.truncation_error for point in points],
+        plain_truncation_error=[point.truncation_error for point in points],
         log_fidelity_estimate=[point.log_fidelity_estimate for point in points],
         log_fidelity_pessimistic=[point.log_fidelity_pessimistic for point in points],
-        bond_dimensions=[point.bond_dimensions for point in points],
-        observables={key: [point.observables[key] for point in points] for key in last.observables},
-        correlations={key: [point.correlations[key].values for point in points] for key in last.correlations},
-        entropies=[point.entropies for point in points],
-        spectra={bond: [point.spectra[bond] for point in points] for bond in last.spectra},
-        amplitudes={bits: [point.amplitudes[bits] for point in points] for bits in last.amplitudes},
+        plain_bond_dimensions=[point.bond_dimensions for point in points],
+        plain_observables={key: [point.observables[key] for point in points] for key in last.observables},
+        plain_correlations={
+            key: [point.correlations[key].values for point in points] for key in last.correlations
+        },
+        plain_entropies=[point.entropies for point in points],
+        plain_spectra={bond: [point.spectra[bond] for point in points] for bond in last.spectra},
+        plain_amplitudes={bits: [point.amplitudes[bits] for point in points] for bits in last.amplitudes},
     )

@@ -10,6 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
+from bondchain.mps.result import Frame
 from bondchain.protocol.balancer import Balancer, Move, Worker
 from bondchain.protocol.blame import Blame, Reach, suspect_layers, why_isolated
 from bondchain.protocol.checkpoints import Checkpoints
@@ -24,7 +25,7 @@ from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_ove
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.run_ahead import RunAhead
 from bondchain.protocol.scheduler import Claim
-from bondchain.protocol.timeline import Frame, Timeline, cuts_of, encode_frames, profile
+from bondchain.protocol.timeline import Timeline, cuts_of, encode_frames, profile
 from bondchain.protocol.watch import (
     Trouble,
     Watch,

@@ -8,6 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.ladder import Climb, Ladder
+from bondchain.mps.result import Frame
 from bondchain.protocol.backoff import Why
 from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
@@ -17,7 +18,7 @@ from bondchain.protocol.pace import Phase, Stage
 from bondchain.protocol.progress import Progress
 from bondchain.protocol.racks import rack_warnings
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.timeline import Frame, cuts_of, profile
+from bondchain.protocol.timeline import cuts_of, profile
 from bondchain.protocol.watch import Trouble, why_no_node_can_run
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]

@@ -1,22 +1,14 @@
 """A run's bond dimensions and cuts over time, thinned as it grows, for drawing."""
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import msgpack
 
+from bondchain.mps.result import Frame
 from bondchain.mps.site import Array
 from bondchain.protocol.layout import Layout
 
 COLUMNS = 300
 FRAMES = 120
-
-
-class Frame(Struct, frozen=True):
-    time: float
-    gates_done: int
-    truncation_error: float
-    bonds: tuple[int, ...]  # Along the chain; of a long chain, the largest in each of COLUMNS stretches.
-    cuts: tuple[int, ...]  # The first site of every range but the first.
-    log_fidelity_pessimistic: float | None = None  # None in a frame of release 0.1.
 
 
 def profile(bonds: Array) -> tuple[int, ...]:

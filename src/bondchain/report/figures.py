@@ -16,13 +16,11 @@ from matplotlib.colors import CenteredNorm, LinearSegmentedColormap, LogNorm
 from matplotlib.figure import Figure
 from matplotlib.rcsetup import cycler
 from matplotlib.ticker import MaxNLocator, NullLocator
-from msgspec.structs import replace
 
-from bondchain.api.record import Record
-from bondchain.api.tables import first_layer_not_converged
 from bondchain.mps.request import observable_name, parse_observable
+from bondchain.mps.result import Frame, Result
 from bondchain.mps.site import Array
-from bondchain.protocol.timeline import Frame
+from bondchain.mps.tables import first_layer_not_converged
 
 INK, MUTED, RULE = "#1c2430", "#667085", "#d9dde4"
 COLOURS = ["#2456a6", "#d9622b", "#1f8a70", "#9b3d8f", "#b8920f", "#3aa0c9", "#c23b4e", "#667085"]
@@ -65,65 +63,65 @@ class Plate:
             self.figure.savefig(target, format=format, dpi=160, metadata={"Date": None})
 
 
-def plates(record: Record) -> list[Plate]:
-    if record.series and not record.series.layers:  # It has only just begun.
-        record = replace(record, series=None)
+def plates(result: Result) -> list[Plate]:
     drawers = _observables, _convergence, _correlations, _entanglement, _bond_map, _error
     with matplotlib.rc_context(STYLE):
-        return [plate for draw in drawers for plate in draw(record)]
+        return [plate for draw in drawers for plate in draw(result)]
 
 
-def families(record: Record) -> tuple[dict[str, dict[int, str]], list[str]]:
+def families(result: Result) -> tuple[dict[str, dict[int, str]], list[str]]:
     """Observables that differ only by a shift along the chain, by shape and first qubit; and the others."""
     shapes: dict[str, dict[int, str]] = defaultdict(dict)
-    for text in record.settings.request.observables or record.observables:
-        (weight, string), *more = parse_observable(text.rpartition("=")[2], record.qubit_count)
-        if string and weight == 1 and not more and observable_name(text) in record.observables:
+    for text in result.settings.request.observables or result.observables:
+        (weight, string), *more = parse_observable(text.rpartition("=")[2], result.qubit_count)
+        if string and weight == 1 and not more and observable_name(text) in result.observables:
             first = string[0][0]
             shape = " ".join(f"{letter}(i{f'+{at - first}' * (at > first)})" for at, letter in string)
             shapes[shape][first] = observable_name(text)
     large = [(shape, members) for shape, members in shapes.items() if len(members) >= FAMILY_SIZE]
     kept = {shape: dict(sorted(members.items())) for shape, members in large[:MOST_PANELS]}
     taken = {key for members in kept.values() for key in members.values()}
-    return kept, [key for key in record.observables if key not in taken]
+    return kept, [key for key in result.observables if key not in taken]
 
 
-def _observables(record: Record) -> Iterator[Plate]:
-    shapes, others = families(record)
-    if record.series:
+def _observables(result: Result) -> Iterator[Plate]:
+    shapes, others = families(result)
+    if result.series:
         figure, (axes,) = _panels(1)
         for (name, keys), colour in zip(_curves(shapes, others).items(), COLOURS, strict=False):
-            for rung in record.ladder[:-1]:
+            for rung in result.ladder[:-1]:
                 axes.plot(*_mean_curve(rung, keys), color=colour, alpha=0.45, linewidth=1, linestyle="--")
-            layers, values = _mean_curve(record, keys)
-            bars = _bars_of(record.series.error_bars, keys)
+            layers, values = _mean_curve(result, keys)
+            bars = _bars_of(result.series.error_bars, keys)
             widths = None if bars is None else bars.mean(axis=0)
             _curve(axes, layers, values, widths, colour, label=name, marker="o" if len(layers) <= 40 else "")
-        _shade_not_converged(axes, record)
+        _shade_not_converged(axes, result)
         _label(axes, "layer", "expectation value")
         figure.legend(loc="outside upper left", ncols=4)
         caption = "Read from snapshots while the run went on."
-        caption += " Dashed lines are the smaller bond caps." * bool(record.ladder)
-        caption += BANDS_CAPTION * bool(record.series.error_bars)
+        caption += " Dashed lines are the smaller bond caps." * bool(result.ladder)
+        caption += BANDS_CAPTION * bool(result.series.error_bars)
         yield Plate("series", "Observables in time", caption, figure)
 
     if shapes:
         caption = ""
-        figure, panels = _panels(len(shapes), 2.8 if record.series else 2.3)
+        figure, panels = _panels(len(shapes), 2.8 if result.series else 2.3)
         for axes, (shape, members) in zip(panels, shapes.items(), strict=True):
             axes.set_title(f"⟨{_short(shape)}⟩")
-            if record.series and len(record.series.layers) > 2:
-                rows = np.array([record.series.observables[key] for key in members.values()]).T
-                _heat(axes, list(members), record.series.layers, rows, cmap="RdBu_r", norm=CenteredNorm())
-                if (bars := _bars_of(record.series.error_bars, members.values())) is not None:
-                    _hatch_not_converged(axes, list(members), record.series.layers, bars.T)
+            if result.series and len(result.series.plain_layers) > 2:
+                rows = np.array([result.series.observables[key] for key in members.values()]).T
+                _heat(
+                    axes, list(members), result.series.plain_layers, rows, cmap="RdBu_r", norm=CenteredNorm()
+                )
+                if (bars := _bars_of(result.series.error_bars, members.values())) is not None:
+                    _hatch_not_converged(axes, list(members), result.series.plain_layers, bars.T)
                     caption = HATCH_CAPTION
                 _label(axes, "qubit i", "layer")
             else:
-                values = np.array([record.observables[key] for key in members.values()])
-                bars, marker = _bars_of(record.error_bars, members.values()), "o" * (len(values) <= 80)
+                values = np.array([result.observables[key] for key in members.values()])
+                bars, marker = _bars_of(result.error_bars, members.values()), "o" * (len(values) <= 80)
                 _curve(axes, list(members), values, bars, COLOURS[0], marker=marker, linewidth=1)
-                caption = BANDS_CAPTION * bool(record.error_bars)
+                caption = BANDS_CAPTION * bool(result.error_bars)
                 _label(axes, "qubit i", "")
         yield Plate("observables", "Observables along the chain", caption.strip(), figure)
 
@@ -148,12 +146,12 @@ def _curve(
         axes.plot(np.array(across)[withheld], values[withheld], "x", color=colour, alpha=0.7, markersize=5)
 
 
-def _shade_not_converged(axes: Axes, record: Record) -> None:
+def _shade_not_converged(axes: Axes, result: Result) -> None:
     """On a plot against layers, shade all from the layer that the result's warning names."""
-    assert record.series
-    if (layer := first_layer_not_converged(record)) is not None:
+    assert result.series
+    if (layer := first_layer_not_converged(result)) is not None:
         label = f"not converged from layer {layer:,}"
-        axes.axvspan(layer, record.series.layers[-1], color=RULE, alpha=0.5, zorder=0, label=label)
+        axes.axvspan(layer, result.series.plain_layers[-1], color=RULE, alpha=0.5, zorder=0, label=label)
 
 
 def _hatch_not_converged(axes: Axes, across: Sequence[int], up: Sequence[int], bars: Array) -> None:
@@ -179,67 +177,69 @@ def _curves(shapes: dict[str, dict[int, str]], others: list[str]) -> dict[str, l
     return means | {_short(key): [key] for key in others}
 
 
-def _mean_curve(record: Record, keys: list[str]) -> tuple[list[int], Array]:
-    assert record.series
-    return record.series.layers, np.mean([record.series.observables[key] for key in keys], axis=0)
+def _mean_curve(result: Result, keys: list[str]) -> tuple[list[int], Array]:
+    assert result.series
+    return result.series.plain_layers, np.mean([result.series.observables[key] for key in keys], axis=0)
 
 
-def _convergence(record: Record) -> Iterator[Plate]:
-    if not (record.ladder and record.series):
+def _convergence(result: Result) -> Iterator[Plate]:
+    if not (result.ladder and result.series):
         return
     figure, (axes,) = _panels(1, 2.8)
-    for below, above in pairwise(record.ladder):
+    for below, above in pairwise(result.ladder):
         assert below.series and above.series
-        layers, *columns = np.intersect1d(below.series.layers, above.series.layers, return_indices=True)
+        layers, *columns = np.intersect1d(
+            below.series.plain_layers, above.series.plain_layers, return_indices=True
+        )
         lower, upper = (np.array(list(each.observables.values())) for each in (below.series, above.series))
         moved = abs(lower[:, columns[0]] - upper[:, columns[1]]).max(axis=0)
         axes.plot(layers, moved, label=f"{below.settings.max_bond} → {above.settings.max_bond}")
     caption = "The most that any observable moves when the bond cap is raised."
-    if bars := record.series.error_bars:
+    if bars := result.series.error_bars:
         widest = np.array(list(bars.values()), float).max(axis=0)
-        axes.plot(record.series.layers, widest, color=INK, linestyle=":", label="widest error bar")
+        axes.plot(result.series.plain_layers, widest, color=INK, linestyle=":", label="widest error bar")
         caption += (
             " Trust the curves above for as long as the dotted line stays below the accuracy that you need."
         )
-    if record.tolerance is not None:
-        axes.axhline(record.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {record.tolerance:g}")
-    _shade_not_converged(axes, record)
+    if result.tolerance is not None:
+        axes.axhline(result.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {result.tolerance:g}")
+    _shade_not_converged(axes, result)
     _label(axes, "layer", "largest change")
     _logarithmic(axes)
     axes.legend(title="bond cap")
     yield Plate("convergence", "Convergence", caption, figure)
 
 
-def _correlations(record: Record) -> Iterator[Plate]:
-    if tables := list(record.correlations.items())[:MOST_PANELS]:
+def _correlations(result: Result) -> Iterator[Plate]:
+    if tables := list(result.plain_correlations.items())[:MOST_PANELS]:
         figure = Figure(figsize=(WIDTH, min(4.2, WIDTH / len(tables) - 0.6)), layout="compressed")
         for at, (key, table) in enumerate(tables):
             axes = figure.add_subplot(1, len(tables), at + 1, title=_short(key), box_aspect=1)
             _heat(axes, table.qubits, table.qubits, table.values, cmap="RdBu_r", norm=CenteredNorm())
-            if bars := record.correlation_error_bars.get(key):
+            if bars := result.plain_correlation_error_bars.get(key):
                 _hatch_not_converged(axes, table.qubits, table.qubits, np.array(bars, float))
             _label(axes, "qubit j", "qubit i")
         caption = "At the end, with no means taken away."
-        caption += HATCH_CAPTION * bool(record.correlation_error_bars)
+        caption += HATCH_CAPTION * bool(result.plain_correlation_error_bars)
         yield Plate("correlations", "Correlations", caption, figure)
 
 
-def _entanglement(record: Record) -> Iterator[Plate]:
-    if record.entropies:
+def _entanglement(result: Result) -> Iterator[Plate]:
+    if result.plain_entropies:
         figure, (axes,) = _panels(1, 2.8)
-        bonds = range(len(record.entropies))
-        if record.series and len(record.series.layers) > 2:
-            _heat(axes, bonds, record.series.layers, record.series.entropies, cmap="PuBu", vmin=0)
+        bonds = range(len(result.plain_entropies))
+        if result.series and len(result.series.plain_layers) > 2:
+            _heat(axes, bonds, result.series.plain_layers, result.series.entropies, cmap="PuBu", vmin=0)
             _label(axes, "bond", "layer")
         else:
-            axes.plot(bonds, record.entropies)
+            axes.plot(bonds, result.plain_entropies)
             _label(axes, "bond", "bits")
-        most = np.log2(record.settings.max_bond)
+        most = np.log2(result.settings.max_bond)
         caption = f"In bits. The bond cap allows {most:.3g} at most; an entropy near that has been cut off."
         yield Plate("entropies", "Entanglement entropy", caption, figure)
-    if record.spectra:
+    if result.spectra:
         figure, (axes,) = _panels(1, 2.8)
-        for bond, values in list(record.spectra.items())[: len(COLOURS)]:
+        for bond, values in list(result.spectra.items())[: len(COLOURS)]:
             axes.plot(range(1, len(values) + 1), values, marker="o", linewidth=0.8, label=f"bond {bond}")
         _label(axes, "rank", "Schmidt value")
         _logarithmic(axes)
@@ -247,15 +247,15 @@ def _entanglement(record: Record) -> Iterator[Plate]:
         yield Plate("spectra", "Schmidt spectra", "Of the final state.", figure)
 
 
-def _bond_map(record: Record) -> Iterator[Plate]:
-    frames, series = record.timeline, record.series
-    if not (record.bond_dimensions or len(frames) > 2) or record.qubit_count < 2:
+def _bond_map(result: Result) -> Iterator[Plate]:
+    frames, series = result.timeline, result.series
+    if not (result.plain_bond_dimensions or len(frames) > 2) or result.qubit_count < 2:
         return
     figure, (axes,) = _panels(1, 4.0 if len(frames) > 2 or series else 2.3)
     if len(frames) > 2:
         times = _running_times(frames)
         edges = np.concatenate([[0], (times[1:] + times[:-1]) / 2, times[-1:]])
-        _paint_bonds(axes, record.qubit_count, edges, [frame.bonds for frame in frames])
+        _paint_bonds(axes, result.qubit_count, edges, [frame.bonds for frame in frames])
         _draw_cuts(axes, frames, edges)
         _label(axes, "qubit", "seconds")
         caption = (
@@ -263,12 +263,12 @@ def _bond_map(record: Record) -> Iterator[Plate]:
             "wherever gates cost most. Long breaks in the run are shortened."
         )
     elif series:
-        edges = np.array([series.layers[0] - 0.5, *np.add(series.layers, 0.5)])
-        _paint_bonds(axes, record.qubit_count, edges, series.bond_dimensions)
+        edges = np.array([series.plain_layers[0] - 0.5, *np.add(series.plain_layers, 0.5)])
+        _paint_bonds(axes, result.qubit_count, edges, series.plain_bond_dimensions)
         _label(axes, "qubit", "layer")
         caption = "The bond dimension at each point of the series."
     else:
-        axes.stairs(record.bond_dimensions, fill=True)
+        axes.stairs(result.plain_bond_dimensions, fill=True)
         _label(axes, "qubit", "bond dimension")
         caption = "The bond dimension at the end."
     yield Plate("bonds", "Bonds and cuts" if len(frames) > 2 else "Bonds", caption, figure)
@@ -304,20 +304,22 @@ def _draw_cuts(axes: Axes, frames: Sequence[Frame], edges: Array) -> None:
     axes.add_collection(LineCollection(stays, colors="white", linewidths=0.9))
 
 
-def _error(record: Record) -> Iterator[Plate]:
-    errors = [rung.truncation_error for rung in record.ladder or [record]]
-    errors += [frame.truncation_error for frame in record.timeline]
-    if not any(errors) or not (record.series or len(record.timeline) > 2):
+def _error(result: Result) -> Iterator[Plate]:
+    errors = [rung.truncation_error for rung in result.ladder or [result]]
+    errors += [frame.truncation_error for frame in result.timeline]
+    if not any(errors) or not (result.series or len(result.timeline) > 2):
         return
     figure, (axes,) = _panels(1, 2.6)
-    if record.series:
-        for rung in record.ladder or [record]:
+    if result.series:
+        for rung in result.ladder or [result]:
             assert rung.series
-            axes.plot(rung.series.layers, rung.series.truncation_error, label=str(rung.settings.max_bond))
+            axes.plot(
+                rung.series.plain_layers, rung.series.truncation_error, label=str(rung.settings.max_bond)
+            )
         axes.legend(title="bond cap")
     else:
-        axes.plot(*np.array([(frame.gates_done, frame.truncation_error) for frame in record.timeline]).T)
-    _label(axes, "layer" if record.series else "gates applied", "truncation error")
+        axes.plot(*np.array([(frame.gates_done, frame.truncation_error) for frame in result.timeline]).T)
+    _label(axes, "layer" if result.series else "gates applied", "truncation error")
     _logarithmic(axes)
     caption = (
         "The discarded weight, summed over all gates so far. It says when truncation set in. It is not a "

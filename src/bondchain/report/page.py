@@ -9,15 +9,15 @@ from datetime import timedelta
 from html import escape
 from importlib.resources import files
 
-from bondchain.api.record import Record
-from bondchain.api.tables import (
+from bondchain.mps.fidelity import format_fidelity
+from bondchain.mps.result import Result
+from bondchain.mps.tables import (
     bar_text,
     first_layer_not_converged,
     ladder_note,
     not_converged,
     tolerance_verdict,
 )
-from bondchain.mps.fidelity import format_fidelity
 from bondchain.report.figures import Plate, families
 
 OPEN_ROWS = 16  # A longer table is folded away.
@@ -25,17 +25,17 @@ MOST_ROWS = 5000
 OBSERVABLES_FILE = "observables.txt"
 
 
-def page(record: Record, plates: Sequence[Plate]) -> str:
-    name = escape(record.origin.circuit or "A circuit")
-    notes = list(record.warnings)
-    if not record.state_digest:
+def page(result: Result, plates: Sequence[Plate]) -> str:
+    name = escape(result.origin.circuit or "A circuit")
+    notes = list(result.warnings)
+    if not result.state_digest:
         read = (
-            f"Its numbers are as of gate {record.gate_index:,}."
-            if record.observables
+            f"Its numbers are as of gate {result.gate_index:,}."
+            if result.observables
             else "Nothing is read yet."
         )
         notes.insert(0, f"The run is not finished. {read}")
-    sections = [*map(_figure, plates), _values(record), _samples(record), _speed(record), _repeat(record)]
+    sections = [*map(_figure, plates), _values(result), _samples(result), _speed(result), _repeat(result)]
     return f"""<!doctype html>
 <html lang="en">
 <meta charset="utf-8">
@@ -45,10 +45,10 @@ def page(record: Record, plates: Sequence[Plate]) -> str:
 <header>
 <p class="brand">bondchain</p>
 <h1>{name}</h1>
-<p>{record.qubit_count:,} qubits · {record.gate_count:,} two-site gates in {record.depth:,} layers</p>
+<p>{result.qubit_count:,} qubits · {result.gate_count:,} two-site gates in {result.depth:,} layers</p>
 </header>
 <main>
-{_headline(record) if record.observables else ""}
+{_headline(result) if result.observables else ""}
 {"".join(f'<p class="warning">{escape(note)}</p>' for note in notes)}
 {"".join(sections)}
 </main>
@@ -56,16 +56,16 @@ def page(record: Record, plates: Sequence[Plate]) -> str:
 """
 
 
-def command(record: Record) -> list[str]:
+def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables are left to OBSERVABLES_FILE."""
-    request, origin = record.settings.request, record.origin
-    caps = ",".join(str(rung.settings.max_bond) for rung in record.ladder or [record])
+    request, origin = result.settings.request, result.origin
+    caps = ",".join(str(rung.settings.max_bond) for rung in result.ladder or [result])
     options: dict[str, Iterable[object]] = {
         "max-bond": [caps],
-        "cutoff": [record.settings.cutoff],
-        "precision": [record.settings.precision],
-        "update": [record.settings.update],
-        **({"observables": [OBSERVABLES_FILE]} if _needs_file(record) else {"observe": request.observables}),
+        "cutoff": [result.settings.cutoff],
+        "precision": [result.settings.precision],
+        "update": [result.settings.update],
+        **({"observables": [OBSERVABLES_FILE]} if _needs_file(result) else {"observe": request.observables}),
         "correlations": request.correlations,
         "spectrum": request.spectra,
         "amplitude": request.amplitudes,
@@ -91,31 +91,31 @@ def command(record: Record) -> list[str]:
     return words + [flag for flag, is_given in flags.items() if is_given]
 
 
-def _needs_file(record: Record) -> bool:
-    return sum(len(text) + 12 for text in record.settings.request.observables) > 300
+def _needs_file(result: Result) -> bool:
+    return sum(len(text) + 12 for text in result.settings.request.observables) > 300
 
 
-def _headline(record: Record) -> str:
+def _headline(result: Result) -> str:
     facts = {
-        "largest bond": f"{max(record.bond_dimensions, default=1):,} of {record.settings.max_bond:,}",
-        "truncation error": f"{record.truncation_error:.2e}",
-        "fidelity estimate": f"{record.fidelity_estimate:.6g}",
-        "pessimistic fidelity": format_fidelity(record.log_fidelity_pessimistic),
-        "wall time": _duration(record.timing.wall_s),
+        "largest bond": f"{max(result.plain_bond_dimensions, default=1):,} of {result.settings.max_bond:,}",
+        "truncation error": f"{result.truncation_error:.2e}",
+        "fidelity estimate": f"{result.fidelity_estimate:.6g}",
+        "pessimistic fidelity": format_fidelity(result.log_fidelity_pessimistic),
+        "wall time": _duration(result.timing.wall_s),
     }
-    facts["widest error bar"] = _widest_bar(record)
-    if record.tolerance is not None:
-        facts[f"tolerance of {record.tolerance:g}"] = tolerance_verdict(record)
+    facts["widest error bar"] = _widest_bar(result)
+    if result.tolerance is not None:
+        facts[f"tolerance of {result.tolerance:g}"] = tolerance_verdict(result)
     cards = "".join(f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
     return f'<dl class="headline">{cards}</dl>'
 
 
-def _widest_bar(record: Record) -> str:
+def _widest_bar(result: Result) -> str:
     """Of the final values, with those in tables."""
-    if (layer := first_layer_not_converged(record)) is not None:
+    if (layer := first_layer_not_converged(result)) is not None:
         return f"not converged from layer {layer:,}"
-    bars = list(record.error_bars.values())
-    bars += [bar for table in record.correlation_error_bars.values() for row in table for bar in row]
+    bars = list(result.error_bars.values())
+    bars += [bar for table in result.plain_correlation_error_bars.values() for row in table for bar in row]
     if None in bars:
         return "not converged"
     return f"± {max(filter(None, bars), default=0):.1e}" if bars else "not estimated"
@@ -127,8 +127,8 @@ def _figure(plate: Plate) -> str:
     return _section(plate.title, plate.caption, f'<img alt="{plate.title}" src="{source}">')
 
 
-def _values(record: Record) -> str:
-    rungs, has_bars = record.ladder or [record], bool(record.error_bars)
+def _values(result: Result) -> str:
+    rungs, has_bars = result.ladder or [result], bool(result.error_bars)
     head = ["observable", *(f"cap {rung.settings.max_bond}" for rung in rungs), *["error bar"] * has_bars]
 
     def table(keys: list[str]) -> str:
@@ -136,50 +136,50 @@ def _values(record: Record) -> str:
             [
                 key,
                 *(f"{rung.observables[key]:.10f}" for rung in rungs),
-                *[bar_text(record, key)] * has_bars,
+                *[bar_text(result, key)] * has_bars,
             ]
             for key in keys
         ]
         return _table(head, rows, "observables")
 
-    shapes, others = families(record)
+    shapes, others = families(result)
     body = table(others) + table([key for members in shapes.values() for key in members.values()])
     amplitudes = [
         [bits, f"{complex(value):.8g}", "−∞" if value.log_magnitude is None else f"{value.log_magnitude:.8g}"]
-        for bits, value in record.amplitudes.items()
+        for bits, value in result.plain_amplitudes.items()
     ]
     body += _table(["bit string, qubit 0 first", "amplitude", "ln |amplitude|"], amplitudes, "amplitudes")
-    notes = [ladder_note(record)] if record.ladder else []
-    notes += [f"Not converged: {each}." for each in not_converged(record)]
+    notes = [ladder_note(result)] if result.ladder else []
+    notes += [f"Not converged: {each}." for each in not_converged(result)]
     return _section("Final values", " ".join(notes), body)
 
 
-def _samples(record: Record) -> str:
+def _samples(result: Result) -> str:
     def table(counts: Counter[str], heading: str, name: str) -> str:
         rows = [[bits, f"{count:,}"] for bits, count in counts.most_common(OPEN_ROWS // 2)]
         return _table([heading, "count"], rows, name)
 
-    counts = Counter(record.samples)
-    body = table(Counter(record.outcomes), "classical bits, bit 0 last as in Qiskit", "outcomes")
-    caption = f"The commonest of {len(counts):,} different strings in {len(record.samples):,} shots."
+    counts = Counter(result.plain_samples)
+    body = table(Counter(result.outcomes), "classical bits, bit 0 last as in Qiskit", "outcomes")
+    caption = f"The commonest of {len(counts):,} different strings in {len(result.plain_samples):,} shots."
     return _section("Samples", caption, body + table(counts, "bit string, qubit 0 first", "samples"))
 
 
-def _speed(record: Record) -> str:
-    timing, counts = record.timing, record.counts
+def _speed(result: Result) -> str:
+    timing, counts = result.timing, result.counts
     facts = {
         "compiling": _duration(timing.compile_s),
         "gates, first to last": _duration(timing.gates_s),
         "last reading": _duration(timing.readout_s),
-        "worst mismatch at a seam": f"{record.readout_mismatch:.1e}",
+        "worst mismatch at a seam": f"{result.readout_mismatch:.1e}",
         "CPU time in gates": _duration(timing.kernel_cpu_s),
         "CPU time in readings": _duration(timing.reading_cpu_s),
         "critical path": _duration(timing.critical_path_s),
-        "symmetry": record.symmetry.describe(),
-        "gates by blocks": f"{record.counts.block_gates:,}",
-        "gates in single precision": f"{record.counts.single_precision_gates:,}",
-        "warm gates": f"{record.counts.warm_gates:,}",
-        "swaps for routing": f"{record.swap_count:,}",
+        "symmetry": result.symmetry.describe(),
+        "gates by blocks": f"{result.counts.block_gates:,}",
+        "gates in single precision": f"{result.counts.single_precision_gates:,}",
+        "warm gates": f"{result.counts.warm_gates:,}",
+        "swaps for routing": f"{result.swap_count:,}",
         "checkpoints": f"{counts.checkpoints:,}",
         "restarts": f"{counts.restarts:,}",
         "layouts": f"{counts.layout_epochs:,}",
@@ -187,27 +187,27 @@ def _speed(record: Record) -> str:
     return _section("How it ran", "", _facts(facts, "grid"))
 
 
-def _repeat(record: Record) -> str:
+def _repeat(result: Result) -> str:
     lines = " ".join(
-        f"\\\n    {word}" if word.startswith("--") else shlex.quote(word) for word in command(record)
+        f"\\\n    {word}" if word.startswith("--") else shlex.quote(word) for word in command(result)
     )
     body = f"<pre>{escape(lines)}</pre>"
-    if "." not in record.origin.circuit:
+    if "." not in result.origin.circuit:
         body += "<p>If the circuit was built in Python, first write it to that file with qiskit.qpy.dump.</p>"
-    if _needs_file(record):
-        listed = escape("\n".join(record.settings.request.observables))
+    if _needs_file(result):
+        listed = escape("\n".join(result.settings.request.observables))
         body += f"<details><summary>{OBSERVABLES_FILE}</summary><pre>{listed}</pre></details>"
     digests = {
-        "program digest": record.program_digest,
-        "arithmetic": record.arithmetic,
-        "state digest": record.state_digest or "not yet known",
+        "program digest": result.program_digest,
+        "arithmetic": result.arithmetic,
+        "state digest": result.state_digest or "not yet known",
     }
     caption = (
         "A run that shows the same program digest and arithmetic ends with the same state digest, on any "
         "number of nodes. The arithmetic depends on the versions of bondchain, NumPy and SciPy, and on the "
         "processor or OPENBLAS_CORETYPE."
     )
-    return _section("To repeat it", caption, body + _facts(digests | record.origin.versions, "digests"))
+    return _section("To repeat it", caption, body + _facts(digests | result.origin.versions, "digests"))
 
 
 def _section(title: str, caption: str, body: str) -> str:

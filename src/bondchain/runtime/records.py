@@ -2,8 +2,9 @@
 
 from collections.abc import Callable
 
+from bondchain.mps.result import Frame
 from bondchain.protocol.ledger import Ledger, history_key, history_prefix, run_key, saved_key, timeline_key
-from bondchain.protocol.timeline import Frame, decode_frames
+from bondchain.protocol.timeline import decode_frames
 
 Read = Callable[[str], dict[str, bytes]]  # All keys with a prefix, in order.
 

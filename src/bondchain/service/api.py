@@ -13,11 +13,10 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
-from bondchain.mps.result import Result
+from bondchain.mps.result import Frame, Result
 from bondchain.protocol.commands import NotLeader, Refused
 from bondchain.protocol.ledger import UNFINISHED, Shard
 from bondchain.protocol.status import MachineStatus, Status, with_last_frame
-from bondchain.protocol.timeline import Frame
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.store import StoreError
 from bondchain.service import dashboard, schemas

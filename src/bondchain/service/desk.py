@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from bondchain.mps.point import Point
 from bondchain.mps.program import Header, Program
 from bondchain.mps.request import Request
-from bondchain.mps.result import Counts, Result, Timing, assemble
+from bondchain.mps.result import Counts, Frame, Result, Timing, assemble
 from bondchain.protocol.climbing import ladder_result
 from bondchain.protocol.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
 from bondchain.protocol.conductor import Conductor
@@ -30,7 +30,7 @@ from bondchain.protocol.status import (
     run_status,
     with_duties,
 )
-from bondchain.protocol.timeline import Frame, decode_frames
+from bondchain.protocol.timeline import decode_frames
 from bondchain.runtime import records
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.store import StoreError

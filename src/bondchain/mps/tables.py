@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Sequence
 from textwrap import shorten
 
-from bondchain.api.record import Record
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.mps.ladder import Climb, describe_outlook
 from bondchain.mps.result import Bar, Result, Rung, Series
@@ -17,7 +16,7 @@ SERIES_COLUMNS_WITH_BARS = 3
 def describe(result: Result, most_rows: int | None = None) -> str:
     """With `most_rows`, each long table is cut short."""
     sections = [series_table(result.series)] if result.series else []
-    if isinstance(result, Record) and result.ladder:
+    if result.ladder:
         head, rows, foot = _ladder(result)
     else:
         head, foot = [], _totals(result)
@@ -49,7 +48,7 @@ def not_converged(result: Result) -> list[str]:
     if (layer := first_layer_not_converged(result)) is not None:
         count, total = len(result.not_converged_from), len(result.observables)
         found.append(f"{count:,} of {total:,} observables, the first from layer {layer:,}")
-    for key, bars in result.correlation_error_bars.items():
+    for key, bars in result.plain_correlation_error_bars.items():
         if count := sum(row.count(None) for row in bars):
             found.append(f"{count:,} of {len(bars) ** 2:,} entries of the table {key}")
     return found
@@ -85,19 +84,21 @@ def bar_text(result: Result, name: str) -> str:
 
 def series_table(series: Series) -> list[str]:
     """A heading, then a line for each point. Only the first few observables fit."""
-    shown = list(series.observables)[: SERIES_COLUMNS_WITH_BARS if series.error_bars else SERIES_COLUMNS]
-    bar_heading = f" {'error bar':>13}" * bool(series.error_bars)
+    shown = list(series.plain_observables)[
+        : SERIES_COLUMNS_WITH_BARS if series.plain_error_bars else SERIES_COLUMNS
+    ]
+    bar_heading = f" {'error bar':>13}" * bool(series.plain_error_bars)
     names = "".join(f" {shorten(name, 15, placeholder='…'):>15}{bar_heading}" for name in shown)
 
     def cell(name: str, at: int) -> str:
-        bar = f" {_short_bar(series.error_bars[name][at]):>13}" if series.error_bars else ""
-        return f" {series.observables[name][at]:>15.10f}{bar}"
+        bar = f" {_short_bar(series.plain_error_bars[name][at]):>13}" if series.plain_error_bars else ""
+        return f" {series.plain_observables[name][at]:>15.10f}{bar}"
 
     return [f"{'layer':>7}{names} {'largest bond':>13} {'truncation':>11}"] + [
         f"{layer:>7}"
         + "".join(cell(name, at) for name in shown)
-        + f" {max(series.bond_dimensions[at], default=1):>13} {series.truncation_error[at]:>11.2e}"
-        for at, layer in enumerate(series.layers)
+        + f" {max(series.plain_bond_dimensions[at], default=1):>13} {series.truncation_error[at]:>11.2e}"
+        for at, layer in enumerate(series.plain_layers)
     ]
 
 
@@ -111,7 +112,7 @@ def _totals(result: Result) -> list[str]:
         "fidelity estimate": f"{result.fidelity_estimate: .6g}",
         "pessimistic fidelity": f" {format_fidelity(result.log_fidelity_pessimistic)}",
         **({"readout mismatch": f"{result.readout_mismatch: .1e}"} if result.readout_mismatch else {}),
-        "largest bond": f" {max(result.bond_dimensions, default=1)}",
+        "largest bond": f" {max(result.plain_bond_dimensions, default=1)}",
         "gates": f" {result.gate_count:,}, with {result.swap_count:,} swaps for routing",
         "symmetry": f" {result.symmetry.describe()}",
         "gates by blocks": f" {result.counts.block_gates:,}",
@@ -122,65 +123,71 @@ def _totals(result: Result) -> list[str]:
     return [f"{name:<{NAME_WIDTH}} {text}" for name, text in totals.items()]
 
 
-def _ladder(record: Record) -> tuple[list[str], list[str], list[str]]:
-    rungs = record.ladder
+def _ladder(result: Result) -> tuple[list[str], list[str], list[str]]:
+    rungs = result.ladder
 
     def row(name: str, cells: Sequence[object], style: str, last: str = "") -> str:
         return (f"{name:<{NAME_WIDTH}}" + "".join(f" {cell:>15{style}}" for cell in cells) + last).rstrip()
 
     head = row(
-        "bond cap", [rung.settings.max_bond for rung in rungs], "", "  error bar" * bool(record.error_bars)
+        "bond cap", [rung.settings.max_bond for rung in rungs], "", "  error bar" * bool(result.error_bars)
     )
     rows = [
-        row(key, [rung.observables[key] for rung in rungs], ".10f", f"  {bar_text(record, key)}")
-        for key in record.observables
+        row(key, [rung.observables[key] for rung in rungs], ".10f", f"  {bar_text(result, key)}")
+        for key in result.observables
     ]
     foot = [
         row("truncation error", [rung.truncation_error for rung in rungs], ".3e"),
         row("fidelity estimate", [rung.fidelity_estimate for rung in rungs], ".6g"),
         row("pessimistic fidelity", [format_fidelity(rung.log_fidelity_pessimistic) for rung in rungs], ""),
-        row("largest bond", [max(rung.bond_dimensions, default=1) for rung in rungs], ""),
+        row("largest bond", [max(rung.plain_bond_dimensions, default=1) for rung in rungs], ""),
         row("gates applied", [rung.gate_index for rung in rungs], ","),
     ]
-    return [head], rows, [*foot, ladder_note(record)]
+    return [head], rows, [*foot, ladder_note(result)]
 
 
-def ladder_note(record: Record) -> str:
+def ladder_note(result: Result) -> str:
     """What a ladder's error bars mean, or why it has none."""
-    if not record.drift():
+    if result.ladder[-2].gate_index != result.gate_index:
         return "The two largest caps stopped at different gates, so their last values do not compare."
-    if not record.error_bars:
+    if not result.error_bars:
         return "There are no error bars: they need two caps that were both started as rungs of a ladder."
     note = (
         "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
     )
-    return note + " They leave out the error that the start state had." * bool(record.origin.start_state)
+    return note + " They leave out the error that the start state had." * bool(result.origin.start_state)
 
 
 def _extras(result: Result) -> list[list[str]]:
     def numbers(values: Sequence[float], style: str) -> str:
         return " ".join(format(value, style) for value in values)
 
-    sections = [_correlations(result, key) for key in result.correlations]
+    sections = [_correlations(result, key) for key in result.plain_correlations]
     sections += [
         [f"error bars of {key}", *(" ".join(f"{_short_bar(bar):>13}" for bar in row) for row in bars)]
-        for key, bars in result.correlation_error_bars.items()
+        for key, bars in result.plain_correlation_error_bars.items()
     ]
     listed = {
-        "entropy of each bond, in bits": [f"{at} {bits:.10f}" for at, bits in enumerate(result.entropies)],
-        "Schmidt values": [f"{bond} {numbers(values, '.6e')}" for bond, values in result.spectra.items()],
+        "entropy of each bond, in bits": [
+            f"{at} {bits:.10f}" for at, bits in enumerate(result.plain_entropies)
+        ],
+        "Schmidt values": [
+            f"{bond} {numbers(values, '.6e')}" for bond, values in result.plain_spectra.items()
+        ],
         "amplitudes, qubit 0 first": [
             f"{bits} {complex(value):.10e}  log|a| = {value.log_magnitude}"
-            for bits, value in result.amplitudes.items()
+            for bits, value in result.plain_amplitudes.items()
         ],
-        f"samples with seed {result.settings.request.seed}, qubit 0 first": _counts(Counter(result.samples)),
+        f"samples with seed {result.settings.request.seed}, qubit 0 first": _counts(
+            Counter(result.plain_samples)
+        ),
         "outcomes in the classical bits, bit 0 last as in Qiskit": _counts(Counter(result.outcomes)),
     }
     return sections + [[title, *lines] for title, lines in listed.items() if lines]
 
 
 def _correlations(result: Result, key: str) -> list[str]:
-    values, bars = result.correlations[key].values, result.correlation_error_bars.get(key, [])
+    values, bars = result.plain_correlations[key].values, result.plain_correlation_error_bars.get(key, [])
     unsure = {(i, j) for i, row in enumerate(bars) for j, bar in enumerate(row) if bar is None}
     title = f"correlations {key}" + ", with ? after each value that has not converged" * bool(unsure)
     return [title] + [
