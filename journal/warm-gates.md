@@ -8,7 +8,12 @@ precision does not apply there. More than half of such a gate went to an eigenpr
 A first prototype took one step of subspace iteration from the old basis, used the new columns' norms as Schmidt values, and did one gate in 16 in full.
 It was about twice as fast. But it had ten times the error on `echo`, and up to 3.8 times on chains with U(1).
 
-## Why it was wrong
+[update.py](../src/bondchain/mps/update.py) has today's rule. It is the second one. This entry tells what the first taught us, and then what replaced it.
+[Another entry](cheaper-warm-gates.md) is about the cost of one gate.
+
+## The first rule: why the prototype was wrong
+
+The faults below are real, but most of their cures are superseded by [the second rule](#the-second-rule). Commit 7d6cd4f has them.
 
 We had two suspects: the norms are not quite Schmidt values, and one step lags where the spectrum has no gap. We tried a cure for each in NumPy,
 on 20 to 24 qubits against free fermions. There were three faults, each in another kind of run, and the worst was neither suspect.
@@ -45,7 +50,7 @@ would change only in second order changes in first. That is our reading; what we
 | None, but the guess includes the other qubit's mean field | 1.9e-7 | 7.0e-7 |
 
 So 2 to 8 of the heaviest states of a sector get a second step. With 3, 4 and 8 of them that cost 10% of a warm gate at bond 32, 6% at 64 and 2% at 256. One sweep of Jacobi's
-rotations among them cuts the overlaps that remain from about 3e-3 to 1e-4. Under gates of up to `rzz(0.28)` they still reached 0.07 (the worst of 1,500 short circuits), so the check of a start state allows for that.
+rotations among them cuts the overlaps that remain from about 3e-3 to 1e-4.
 
 **3. The lightest states lag, once steps are not tiny.** On `disordered`, with steps of 0.1, the error was as before but bonds grew by 31%, and the gain was gone.
 We guessed that tiny weights were not resolved, and so not trimmed. But an eigenproblem for the lightest eight states did nothing, one for all states little, and so did
@@ -77,18 +82,81 @@ sector, up to 8) left 1.5. At caps of 96 and 128:
 
 A second step for all states cures the discarded weight, and is slower than the full update. So warm gates are confined to strengths up to 0.002, where we had allowed 0.04.
 That leaves out `disordered`, which had gained 1.15, and most steps of `echo`. It also leaves out Ising chains with steps of 0.1, where warm gates would often be harmless.
-A check that measures the lag itself might win those back.
+
+## The second rule
+
+The first rule made whole runs only 1.2 to 1.3 times as fast. We blamed coverage, since only about half of the gates were warm. That was mostly wrong: in a short chain the
+others are on small bonds, and cost little. A profile at bond 64 showed the real loss. The step needs 14 χ³ multiplications, but the gate took the time of 23, as the second
+steps for the head and the tail each read the whole pair twice more.
+
+We tried each design below in the kernel itself, on 8 to 16 circuits with exact answers. Those that lost were not committed. Times on this host vary by a third, so the designs that we compared ran
+at once on one core, which made ratios repeat to about 3%. All figures are against the full update.
+
+### A small eigenproblem at the cut did not earn its place
+
+The idea was one cure for the tail, the spare vectors and the check. Take the lightest sixteenth of the states and as many new directions, and solve their eigenproblem (a Rayleigh-Ritz step).
+New directions from noise did as well as those from the tail's residual, and need no products of their own. Speed, and then error:
+
+| | `steps`, steps of 0.05, cap 64 | `steps_u1`, 3,000 layers, cap 40 | XYZ, steps of 0.1, cap 64 |
+|---|---|---|---|
+| The first rule | 1.19, 1.01 | 1.52, 1.13 | Not tried warm |
+| The eigenproblem | 1.43, 1.01 | 1.48, 1.42 | 1.34, 1.87 |
+| The tail's second step, with spare vectors at the cap too | 1.25, 0.98 | 1.44, 1.33 | 1.22, 1.51 |
+| Half a step more, and 8 states rotated (other runs) | 1.28, 1.06 | 1.60, 1.17 | 1.16, 1.26 |
+
+It is good in large sectors. But in small ones, whose weights fall steeply, it discarded up to 1.5 times too much, and it left the error of the XYZ chain.
+Once the extra work was done only in every few gates, it was within 2% of the speed of the tail's second step.
+
+### Half a step more, and not in every gate
+
+The old *right* vectors, multiplied by the pair, are a far better guess at the left ones, for one product where a second step takes two. With that guess for all states, runs discarded
+only 1.0 to 1.14 times as much as the full update, even with steps of 0.2. It replaced both second steps. In small sectors it is also the quickest design, so they always use it.
+
+In a large sector it costs most of the gain. But swapping states and mending the tail need not happen in every gate. With the eigenproblem in one gate of 1, 4 or 16, runs at the cap were 1.33, 1.45 and 1.48
+times as fast, and had 1.02, 1.09 and 1.10 times the error. Stronger gates suffered more. So only every so often is a gate *thorough*: one in 16 of the weakest, and all of the strongest.
+Doing those gates in full is simpler still. It was as fast (1.30 against 1.31), but had more error (1.19 against 1.11, and 1.57 against 1.33 at worst).
+
+### The worst error came from overlaps, and the first rule had it too
+
+On a chain whose bonds have random Hamiltonians, now `random_chain`, the first rule had 1.65 times the error, for gates that it allowed. On `wide_steps` at cap 1,024 it had 2.2 times.
+Both discarded no more than the full update, and no further step helped. What helped was to rotate more of the heavy states apart. Error at cap 64:
+
+| States that are rotated | 8 | 16 | 32 | 64 | The first 32, each with 4 neighbours |
+|---|---|---|---|---|---|
+| A random chain, strength 0.0005 | 1.76 | 1.19 | 1.14 | 1.13 | 1.26 |
+| ... strength 0.003 | 2.55 | 2.04 | 1.19 | 1.03 | 2.81 |
+| XYZ, strength 0.002 | 1.67 | 1.65 | 1.28 | 0.98 | 3.46 |
+| XYZ, strength 0.008 | 2.64 | 2.49 | 1.89 | 1.53 | 5.02 |
+| Speed, mean of 8 circuits | 1.25 | 1.26 | 1.19 | 0.99 | 1.11 |
+
+Rotating only neighbours does harm, probably as the heavier states that a row still holds give a wrong angle. So a plain gate rotates a third of a sector and a thorough one half.
+Stopping at 32 states left 1.22 to 1.47 times the error at cap 1,024, and an eighth of each sector 1.13 to 1.42. Stopping at 128 leaves 1.10 to 1.15, and at 256 no less. These rotations run on one thread, and we have not timed what that costs a gate on many.
+
+The last row of errors is why gates above strength 0.004, that of `rzz(0.089)`, are still done in full. Without a symmetry the strongest warm gates gain only 1.1 times, which their error uses up.
+With one they gained 1.2 to 1.4 times even at 0.01, with no more error, but on too few models to have a second limit.
+
+With these rotations, 2,800 random circuits of up to 2,000 layers left a state at most 0.017 from its canonical form. So the check of a start state allows 0.05, where it had allowed 0.25.
+
+### The check measures the lag
+
+The first check refused a gate wherever the SVD might swap states, which after strong layers is every other bond. Spare vectors now swap them. The check instead asks how much of the lost weight lies along
+the new left vectors, which one probe shows. It allows 15%. It catches a basis that lacks directions, but it cannot see overlaps: with 1% in place of 10%, the error of a random chain stayed at 2.0 times.
+Only the limit on strength guards against those.
+
+Gram-Schmidt's single pass had failed its probe in 1 to 2% of middling gates, and the half step makes that far worse. So a projection is repeated for rows that it shrinks tenfold. At 300-fold, most plain gates at bond 256 failed.
 
 ## The rest of the design
 
-- **The lost weight is exact.** It is the pair's weight less that of the new left site. Any orthonormal vectors give a true projection, and a probe checks that they are orthonormal.
-- **Bonds below the cap grow.** The cutoff keeps such a bond on the brink, so at first most tries failed: 22% of the gates of a short `steps` were warm. Now a sixteenth more
-  vectors start as noise, and stay if the cutoff needs them: 47% on a shorter chain, which is most of its large gates. Allowing twice the cutoff would have been simpler, and would have broken its promise.
+- **The lost weight is exact,** but for the rounding of [light rows](cheaper-warm-gates.md). It is the pair's weight less that of the new left site. Any orthonormal vectors give a true projection, and a probe checks that they are orthonormal.
+- **Bonds below the cap grow.** The cutoff keeps such a bond on the brink, so at first most tries failed: 22% of the gates of a short `steps` were warm. Now a twentieth more
+  vectors start as noise, and stay if the cutoff needs them. Allowing twice the cutoff would have been simpler, and would have broken its promise.
 - **Each sector chooses for itself.** One with fewer than four states, or one that is new, is split in full. Then all are truncated together, as always.
 - **A failed try makes its bond cautious,** in proportion to the gate's strength. So its weaker gates stay warm while the stronger ones stop trying.
 - **It is in C,** though it is nearly all products. A gate at bond 64 takes half a millisecond, and runs inside the kernel's loop.
 
 ## Single precision lost
+
+(Superseded: it [won later](cheaper-warm-gates.md), once rows were rounded as they are packed.)
 
 A row's rounding is in proportion to the row, and most rows are light. So we multiplied in single precision all rows that weigh less than some multiple of what the
 bond's last gate lost, and the heavy ones in double, which leaves nothing to mend. Commit f56ce44 has it. Times as fast as the full update, for one gate on a Xeon:
@@ -110,20 +178,29 @@ of the time, so its 66 lines went (commit bc348b6). `hotspot` with `--update ful
 
 ## Where it ended
 
-We aimed for 1.8 times the speed with no symmetry, and 1.4 with blocks. **We miss that in most whole runs.** The first version had 1.5 to 1.85; each repair above cost some of it.
-CPU time in gates, on one core of a busy Xeon, with `--update auto` and `full` taking turns every ten layers. Each figure is a fresh seed:
+We aimed for 1.8 times the speed with no symmetry, and 1.4 with blocks. **We miss the first everywhere. We meet the second at cap 64, and miss it at 256.**
+The table has the CPU time in the gates of whole runs, on a busy Xeon, with the runs that are compared sharing one core. Each figure is a seed that we had not tuned on,
+except that those at cap 1,024 showed us how many states to rotate. Steps are 0.02 unless they are given. Commit 23a2faa took 1.00 to 1.04 times as long as `--update full`, but 0.91 to 0.96 in the last row.
 
-| Circuit, qubits × layers | Cap | Times as fast | R.m.s. error, against the full update's |
+| Circuit, qubits × layers | Cap | Times as fast as `--update full` | R.m.s. error, against its |
 |---|---|---|---|
-| `steps`, 48 × 1,500 | 64 | 1.29, 1.29, 1.31 | 1.01 to 1.09 |
-| `steps`, 32 × 1,300, mostly below the cap | 256 | 1.21 | 1.00 |
-| `wide_steps`, 20 × 150, its strong layers included | 256 | 1.19 | 1.00 |
-| One warm gate of `wide_steps`, twice | 1,024 | 2.3, 2.2 | |
-| `steps_z2`, 48 × 3,000 | 64 | 1.23, 1.25 | 1.01 |
-| `steps_u1`, 48 × 3,000 | 64 | 1.55, 1.59 | 0.98, 1.01 |
-| `steps_u1`, 32 × 1,600, mostly below the cap | 256 | 1.19 | 1.00 |
-| `hotspot`, 100 × 80 | 256 | 1.20 | |
+| `steps`, 40 × 1,500 | 64 | 1.55, 1.50, 1.52 | 1.04, 1.04, 1.03 |
+| `steps`, 26 × 1,300 (*) | 256 | 1.39 | 1.03 |
+| `steps`, 26 × 700, steps of 0.05 | 256 | 1.17, 1.34, 1.30 | 0.99, 1.10, 1.03 |
+| The weak layers of `wide_steps`, 24 × 44 | 1,024 | 1.36, 1.36, 1.37 | 1.10, 1.13, 1.15 |
+| ... of 24 × 76, on two cores (*) | 1,024 | 1.54 | 1.19 |
+| `steps_z2`, 48 × 3,000 | 64 | 1.50, 1.47, 1.50 | 1.00, 1.01, 1.01 |
+| `steps_u1`, 48 × 3,000 | 64 | 1.59, 1.63, 1.60 | 0.80, 1.01, 1.13 |
+| `steps_u1`, 40 × 1,200, steps of 0.05 (*) | 256 | 1.30, 1.23, 1.27 | 1.01, 1.09, 1.01 |
+| The weak layers of `wide_steps`, 24 × 90 (*) | 256 | 1.14, 1.14, 1.12 | 1.00 |
 
-At bond 1,024, every other bond of `wide_steps` still fails its tries 24 layers after the strong ones, so a whole layer gains far less than one warm gate does.
-We looked at one such gate, and the check was right: its lightest kept state weighed 4.8e-13 and its heaviest lost one 4.7e-13, so the SVD does swap states there.
-The strong layers leave those bonds with far lighter tails than their neighbours'.
+(*) With fewer states rotated than now, which is up to 5% quicker.
+
+**At equal error** the gains are a little smaller. On `steps` with 32 qubits, from cap 40 to 80, the full update's error fell 33-fold as its time rose 4.5-fold, and warm gates were 1.48 to 1.54 times as fast
+with 0.99 to 1.16 times the error. At that slope a tenth more error costs 4% of the time.
+
+Three things hold the large caps back. A warm gate is nearly all products, and so is half of a full one. In chains this short, most large bonds are below the cap or near an end, where the full update is cheap:
+a plain gate in the middle of a run at cap 256 was 1.5 to 1.8 times as fast, and a thorough one 1.2 to 1.4. And where the cap discards much, as in the last row, the full update is already in single precision.
+There warm gates gain next to nothing: three more such runs, at caps of 64 and 128, were 0.96 to 1.08 times as fast.
+
+We keep warm gates all the same. They save a third of the time of the runs that they are meant for, and in no run of this table did they add a fifth to the error.
