@@ -204,3 +204,4 @@ a plain gate in the middle of a run at cap 256 was 1.5 to 1.8 times as fast, and
 There warm gates gain next to nothing: three more such runs, at caps of 64 and 128, were 0.96 to 1.08 times as fast.
 
 We keep warm gates all the same. They save a third of the time of the runs that they are meant for, and in no run of this table did they add a fifth to the error.
+The margin is thinner on the eight hardest runs that we found while tuning, all at cap 64 with no symmetry: they have 1.16 to 1.43 times the error, and are 1.0 to 1.4 times as fast.
