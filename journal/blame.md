@@ -22,13 +22,16 @@ run is the worse mistake.
 | Separate the runs of a dead node, and see which half dies next | Argued, not built. Bystanders pay a restart for each halving, and the aim was two at most |
 | Note which tasks are under way; fail after five deaths in overlapping tasks | Built (7caf156). It **failed a healthy run** in the simulator, under 30 random kills: a batch of small gates spans many layers, and a run that keeps being rolled back keeps doing the same ones |
 | The same, but rerun the suspect layers one gate at a time, and count only the very same gate | Built. It **still failed a healthy run**: a killer that waits for the node to compute hits the first gate after the checkpoint every time |
-| The same, and before the verdict on a kill, a control: the node waits idle just before that gate | **Chosen.** Neither killer gets a verdict |
+| The same, and before the verdict on a kill, a control: the node waits idle just before that gate | Built, and removed after a4da571. Neither killer got a verdict, but it ran through the plan, the node and every effect, and chance could pass it about once in 125 |
+| Ask the kernel: a kill is evidence only if its count of out-of-memory kills rose as the node died. Other kills only isolate | **Chosen.** It needs no experiment, and no killer can get a verdict |
 
 The notes are kept in memory that a node shares with its supervisor (`runtime/recorder.py`). A file would outlive the
 supervisor too, but a mapped file on a full disk ends its process, and a machine that dies whole is no evidence anyway.
 
-A first control, in 7caf156, kept the run from starting for a while and looked for kills of idle nodes. That clears a run
-only if the killer goes by the clock. The present one looks, from outside, just like an attempt that is computing.
+The count is that of the node's control group, or else of the machine (`/proc/vmstat`). The node notes it twice a second, so that an
+old kill of another program is not taken for its own. The price: a watchdog outside the kernel, such as earlyoom, no longer fails the run
+that it kills. That run is tried again for ever, on nodes of its own, and status names the gate. No test provokes the real
+out-of-memory killer: the count is played in the tests of real processes, and its files are tested with copies of their formats.
 
 I expected to isolate a run at its second failure. Doing it at the first costs a healthy run little (whole nodes, which a
 large run has anyway, until it is past the spot), and costs a bystander one restart in place of two. For that to hold, no
@@ -54,7 +57,7 @@ look like a crowded machine, and it kept waiting. The limit is now read twice a 
 ## What was measured
 
 The simulator ran seeds 2,000,000 to 2,003,999 with no breach. In them 451 harmful runs failed for the right reason, and no
-healthy one did. The rest is on real processes, on one crowded host, once each.
+healthy one did. The rest is on real processes, on one crowded host, once each, and all of it with the control.
 
 | Trial | 0.1 | Now |
 |---|---|---|
@@ -69,8 +72,6 @@ healthy one did. The rest is on real processes, on one crowded host, once each.
 
 - A run that is killed at a different gate each time, that hangs, or that takes its whole machine down, is isolated but
   never failed. The first happens when a state grows slowly into a limit that the node cannot see.
-- A control can be passed by chance, if kills come far more often than one gate takes. For kills at random times the
-  chance is about 1 in 125 for each control (argued from its length, not measured).
 - Isolation can halve the runs that are served at once, since small runs otherwise share nodes. In the trial with
   random kills, one run of the three mostly waited for a node until the others were done.
 - Messages under way and Python's own objects are not declared. The 128 MiB to spare are for them.

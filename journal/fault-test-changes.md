@@ -74,6 +74,8 @@ as strict as before. New faults and new tests need no entry.
 | The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Seed 72001 deals the same faults at the same workers up to the lost rack, and the damage is the same code. **Weakened, and restored:** the revocation came before the last count of copies, so it gave earlier repairs more time, and could set off one that was stuck. Two copies, in two racks, are now also required before it |
 | All that the three rows above call restored or mended | As they say. `make faults` ends with seed 72001. `_signal` moved to `damage.py`, unchanged | Made by the one who checked those rows | Each only adds a condition or shortens a wait. Nobody else has read them yet |
 | `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | As strict, by an independent review. While faults strike, moves overlap as they did; what changed after the healing is the system. Seeds 0 to 39 make 570 moves, where they made 714, and the planted bugs in migrations, convoys and swings are still caught. **A gap:** the simulator's forced moves never meet the real wait during faults. The scene "cuts jump" does, and fails if moves stop |
+| The simulator's harmful runs, and `tests/simulation/test_blame.py` | The run that must fail is now one that the kernel kills for its memory. A run that is plainly killed at one gate must instead outlast 12 lost attempts in isolation, cost the others no more restarts than before, and give the right answer once the kills stop. Seeds draw what they did, and a third of their killing runs are of the second kind. Sick machines are tried with both kinds of kill | [The control experiment is gone](blame.md), and with it `wait_s` in the simulated node | Not yet checked |
+| `tests/faults/test_blame.py`, and the campaign's "a run that kills its nodes" | The trap `kill` became `oom kill`, which also raises the count that the node reads. A new scene keeps the plain kill: ten attempts, never failed, at most two restarts of the others, and then the right answer | The same | Not yet checked |
 
 ## The lost rack, reviewed
 

@@ -85,7 +85,7 @@ class Nemesis:
             "lose a rack": self._lose_rack,
             "a node short of memory": lambda: self._squeeze(worker(), self._any(self._node_ports)),
             "a task raises": self._raise_in_a_task,
-            "a run that kills its nodes": lambda: self._poison(self._any(["kill", "crash"])),
+            "a run that kills its nodes": lambda: self._poison(self._any(["oom kill", "crash"])),
             LONG_CUT: self._long_cut,
             "failover with thousands of kept files": self._fail_over_with_kept_files,
             "drain a machine": lambda: self._drain(worker()),

@@ -79,7 +79,7 @@ def leave_room(node: psutil.Process, room_bytes: int) -> None:
 @pytest.mark.parametrize(
     ("action", "workers", "reason"),
     [
-        ("kill", ["m0", "m1"], "it kills its nodes"),
+        ("oom kill", ["m0", "m1"], "it kills its nodes"),
         ("crash", ["m0"], "SIGSEGV"),
         ("raise", ["m0", "m1"], "ArithmeticError"),
     ],
@@ -102,6 +102,20 @@ def test_a_harmful_run_fails_alone_and_can_be_resumed(
         s.assert_finishes(run, HARMFUL_JOB)
         restarts = [event for event in s.operator.history(run)["body"] if event["event"] == "restart"]
         assert restarts[-1]["gate_index"] == status["saved_gate_index"]
+
+
+def test_a_run_that_is_always_killed_at_one_gate_is_kept_apart_and_never_failed(tmp_path: Path) -> None:
+    with neighbours(tmp_path, ["m0", "m1"]) as s:
+        s.traps.put("hold", layer=60)
+        s.traps.arm("harmful gate", "kill", once=False)
+        run = s.submit("harmful", HARMFUL_JOB)
+        wait_for("ten attempts", lambda: s.operator.status(run)["body"]["attempt"] >= 10)
+        assert any("kept apart" in warning for warning in s.operator.status(run)["body"]["warnings"])
+        assert all(s.operator.status(each)["body"]["restart_count"] <= 2 for each in s.bystanders)
+
+        s.traps.remove("harmful gate")
+        s.traps.remove("hold")
+        s.assert_finishes(run, HARMFUL_JOB)
 
 
 def test_a_run_that_outgrows_the_memory_fails_alone(tmp_path: Path) -> None:

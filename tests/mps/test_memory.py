@@ -103,3 +103,25 @@ def test_a_job_that_is_too_large_is_told_from_a_node_that_is_crowded(machine):
     assert crowded.value.is_crowded and budget.is_crowded()
     machine.room = 1000 * MIB
     assert not budget.is_crowded()
+
+
+@pytest.mark.parametrize(
+    ("cgroup", "file", "count"),
+    [
+        ("0::/job", "sys/fs/cgroup/job/memory.events", 2),
+        ("4:memory:/job", "sys/fs/cgroup/memory/job/memory.oom_control", 2),
+        ("0::/job", "sys/fs/cgroup/other/memory.events", 9),
+    ],
+)
+def test_kills_for_memory_are_counted_in_the_own_control_group_or_else_the_machine(
+    tmp_path, cgroup, file, count
+):
+    files = {
+        "proc/self/cgroup": cgroup,
+        "proc/vmstat": "oom_kill 9\n",
+        file: "oom_kill_disable 0\noom_kill 2\n",
+    }
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    assert memory.oom_kill_count(tmp_path) == count

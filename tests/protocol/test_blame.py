@@ -49,12 +49,20 @@ def test_bad_input_needs_no_second_try():
     assert Case(1, 1).fail(Failure("bad input", "no"), "n0") == "failed"
 
 
-def test_many_gates_are_run_one_at_a_time_after_a_crash_or_a_second_kill_but_not_after_one_kill():
-    def after(*kinds, last_layer=999):
-        spots = (Spot("r1", "gates", 0, 99, 10, last_layer),)
-        strikes = tuple(Strike(Failure(kind, "", spots), "n0", "m0", 1.0) for kind in kinds)
+def test_only_the_kernels_kills_can_fail_a_run():
+    def after_kills(kind, count):
+        case, failure = Case(1, 1), Failure(kind, "died", (Spot("r1", "gates", 0, 1, 10, 10),))
+        return [case.fail(failure, f"n{number % 2}") for number in range(count)][-1]
+
+    assert after_kills("oom kill", 4) != "failed" and after_kills("oom kill", 5) == "failed"
+    assert after_kills("killed", 100) != "failed"
+
+
+def test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence():
+    def after(*kinds):
+        spots = (Spot("r1", "gates", 0, 99, 10, 999),)
+        strikes = tuple(Strike(Failure(kind, "", spots), "n0", "m0") for kind in kinds)
         return suspect_layers(Suspicion(strikes=strikes))
 
-    assert after("killed") == (0, 0)
-    assert after("crash") == after("killed", "killed") == (10, 1000)
-    assert after("killed", last_layer=19) == (10, 20)
+    assert after("killed", "killed") == (0, 0)
+    assert after("crash") == after("oom kill") == after("crash", "killed") == (10, 1000)

@@ -20,7 +20,7 @@ def test_the_next_process_learns_what_a_killed_one_was_doing():
         recorder.end(slot)
         os.kill(os.getpid(), signal.SIGKILL)
     inheritance.exit_code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
-    assert Recorder(inheritance, 18).last_death == Death(17, "SIGKILL", True, (UNDER_WAY,))
+    assert Recorder(inheritance, 18).last_death == Death(17, "SIGKILL", "killed", (UNDER_WAY,))
     assert Recorder(inheritance, 19).last_death.spots == ()
 
 
@@ -33,6 +33,19 @@ def test_a_crash_is_told_from_a_kill(exit_code, kind):
     inheritance.exit_code = exit_code
     death = Recorder(inheritance, 2).last_death
     assert death.failure_of("r2").kind == kind and death.failure_of("r1") is None
+
+
+def test_a_kill_is_the_kernels_only_if_its_count_has_risen_since_the_last_note(monkeypatch):
+    def kind_of_death(count_at_start, count_at_last_note, count_after):
+        counts = [count_at_start, count_at_last_note, count_after, count_after]
+        monkeypatch.setattr("bondchain.runtime.recorder.oom_kill_count", iter(counts).__next__)
+        inheritance = Inheritance()
+        Recorder(inheritance, 1).note_oom_kills()
+        inheritance.exit_code = -signal.SIGKILL
+        return Recorder(inheritance, 2).last_death.kind
+
+    assert kind_of_death(3, 3, 4) == "oom kill"
+    assert kind_of_death(3, 4, 4) == "killed"
 
 
 def test_the_first_process_has_no_death_to_tell_of():

@@ -133,7 +133,12 @@ class Faults:
         world = self._world
         if self._poisoner_count < 2:
             self._poisoner_count += 1
-            poison = Poison(world.pick(*HARMS), world.pick(1, 2, 4), world.pick(None, 1, DEPTH // 2, DEPTH))
+            harm, site = world.pick(*HARMS), world.pick(1, 2, 4)
+            if (
+                harm == "is killed for its memory" and site == 1
+            ):  # Not drawn, so that old seeds keep their draws.
+                harm = "is killed"
+            poison = Poison(harm, site, world.pick(None, 1, DEPTH // 2, DEPTH))
             yield from Poisoner(self._cluster, poison).story()
 
     def power_cut(self):

@@ -10,10 +10,13 @@ from tests.simulation.workloads import Workload, brickwork
 from tests.simulation.world import require
 
 QUBITS, DEPTH = 6, 16
-DEATHS = {"is killed": "SIGKILL", "crashes": "SIGSEGV"}
-HARMS = [*DEATHS, "raises", "outgrows the memory"]
+DEATHS = {"is killed": "SIGKILL", "is killed for its memory": "the OOM killer", "crashes": "SIGSEGV"}
+KINDS_OF_DEATH = {"SIGKILL": "killed", "the OOM killer": "oom kill"}
+HARMS = ["is killed for its memory", "crashes", "raises", "outgrows the memory"]  # Each must fail the run.
+KILLS_TO_OUTLAST = 12  # Twice as many attempts as any other harm needs to fail a run.
 REASONS = {
-    "is killed": "it kills its nodes",
+    "is killed": None,
+    "is killed for its memory": "it kills its nodes",
     "crashes": "it kills its nodes",
     "raises": "it fails",
     "makes the leader raise": "the leader cannot conduct it",
@@ -31,7 +34,7 @@ class Poison:
 
     @property
     def reason(self):
-        """How the run's verdict must begin."""
+        """How the run's verdict must begin. None if the run must never fail."""
         return REASONS[self.harm]
 
     def is_met_by(self, task, result):
@@ -51,7 +54,10 @@ def error_of(harm, node_bytes):
 
 
 class Poisoner(Researcher):
-    """Submits a run that can never finish, and is content once it has failed for the right reason."""
+    """Submits a run that can never finish, and is content once it has failed for the right reason.
+
+    Plain kills must not fail a run. They stop after many attempts, and the run must then give its answer.
+    """
 
     def __init__(self, cluster, poison):
         workload = Workload(QUBITS, brickwork(QUBITS, DEPTH), Request())
@@ -60,6 +66,21 @@ class Poisoner(Researcher):
         cluster.world.poisoned_sites.append(poison.site)
 
     def _await_result(self):
+        return self._await_failure() if self._poison.reason else self._outlast_kills()
+
+    def _outlast_kills(self):
+        observer = self._cluster.observer
+        while (run := observer.ledger.runs[self.run]).suspicion.lost_attempts < KILLS_TO_OUTLAST:
+            require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
+            yield 3 * POLL_S
+            if observer.ledger.runs[self.run].phase == "failed":  # Faults took all copies of an input.
+                yield from self._submit()
+        require(run.suspicion.is_isolated, "a harmful run is kept apart", run.id)
+        del observer.poisons[self._key]
+        self._world.tally["harmful runs that outlasted their kills"] += 1
+        yield from super()._await_result()
+
+    def _await_failure(self):
         while True:
             yield 3 * POLL_S
             run = self._cluster.observer.ledger.runs[self.run]

@@ -157,7 +157,7 @@ class Observer:
             copies = saved_before.copies
             is_lost = any(name not in copies or self._is_gone(name, copies) for name in run.input_names)
             poison = self.poisons.get(run.spec.key)
-            is_harmful = poison is not None and run.reason.startswith(poison.reason)
+            is_harmful = poison and poison.reason and run.reason.startswith(poison.reason)
             require(is_lost or is_harmful, "only speed may degrade", f"{run.id} failed: {run.reason}")
         if run.phase == "active" and was == "staging":
             unsaved = set(run.input_names) - self.ledger.saved[run.id].copies.keys()

@@ -14,7 +14,7 @@ from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
 from bondchain.protocol.succession import POST_EVERY_S, Standings
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
-from tests.simulation.harm import DEATHS, error_of
+from tests.simulation.harm import DEATHS, KINDS_OF_DEATH, error_of
 from tests.simulation.trace import describe
 from tests.simulation.volume import Mount
 from tests.simulation.world import Killed
@@ -159,15 +159,15 @@ class NodeProcess(Process):
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
         self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
-        self.jobs_under_way = {}  # Each task, and from when the flight recorder has a note of it.
+        self.jobs_under_way = {}  # The tasks that the flight recorder has a note of, as its keys.
         self._was_refused_memory, self._disk_was_quick_s = False, self.world.now_s
         self._task_cpu_s, self._computing, self._ticked_s = 0.0, 0, self.world.now_s
         self._link = draw_link(Random(incarnation))  # Its own chance, so that the seed's other draws stay.
 
     def death(self, cause):
         """What the supervisor would tell the next process."""
-        spots = tuple(job.spot for job, from_s in self.jobs_under_way.items() if from_s <= self.world.now_s)
-        return Death(self.core.identity.incarnation, cause, cause == "SIGKILL", spots)
+        spots = tuple(job.spot for job in self.jobs_under_way)
+        return Death(self.core.identity.incarnation, cause, KINDS_OF_DEATH.get(cause, "crash"), spots)
 
     def _tick_s(self):
         return self.cluster.shape.tick_s if self.core.parts else 0.45
@@ -208,11 +208,11 @@ class NodeProcess(Process):
             raise Killed
         trouble, self.next_task = self.next_task, None
         self._computing += trouble != "hangs"
-        self.jobs_under_way[effect] = self.world.now_s + effect.wait_s
+        self.jobs_under_way[effect] = None
         if trouble in (None, "fails", "raises"):
             typical_s = self.cluster.shape.gate_s if effect.label == "gates" else READING_S
             took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
-            self.after(effect.wait_s + took_s, self._finish_task, effect, took_s, trouble)
+            self.after(took_s, self._finish_task, effect, took_s, trouble)
 
     def _finish_task(self, task, took_s, trouble):
         self._computing -= 1

@@ -7,7 +7,7 @@ from bondchain.protocol import coordinator
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.dispatch import Dispatcher
 from bondchain.protocol.ledger import Draft, Run, Tuning
-from tests.simulation.harm import HARMS, Poison, Poisoner
+from tests.simulation.harm import DEATHS, HARMS, Poison, Poisoner
 from tests.simulation.people import Researcher
 from tests.simulation.processes import NodeProcess
 from tests.simulation.scripted import scene
@@ -35,7 +35,7 @@ def computing_nodes(cluster):
     return [node for node in cluster.living(NodeProcess) if node.jobs_under_way]
 
 
-@pytest.mark.parametrize("harm", HARMS)
+@pytest.mark.parametrize("harm", [*HARMS, "is killed"])
 @pytest.mark.parametrize("clock", [8, None], ids=["in a gate", "in a reading"])
 @pytest.mark.parametrize(("machine_count", "threads"), [(1, 1), (1, 4), (2, 1), (4, 1)])
 def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
@@ -45,7 +45,7 @@ def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
         poisoner = begin(cluster, Poisoner(cluster, Poison(harm, clock=clock)))
         finish(cluster, lambda: all(each.is_content for each in [poisoner, *others]))
         assert max(record_of(cluster, each).attempt for each in others) <= 3
-        assert "To fix" in record_of(cluster, poisoner).reason
+        assert harm == "is killed" or "To fix" in record_of(cluster, poisoner).reason
 
 
 @pytest.mark.parametrize("stuck", range(3))
@@ -64,10 +64,11 @@ def test_an_isolated_run_does_not_wait_for_a_node_that_another_run_cannot_leave(
         cluster.until(lambda: record_of(cluster, suspect).plan, within_s=5)
 
 
-def test_two_harmful_runs_do_not_excuse_each_other():
+@pytest.mark.parametrize("harm", ["is killed for its memory", "is killed"])
+def test_two_harmful_runs_do_not_excuse_each_other(harm):
     with scene(machine_count=2) as cluster:
         others = bystanders(cluster, 2)
-        poisoners = [begin(cluster, Poisoner(cluster, Poison("is killed"))) for _ in range(2)]
+        poisoners = [begin(cluster, Poisoner(cluster, Poison(harm))) for _ in range(2)]
         finish(cluster, lambda: all(each.is_content for each in [*poisoners, *others]))
         assert max(record_of(cluster, each).attempt for each in others) <= 3
 
@@ -116,7 +117,7 @@ def test_a_run_that_takes_whole_machines_down_is_isolated_but_not_failed():
         cluster.finish()
 
 
-@pytest.mark.parametrize("sickness", ["raises", "crashes", "is killed", "finds no memory"])
+@pytest.mark.parametrize("sickness", ["raises", *DEATHS, "finds no memory"])
 @pytest.mark.parametrize(("machine_count", "sick_count"), [(2, 1), (3, 2)])
 def test_machines_that_stay_sick_cost_only_time(sickness, machine_count, sick_count):
     with scene(machine_count=machine_count) as cluster:

@@ -8,6 +8,7 @@ enforces, because the node reports them from here.
 import ctypes
 import gc
 import platform
+import re
 import resource
 import threading
 import time
@@ -157,6 +158,19 @@ def _free_unused_memory() -> int:
     return int(libc.mallinfo2().free_bytes)
 
 
+def oom_kill_count(root: Path = Path("/")) -> int:
+    """How many processes the kernel has killed for lack of memory.
+
+    It is the count of this process's control group if that has one, or else the whole machine's.
+    """
+    groups = (root / "sys/fs/cgroup" / version[0] / group for version, group in _own_cgroups(root))
+    paths = [folder / name for folder in groups for name in ("memory.events", "memory.oom_control")]
+    for path in [*paths, root / "proc/vmstat"]:
+        if count := re.search(r"^oom_kill (\d+)$", _read(path), re.MULTILINE):
+            return int(count[1])
+    return 0
+
+
 def _resident_bytes() -> int:
     return int(psutil.Process().memory_info().rss)
 
@@ -166,14 +180,17 @@ def _address_room() -> int:
     return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
 
 
-def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
-    """The limit and the use of each control group that has a limit: the process's own, and any above it."""
+def _own_cgroups(root: Path) -> Iterator[tuple[tuple[str, str, str, str], Path]]:
+    """The version and the name of each control group that may count this process's memory."""
     for line in _read(root / "proc/self/cgroup").splitlines():
         _, controllers, name = line.split(":", 2)
-        if controllers and "memory" not in controllers.split(","):
-            continue
-        mount, limit_file, use_file, cache_key = _CGROUP_V1 if controllers else _CGROUP_V2
-        group = Path(name.lstrip("/"))
+        if not controllers or "memory" in controllers.split(","):
+            yield _CGROUP_V1 if controllers else _CGROUP_V2, Path(name.lstrip("/"))
+
+
+def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
+    """The limit and the use of each control group that has a limit: the process's own, and any above it."""
+    for (mount, limit_file, use_file, cache_key), group in _own_cgroups(root):
         for folder in (root / "sys/fs/cgroup" / mount / part for part in (group, *group.parents)):
             limit = _read(folder / limit_file).strip()
             if limit.isdigit() and int(limit) < 2**60:

@@ -13,36 +13,31 @@ different standards of proof:
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
 
-A kill needs more proof than a crash, since anybody can send one. A killer that strikes a fixed time after
-each restart also hits the same gate every time. So the last attempt is a control experiment: the node waits
-just before that gate, for far longer than earlier attempts lived. The run is at fault only if the node
-survives the wait and then dies in the gate.
-
-Machines that fall silent or lose power leave no evidence, so they can isolate a run but never fail it.
+A kill is evidence only if the kernel says that it was for lack of memory (runtime/recorder.py). Anybody can
+send any other kill, and one that comes a fixed time after each restart even hits the same gate every time.
+So those kills, like machines that fall silent or lose power, can isolate a run but never fail it.
 """
 
+from collections import Counter
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from bondchain.mps.memory import HOW_TO_NEED_LESS
-from bondchain.protocol.failures import Control, Failure, Spot, Strike, Suspicion
+from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
 from bondchain.protocol.ledger import Draft, Run
 from bondchain.protocol.roster import KnownNode, Roster
 from bondchain.protocol.scheduler import Isolation
 
 STRIKES_KEPT = 8
-# One kill is too common to be worth running more than this one gate at a time, which takes about a second.
-MOST_GATES_AFTER_ONE_KILL = 10_000
+EVIDENCE = "error", "crash", "oom kill"  # The failures that a run may bring about at the same spot each time.
 MACHINES_TO_CONVICT = 3  # Or all that there are. Two sick machines are not unheard of.
 REPEATS_TO_CONVICT = 3
-# Anybody can kill a process, a lone machine may be sick, and an exception may have a cause that passes.
+# Other programs may have taken the memory, a lone machine may be sick, and an exception's cause may pass.
 REPEATS_ON_WEAK_EVIDENCE = 5
 FIRST_PROBATION_S = 10.0  # It grows fourfold with each isolation,
 LONGEST_PROBATION_S = 3600.0  # up to this.
 LONGEST_BACKOFF_S = 30.0
-CONTROL_FACTOR = 4.0  # A control waits this many times the lives of the last three attempts together,
-CONTROL_LIMITS_S = 2.0, 600.0  # within these limits.
 AWAY_S = 120.0  # A node that has been silent for longer is not waited for by a run that needs more memory.
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
 
@@ -68,7 +63,6 @@ class Blame:
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
-        self._began_s = roster.clock.now_s  # Of the last attempt.
         self._retry_at_s = 0.0
         self._well_since_s: float | None = None
 
@@ -90,7 +84,7 @@ class Blame:
         return self._roster.clock.now_s < self._retry_at_s
 
     def see_start(self) -> None:
-        self._began_s, self._well_since_s = self._roster.clock.now_s, None
+        self._well_since_s = None
 
     def see_progress(self, draft: Draft, reach: Reach) -> None:
         """Release a run that has left its trouble behind."""
@@ -116,9 +110,7 @@ class Blame:
         if failure and failure.kind == "too large":
             if before.is_isolated:
                 suspicion, verdict = self._ask_for_more_memory(draft.run, suspicion, granted)
-        elif failure and failure.kind == "killed":
-            suspicion, verdict = self._judge_kill(draft.run, suspicion)
-        elif failure:
+        elif failure and failure.kind != "killed":
             repeats = _repeats(suspicion)
             verdict = self._verdict(repeats) if self._are_enough(draft.run, repeats) else ""
             self._back_off(len(repeats))
@@ -134,12 +126,9 @@ class Blame:
 
     def _with_loss(self, suspicion: Suspicion, loss: Loss, reach: Reach) -> Suspicion:
         strikes, layers = suspicion.strikes, [suspicion.trouble_layer, reach.front_layer]
-        failed_at = loss.failure.spots if loss.failure else ()
-        if suspicion.control and suspicion.control.spot not in failed_at:  # Nodes die whatever it does.
-            strikes = tuple(strike for strike in strikes if strike.failure.kind != "killed")
         if loss.failure:
             machine = self._roster.nodes[loss.node].identity.machine
-            strike = Strike(loss.failure, loss.node, machine, self._roster.clock.now_s - self._began_s)
+            strike = Strike(loss.failure, loss.node, machine)
             strikes = (*strikes, strike)[-STRIKES_KEPT:]
             layers += [spot.last_layer for spot in loss.failure.spots]
         return replace(
@@ -148,21 +137,7 @@ class Blame:
             trouble_layer=max(layers),
             passed_layer=max(suspicion.passed_layer, reach.passed_layer),
             strikes=strikes,
-            control=None,
         )
-
-    def _judge_kill(self, run: Run, suspicion: Suspicion) -> tuple[Suspicion, str]:
-        """Give a verdict if the kill followed a control. Order a control if nothing else is lacking."""
-        repeats, control = _repeats(suspicion), run.suspicion.control
-        if not self._are_enough(run, repeats):
-            return suspicion, ""
-        spots = repeats[-1].failure.spots
-        if control and control.spot in spots:
-            return suspicion, self._verdict(repeats)
-        spot = max(spots, key=lambda spot: len(_strikes_at(spot, repeats)))
-        shortest_s, longest_s = CONTROL_LIMITS_S
-        wait_s = CONTROL_FACTOR * sum(strike.lived_s for strike in repeats[-3:])
-        return replace(suspicion, control=Control(spot, min(max(wait_s, shortest_s), longest_s))), ""
 
     def _are_enough(self, run: Run, repeats: list[Strike]) -> bool:
         """Do these failures at one spot show that the machines are not the cause?"""
@@ -177,8 +152,8 @@ class Blame:
         failure, machines = repeats[-1].failure, sorted({strike.machine for strike in repeats})
         where = f" in {failure.spots[0]}" if failure.spots else ""
         fix = (
-            f"if the kernel's log shows the out-of-memory killer, {HOW_TO_NEED_LESS}"
-            if failure.kind == "killed"
+            HOW_TO_NEED_LESS
+            if failure.kind == "oom kill"
             else f"this is probably a bug in bondchain. Please report it, with the log of {repeats[-1].node}."
         )
         what = "it fails" if failure.kind == "error" else "it kills its nodes"
@@ -247,14 +222,9 @@ def why_isolated(suspicion: Suspicion) -> str:
 
 def suspect_layers(suspicion: Suspicion) -> tuple[int, int]:
     """The start and stop of the layers whose gates and readings the next attempt must run one at a time."""
-    spots = [
-        spot for strike in suspicion.strikes[-1:] for spot in strike.failure.spots if spot.work != "load"
-    ]
+    failures = [strike.failure for strike in suspicion.strikes if strike.failure.kind != "killed"]
+    spots = [spot for failure in failures[-1:] for spot in failure.spots if spot.work != "load"]
     if not spots:
-        return 0, 0
-    *earlier, last = suspicion.strikes
-    is_lone_kill = last.failure.kind == "killed" and not any(_share_a_spot(last, each) for each in earlier)
-    if is_lone_kill and max(spot.most_gates for spot in spots) > MOST_GATES_AFTER_ONE_KILL:
         return 0, 0
     return min(spot.first_layer for spot in spots), max(spot.last_layer for spot in spots) + 1
 
@@ -269,9 +239,7 @@ def _repeats(suspicion: Suspicion) -> list[Strike]:
         return [strike for strike in alike if strike.failure == newest]
     # Work that has once been done without harm is cleared. Not so a load: it may be of another checkpoint.
     spots = [
-        spot
-        for spot in newest.spots
-        if spot.last_layer >= suspicion.passed_layer or (spot.work == "load" and newest.kind != "killed")
+        spot for spot in newest.spots if spot.last_layer >= suspicion.passed_layer or spot.work == "load"
     ]
     return max((_strikes_at(spot, alike) for spot in spots if not spot.is_batch), key=len, default=[])
 
@@ -287,19 +255,9 @@ def _strikes_at(spot: Spot, strikes: list[Strike]) -> list[Strike]:
 
 def _machines_to_avoid(strikes: tuple[Strike, ...]) -> set[str]:
     """Trying elsewhere tells a sick machine from a harmful run. One kill is too common to be worth it."""
-    telling = [strike for strike in strikes if strike.failure.kind in ("error", "crash", "killed")]
-    machines = [strike.machine for strike in telling]
-    return {
-        strike.machine
-        for strike in telling
-        if strike.failure.kind != "killed"
-        or machines.count(strike.machine) > 1
-        or any(other is not strike and _share_a_spot(other, strike) for other in telling)
-    }
-
-
-def _share_a_spot(one: Strike, other: Strike) -> bool:
-    return any(spot.overlaps(each) for spot in one.failure.spots for each in other.failure.spots)
+    kill_counts = Counter(strike.machine for strike in strikes if strike.failure.kind == "killed")
+    killed_again = {machine for machine, count in kill_counts.items() if count > 1}
+    return killed_again | {strike.machine for strike in strikes if strike.failure.kind in EVIDENCE}
 
 
 def _is_larger(node: KnownNode, size_bytes: int) -> bool:

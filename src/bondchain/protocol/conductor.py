@@ -309,7 +309,7 @@ class Conductor:
         self._attempt, self._started_on = attempt, tuple(worker.name for worker in workers)
         self._blame.see_start()
         plan = Plan(attempt, version, serial, layer, saved.read_through, epoch, move.layout, members)
-        plan = replace(plan, suspect_layers=suspect_layers(run.suspicion), control=run.suspicion.control)
+        plan = replace(plan, suspect_layers=suspect_layers(run.suspicion))
         arithmetic = roster.nodes[workers[0].name].identity.arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch, arithmetic=arithmetic)

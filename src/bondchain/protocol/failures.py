@@ -17,7 +17,8 @@ Kind = Literal[
     "too large",  # The run needs more memory than this node has. It may fit elsewhere.
     "error",  # Our code raised an exception: a bug that the run brings out, or a sick machine.
     "crash",  # The node's process died by itself during a task. The same two causes.
-    "killed",  # The process was killed during a task: by the kernel for its memory, or by anybody at all.
+    "oom kill",  # The kernel killed the process during a task, for lack of memory.
+    "killed",  # Something else killed it during a task. Anybody can do that, so it proves nothing.
 ]
 
 # A run that holds less than this share of a node's memory is not the reason why the memory is full.
@@ -41,10 +42,6 @@ class Spot(Struct, frozen=True, array_like=True, gc=False):
             return self.first_site < self.last_site
         is_one_gate = self.last_site - self.first_site == 1 and self.first_layer == self.last_layer
         return self.work == "gates" and not is_one_gate
-
-    @property
-    def most_gates(self) -> int:
-        return (self.last_site - self.first_site + 1) // 2 * (self.last_layer - self.first_layer + 1)
 
     def overlaps(self, other: "Spot") -> bool:
         """Tasks are cut differently in each attempt, so the same gate is found by overlap, not equality."""
@@ -73,15 +70,13 @@ class Death(Struct, frozen=True):
 
     incarnation: int
     cause: str  # Such as "SIGSEGV" or "exit code 1".
-    was_killed: bool  # From outside, as opposed to crashing.
+    kind: Kind  # "crash", "oom kill" or "killed".
     spots: tuple[Spot, ...]  # The jobs that were under way, of all runs.
 
     def failure_of(self, run: str) -> Failure | None:
         """None if no job of this run was under way: then it only happened to be there."""
         spots = tuple(spot for spot in self.spots if spot.run == run)
-        if not spots:
-            return None
-        return Failure("killed" if self.was_killed else "crash", f"its process died ({self.cause})", spots)
+        return Failure(self.kind, f"its process died ({self.cause})", spots) if spots else None
 
 
 def classify(error: Exception, spot: Spot | None = None, held_bytes: int = 0) -> Failure:
@@ -111,14 +106,6 @@ class Strike(Struct, frozen=True):
     failure: Failure
     node: str
     machine: str
-    lived_s: float  # How long the attempt had lasted.
-
-
-class Control(Struct, frozen=True):
-    """An experiment: the job at this spot first waits idle. A kill in that time is not its doing."""
-
-    spot: Spot
-    wait_s: float
 
 
 class Suspicion(Struct, frozen=True, omit_defaults=True):
@@ -130,6 +117,5 @@ class Suspicion(Struct, frozen=True, omit_defaults=True):
     trouble_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.
     passed_layer: int = 0  # All work below this layer has been done once without harm.
     strikes: tuple[Strike, ...] = ()  # The last few, oldest first.
-    control: Control | None = None  # For the next attempt.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.

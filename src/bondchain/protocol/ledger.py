@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.ladder import Climb, Ladder
-from bondchain.protocol.failures import Control, Suspicion
+from bondchain.protocol.failures import Suspicion
 from bondchain.protocol.files import content_of, input_name, size_of
 from bondchain.protocol.layout import Layout
 
@@ -121,7 +121,6 @@ class Plan(Struct, frozen=True):
     members: dict[str, Member]
     mark: Mark | None = None
     suspect_layers: tuple[int, int] = (0, 0)  # Start and stop. Gates there run one at a time; see blame.py.
-    control: Control | None = None
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]

@@ -138,6 +138,7 @@ class NodeProcess:
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
             tick.memory_bytes, tick.is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()
+            self._recorder.note_oom_kills()
         return tick
 
     def _feed(self, event: Message | Done | Tick, as_worker: bool = False) -> Task | None:
@@ -198,12 +199,10 @@ class NodeProcess:
                 self._measured_s = 0.0  # The leader should soon hear if this node is crowded.
         if self._tracer and since:
             self._tracer.worked(since, job)
-        return Done(job, result, time.perf_counter() - began_s - job.wait_s)
+        return Done(job, result, time.perf_counter() - began_s)
 
     def _within_budget(self, job: Job, spot: Spot) -> object:
         """Do a run's job once its memory is reserved, with a note of it in the flight recorder."""
-        if job.wait_s:
-            time.sleep(job.wait_s)
         self._reserve(job)
         slot = self._recorder.begin(spot)
         try:

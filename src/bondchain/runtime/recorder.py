@@ -3,6 +3,9 @@
 A process that is killed cannot say what it was doing. So each job is noted, while it runs, in memory that the
 supervisor shares with the node and hands to the node's next process. That one reads the notes and tells the
 leader. A note costs about a microsecond, and no system call.
+
+The kernel's count of out-of-memory kills is noted too, twice a second. If a process died of SIGKILL and the
+count has risen since its last note, the kernel killed it for its memory.
 """
 
 import signal
@@ -10,15 +13,17 @@ from collections.abc import Iterator
 
 import msgspec
 
+from bondchain.mps.memory import oom_kill_count
 from bondchain.protocol.failures import Death, Spot
 from bondchain.runtime.supervisor import Inheritance
 
 SLOT_BYTES = 128  # A byte for the note's length, 0 if there is none; then the note.
+_INCARNATION, _OOM_KILLS = slice(0, 8), slice(8, 16)  # In the first slot.
 _CRASH_SIGNALS = signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT
 
 
 class Recorder:
-    """The first slot holds the incarnation. Each job under way has one of the others."""
+    """The first slot is about the process. Each job under way has one of the others."""
 
     def __init__(self, inheritance: Inheritance, incarnation: int) -> None:
         self._page = page = inheritance.page
@@ -26,7 +31,11 @@ class Recorder:
         self._free_slots = list(reversed(self._slots))
         self.last_death = self._read(inheritance.exit_code)
         self.erase()
-        page[:8] = incarnation.to_bytes(8)
+        self.note_oom_kills()
+        page[_INCARNATION] = incarnation.to_bytes(8)
+
+    def note_oom_kills(self) -> None:
+        self._page[_OOM_KILLS] = oom_kill_count().to_bytes(8)
 
     def begin(self, spot: Spot) -> int:
         """Returns the slot, for `end`. The length is written last, so that half a note is no note."""
@@ -43,15 +52,17 @@ class Recorder:
         self._page[:] = bytes(len(self._page))
 
     def _read(self, exit_code: int | None) -> Death | None:
-        incarnation = int.from_bytes(self._page[:8])
+        incarnation = int.from_bytes(self._page[_INCARNATION])
         if exit_code is None or not incarnation:
             return None
         spots = tuple(self._notes())
         if exit_code >= 0:
-            return Death(incarnation, f"exit code {exit_code}", False, spots)
+            return Death(incarnation, f"exit code {exit_code}", "crash", spots)
+        if exit_code == -signal.SIGKILL and oom_kill_count() > int.from_bytes(self._page[_OOM_KILLS]):
+            return Death(incarnation, "the kernel's out-of-memory killer", "oom kill", spots)
         names = {number.value: number.name for number in signal.Signals}
         cause = names.get(-exit_code, f"signal {-exit_code}")
-        return Death(incarnation, cause, -exit_code not in _CRASH_SIGNALS, spots)
+        return Death(incarnation, cause, "crash" if -exit_code in _CRASH_SIGNALS else "killed", spots)
 
     def _notes(self) -> Iterator[Spot]:
         for slot in self._slots:

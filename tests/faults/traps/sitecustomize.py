@@ -58,6 +58,10 @@ def reach(point, details="", before_acting=lambda: None):
     match trap["action"]:
         case "kill":
             os.kill(os.getpid(), signal.SIGKILL)
+        case "oom kill":
+            with (FOLDER / "oom kills").open("ab") as file:
+                file.write(b".")
+            os.kill(os.getpid(), signal.SIGKILL)
         case "crash":
             signal.raise_signal(signal.SIGSEGV)  # In this thread, which stops here, as in a real fault.
         case "raise":
@@ -109,6 +113,13 @@ def load(exec_module, module):
 
 def bind(wrapper, original):
     return wraps(original)(lambda *args, **kwargs: wrapper(original, *args, **kwargs))
+
+
+@wrap("bondchain.runtime.recorder", "oom_kill_count")
+def oom_kills(count):
+    """The kernel's count, and one more for each time that a trap has played its out-of-memory killer."""
+    played = FOLDER / "oom kills"
+    return count() + (played.stat().st_size if played.exists() else 0)
 
 
 @wrap("bondchain.protocol.gates", "Gates.next_task")
