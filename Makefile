@@ -12,7 +12,7 @@ TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
-	$(BIN)/python benchmarks/workloads.py hotspot out/demo.qasm --qubits 200 --layers 100
+	$(BIN)/bondchain example hotspot out/demo.qasm --qubits 200 --layers 100
 	$(BIN)/bondchain run out/demo.qasm --max-bond 128 --cutoff 1e-10 --machines 4 \
 		--observe Z0 --observe "X10 Y11" --observe "Z100 Z101" --out out/demo.json
 

@@ -10,7 +10,7 @@ from typer.core import TyperGroup
 
 # By panel of the help, and by module. A command is what has its name there, or else the module's whole `app`.
 _COMMANDS = {
-    "On this host": {"run": "run reference"},
+    "On this host": {"run": "run reference", "example": "example"},
     "Looking at a run": {"inspect": "status history verify trace", "report": "report"},
     "On a shared cluster": {
         "queue": "submit watch result runs queue prioritise suspend resume cancel delete"
