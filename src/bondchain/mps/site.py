@@ -26,7 +26,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     schmidt: Array  # Of the left bond. They descend within each sector.
     clock: int = 0  # How many of its gates the site has had.
     layer: int = 0  # One more than the layer of its last gate.
-    history: int = 0  # A running hash of those gates: see program.extend_history.
+    history: int = 0  # A running hash of those gates: see pages.history_after.
     discarded: float = 0.0  # Sum of the shares discarded on the left bond.
     log_fidelity: float = 0.0  # Sum of log(1 - share) on the left bond.
     cpu_s: float = 0.0  # Time inside the gates of the left bond. Timings are no part of any digest.
@@ -61,20 +61,11 @@ _STORED_AS = {int: "<u8", float: "<f8"}
 _SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if kind in _STORED_AS}
 SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
 TALLIES = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
-TIMINGS = ("cpu_s", "path_s")
 # Only these outlast their run.
 ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred")
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
-SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
-
-
-def scalar_fields(table: Array) -> list[dict[str, Any]]:
-    """The fields of each site in a shard's table, which any release may have written."""
-    rows = [dict(zip(table.dtype.names or (), row, strict=True)) for row in table.tolist()]
-    for row in rows:
-        # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
-        row.setdefault("discarded_amplitude", math.sqrt(max(1, row["clock"]) * abs(row["discarded"])))
-    return rows
+_SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
+_ENTRY_TYPES = ["<c16", "<c8"]
 
 
 def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
@@ -98,35 +89,41 @@ def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
 
 
 def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
-    """Read a shard, or only those of its sites that are wanted."""
+    """Read a shard of any release, or only those of its sites that are wanted."""
     with zipfile.ZipFile(file) as shard:
-        return [
-            Site(
-                tensor=_read_tensor(shard, row["index"]),
-                schmidt=read_array(shard, f"schmidt_{row['index']}"),
-                **row,
-            )
-            for row in scalar_fields(read_array(shard, "sites"))
-            if wanted is None or row["index"] in wanted
-        ]
+        table = _read_array(shard, "sites", _SCALARS_OF_ANY_RELEASE, 1)
+        if len(set(table["index"].tolist())) != len(table):
+            raise ValueError("it lists a site twice")
+        rows = (dict(zip(table.dtype.names or (), row, strict=True)) for row in table.tolist())
+        return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
 
 
-def _read_tensor(shard: zipfile.ZipFile, index: int) -> BlockTensor:
-    try:
-        return BlockTensor.from_dense(read_array(shard, f"tensor_{index}"))
-    except KeyError:
-        table = read_array(shard, f"table_{index}")
-        return BlockTensor.from_table(table.tobytes(), read_array(shard, f"blocks_{index}"))
+def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
+    index, schmidt = scalars["index"], _read_array(shard, f"schmidt_{scalars['index']}", ["<f8"], 1)
+    if f"tensor_{index}.npy" in shard.NameToInfo:
+        tensor = BlockTensor.from_dense(_read_array(shard, f"tensor_{index}", _ENTRY_TYPES, 3))
+    else:
+        table = _read_array(shard, f"table_{index}", [TABLE_TYPE], 1).tobytes()
+        tensor = BlockTensor.from_table(table, _read_array(shard, f"blocks_{index}", _ENTRY_TYPES, 1))
+    if tensor.shape[0] != len(schmidt):
+        raise ValueError(f"site {index} has shape {tensor.shape} and {len(schmidt)} Schmidt values")
+    # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
+    scalars.setdefault("discarded_amplitude", math.sqrt(max(1, scalars["clock"]) * abs(scalars["discarded"])))
+    return Site(tensor=tensor, schmidt=schmidt, **scalars)
 
 
-def read_array(shard: zipfile.ZipFile, name: str) -> Array:
-    """One array of a shard. NumPy reads its header with Python's own parser, and its data in small pieces."""
+def _read_array(shard: zipfile.ZipFile, name: str, dtypes: Sequence[Any], dimensions: int) -> Array:
+    """NumPy reads an array's header with Python's own parser, and its data in small pieces."""
 
     def read() -> Array:
-        with shard.open(f"{name}.npy") as member:
-            array = np.lib.format.read_array(member, allow_pickle=False)
-            if member.read(1):  # Reaching the end also has zipfile compare the checksum.
+        with shard.open(f"{name}.npy") as stream:
+            array = np.lib.format.read_array(stream, allow_pickle=False)
+            if stream.read(1):  # Reaching the end also has zipfile compare the checksum.
                 raise ValueError(f"{name} is longer than it says")
         return array
 
-    return despite_parser_race(read)
+    array = despite_parser_race(read)
+    lacks_a_qubit = array.ndim == 3 and array.shape[1] != 2
+    if array.dtype not in dtypes or array.ndim != dimensions or not array.size or lacks_a_qubit:
+        raise ValueError(f"{name} has the wrong type or shape")
+    return np.ascontiguousarray(array)
