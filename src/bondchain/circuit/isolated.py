@@ -7,10 +7,12 @@ This module imports no Qiskit, and may be called from several threads at once.
 
 import atexit
 import os
+import pickle
 import socket
 import threading
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from msgspec import Struct
@@ -20,97 +22,69 @@ from bondchain.circuit.options import Limits, Options, partial_path
 from bondchain.errors import BadInput
 from bondchain.mps.frames import Axis
 from bondchain.mps.program import MAGIC, Header, is_program
-from bondchain.mps.request import Request as Readout
+from bondchain.mps.request import Request
 
 START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
 # What a child is wanted for. The helper imports Qiskit when the second circuit comes.
 CIRCUIT, NO_QISKIT = b"c", b"n"
 
 
-class Compile(Struct, tag=True):
-    path: bytes
-    out: bytes
-    options: Options
-    limits: Limits
-    readout: Readout | None
-
-
-class CheckState(Struct, tag=True):
-    paths: list[bytes]
-    header: Header | None  # None asks only for the state's axes.
-    limits: Limits
-
-
-Request = Compile | CheckState
-
-
 class Reply(Struct):
-    """One of these is set. None of them: the child ran out of memory."""
+    """One of these is set. None of them: the child crashed, or ran out of memory."""
 
-    header: Header | None = None
-    shard_sites: list[tuple[int, ...]] = []
-    start_axes: tuple[Axis, ...] = ()
+    answer: Any = None
     refusal: str = ""
     os_error: tuple[int | None, str | None] | None = None
     traceback: str = ""
 
 
 def compile_file(
-    path: Path, out: Path, options: Options, limits: Limits | None = None, readout: Readout | None = None
+    path: Path, out: Path, options: Options, limits: Limits | None = None, readout: Request | None = None
 ) -> Header:
     """As compiler.compile_circuit. A crash of the compiler, or a limit that is reached, is a BadInput too.
 
     So is a `readout` that does not suit the circuit: finding that out can take seconds.
     """
     limits, name = limits or Limits(), options.name or str(path)
-    request = Compile(
-        bytes(path.absolute()),
-        bytes(out.absolute()),
-        msgspec.structs.replace(options, name=name),
-        limits,
-        readout,
-    )
+    arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout
     try:
-        reply = _ask(request, _kind_of(path))
+        reply = _ask("compile", arguments, limits, _kind_of(path))
     except TimeoutError:
         fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
         raise BadInput(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
     finally:
         partial_path(out).unlink(missing_ok=True)
-    if reply.header:
-        return reply.header
-    raise _failure(reply, name, out, limits)
+    return msgspec.convert(_answer(reply, name, out, limits), Header)
 
 
 def check_state(paths: list[Path], header: Header, limits: Limits) -> list[tuple[int, ...]]:
     """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
     try:
-        reply = _ask(CheckState([bytes(path.absolute()) for path in paths], header, limits), NO_QISKIT)
+        reply = _ask("rewrite_shards", ([path.absolute() for path in paths], header), limits)
     except TimeoutError:
         raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
-    if reply.shard_sites:
-        return reply.shard_sites
-    raise _failure(reply, "the saved state", paths[0].parent, limits)
+    return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
 def find_start_axes(circuit: Path, paths: list[Path], limits: Limits) -> tuple[Axis, ...]:
     """As state.start_axes, but in a child. A circuit that is a program already has no use for them."""
     with suppress(TimeoutError):
         if paths and _kind_of(circuit) == CIRCUIT:
-            return _ask(
-                CheckState([bytes(path.absolute()) for path in paths], None, limits), NO_QISKIT
-            ).start_axes
+            reply = _ask("start_axes", ([path.absolute() for path in paths],), limits)
+            return msgspec.convert(reply.answer or (), tuple[Axis, ...])
     return ()
 
 
-def _failure(reply: Reply, name: str, out: Path, limits: Limits) -> Exception:
+def _answer(reply: Reply, name: str, out: Path, limits: Limits) -> Any:
+    if reply.answer is not None:
+        return reply.answer
     if reply.refusal:
-        return BadInput(reply.refusal)
+        raise BadInput(reply.refusal)
     if reply.os_error:
-        return OSError(*reply.os_error, str(out))
+        raise OSError(*reply.os_error, str(out))
     if reply.traceback:
-        return RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
-    return BadInput(
+        raise RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
+    raise BadInput(
         f"{name}: reading it crashed, or needed more than {limits.memory_bytes / 2**30:.3g} GiB of memory.",
         "check that the file is whole, and look for huge registers, definitions or expressions.",
     )
@@ -131,11 +105,12 @@ def _kind_of(path: Path) -> bytes:
     return CIRCUIT
 
 
-def _ask(request: Request, kind: bytes) -> Reply:
+def _ask(task: str, arguments: tuple[object, ...], limits: Limits, kind: bytes = NO_QISKIT) -> Reply:
+    """Have a child do one of worker.TASKS. It trusts us, and gets a pickle. We take only JSON from it."""
     with _helper.fork(kind) as child:
-        child.settimeout(request.limits.time_s)
+        child.settimeout(limits.time_s)
         try:
-            child.sendall(msgspec.json.encode(request) + b"\n")
+            child.sendall(pickle.dumps((task, arguments, limits)))
             with child.makefile("rb") as stream:
                 return msgspec.json.decode(stream.readline(), type=Reply)
         except (ConnectionError, msgspec.DecodeError):

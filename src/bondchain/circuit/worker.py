@@ -3,11 +3,13 @@
 import fcntl
 import importlib
 import os
+import pickle
 import resource
 import select
 import signal
 import socket
 import traceback
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -15,12 +17,29 @@ import psutil
 
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.confinement import confine_to
-from bondchain.circuit.isolated import CIRCUIT, CheckState, Compile, Reply, Request
+from bondchain.circuit.isolated import CIRCUIT, Reply
+from bondchain.circuit.options import Options
 from bondchain.errors import BadInput
 from bondchain.mps.memory import total_bytes
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
 from bondchain.mps.readout import Reader
+from bondchain.mps.request import Request
 from bondchain.mps.state import rewrite_shards, start_axes
+
+
+def _compile(path: Path, out: Path, options: Options, readout: Request | None) -> Header:
+    header = compile_circuit(path, out, options)
+    if readout is not None:
+        with out.open("rb") as file:
+            Reader(Program(file), readout)  # This raises BadInput if the two do not suit each other.
+    return header
+
+
+TASKS: dict[str, Callable[..., object]] = {
+    "compile": _compile,
+    "rewrite_shards": rewrite_shards,
+    "start_axes": start_axes,
+}
 
 
 def main() -> None:
@@ -47,15 +66,15 @@ def main() -> None:
 
 def _serve(caller: socket.socket) -> None:
     caller.sendall(b".")
-    request: Request = msgspec.json.decode(caller.makefile("rb").readline(), type=Request)
+    task, arguments, limits = pickle.load(caller.makefile("rb"))
     _die_when_closed(caller)
-    _limit_memory(request.limits.memory_bytes)
-    if request.limits.file_bytes is not None:
-        _lower_limit(resource.RLIMIT_FSIZE, request.limits.file_bytes)
+    _limit_memory(limits.memory_bytes)
+    if limits.file_bytes is not None:
+        _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
     try:
-        if request.limits.folder is not None:
-            confine_to(Path(os.fsdecode(request.limits.folder)))
-        reply = _compile(request) if isinstance(request, Compile) else _check_state(request)
+        if limits.folder is not None:
+            confine_to(Path(os.fsdecode(limits.folder)))
+        reply = Reply(TASKS[task](*arguments))
     except BadInput as error:
         reply = Reply(refusal=str(error))
     except MemoryError:
@@ -66,22 +85,6 @@ def _serve(caller: socket.socket) -> None:
         reply = Reply(traceback=traceback.format_exc())
     fcntl.fcntl(caller, fcntl.F_SETFL, 0)
     caller.sendall(msgspec.json.encode(reply) + b"\n")
-
-
-def _compile(request: Compile) -> Reply:
-    path, out = Path(os.fsdecode(request.path)), Path(os.fsdecode(request.out))
-    header = compile_circuit(path, out, request.options)
-    if request.readout is not None:
-        with out.open("rb") as file:
-            Reader(Program(file), request.readout)
-    return Reply(header=header)
-
-
-def _check_state(request: CheckState) -> Reply:
-    paths = [Path(os.fsdecode(path)) for path in request.paths]
-    if request.header is None:
-        return Reply(start_axes=start_axes(paths))
-    return Reply(shard_sites=rewrite_shards(paths, request.header))
 
 
 def _die_when_closed(caller: socket.socket) -> None:
