@@ -5,11 +5,12 @@ on one another, so they run side by side, and they stay off the serial path of t
 """
 
 import math
+from abc import abstractmethod
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from functools import lru_cache
 from itertools import accumulate, pairwise, starmap
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 import numpy as np
 from msgspec import Struct
@@ -28,10 +29,14 @@ from bondchain.mps.environment import (
     weights_of,
 )
 from bondchain.mps.frames import USERS_AXIS, Axis, frame_matrices, frame_rotations
-from bondchain.mps.request import PauliString, Table
+from bondchain.mps.program import Header
+from bondchain.mps.request import PauliString, Request, Table
 from bondchain.mps.steps import LEFT, RIGHT, Cargo, Resting, Step
 from bondchain.mps.survey import LETTERS, in_users_frames, one_qubit_paulis
 from bondchain.mps.tensor import Array, BlockTensor, Pattern
+
+if TYPE_CHECKING:
+    from bondchain.mps.point import Point
 
 LANE_STRANDS = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
 LANE_AMPLITUDES = 256
@@ -56,7 +61,7 @@ class Lane(Protocol):
     def workspace_bytes(self, step: Step) -> int: ...
 
 
-class Strand(Struct, frozen=True):
+class Strand(Struct, frozen=True, eq=False):
     """One left environment with Pauli letters inside, which serves every string that begins with them.
 
     A *probe* ends a string: it is one more letter, on a site that the strand reaches, and costs no product.
@@ -141,15 +146,15 @@ class PauliLane:
     """Carries, for each strand, the values that it has found, and its environment while it is open."""
 
     def __init__(self, strands: Sequence[Strand]) -> None:
-        self._strands = strands
+        self.strands = strands
         self.sites = range(min(s.first for s in strands), max(s.last for s in strands) + 1)
 
     def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
-        found = list(cargo.arrays or [np.empty(0)] * len(self._strands))
-        environments = list(cargo.environments or [None] * len(self._strands))
+        found = list(cargo.arrays or [np.empty(0)] * len(self.strands))
+        environments = list(cargo.environments or [None] * len(self.strands))
         start, stop = sites[0].site.index, sites[-1].site.index + 1
         norms = self._norms(sites, threads)
-        for at, strand in enumerate(self._strands):
+        for at, strand in enumerate(self.strands):
             # Each strand has a call of its own, so that the halves of only one are in memory.
             if covered := range(max(start, strand.first), min(stop, strand.last + 1)):
                 own = sites[covered.start - start : covered.stop - start]
@@ -161,7 +166,7 @@ class PauliLane:
     def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
         """<psi|psi> at each site that has a probe. It is NaN where the state has vanished."""
         covered, work = range(sites[0].site.index, sites[-1].site.index + 1), Contractions()
-        probed = sorted({at for each in self._strands for at in each.probe_sites[each.probes_in(covered)]})
+        probed = sorted({at for each in self.strands for at in each.probe_sites[each.probes_in(covered)]})
         for index in probed:
             work.join_halves(*sites[index - covered.start].halves, IDENTITY)
         norms = np.zeros(len(sites))
@@ -171,16 +176,11 @@ class PauliLane:
     def finish(self, cargo: Cargo) -> bytes:
         return bytes(np.clip(np.concatenate(cargo.arrays), -1, 1))
 
-    def values(self, found: bytes) -> list[Array]:
-        """For each strand, the values of its probes."""
-        stops = accumulate(len(strand.probe_sites) for strand in self._strands)
-        return np.split(np.frombuffer(found), list(stops)[:-1])
-
     def cost_s(self, tensor: BlockTensor) -> float:
-        return 2 * len(self._strands) * product_cost_s(tensor.shape[0], tensor)
+        return 2 * len(self.strands) * product_cost_s(tensor.shape[0], tensor)
 
     def cargo_bytes(self, bond: int) -> int:
-        return 16 * bond**2 * len(self._strands)
+        return 16 * bond**2 * len(self.strands)
 
     def workspace_bytes(self, step: Step) -> int:
         """One strand's half and environment at each site, the kernel's scratch, and what goes on."""
@@ -216,16 +216,16 @@ def _follow(
     return values, results.tensor(-1) if sites[-1].site.index < last else None
 
 
-def deal_strands(strands: Sequence[Strand]) -> list[list[int]]:
-    """The positions of the strands that share each lane: a few that begin close together."""
-    lanes: list[list[int]] = []
-    for at in sorted(range(len(strands)), key=lambda at: strands[at].first):
-        hand = lanes[-1] if lanes else []
-        if 0 < len(hand) < LANE_STRANDS and strands[at].first - strands[hand[0]].first < LANE_STRANDS:
-            hand.append(at)
+def pauli_lanes(strands: Iterable[Strand]) -> list[PauliLane]:
+    """A few strands that begin close together share each lane."""
+    groups: list[list[Strand]] = []
+    for strand in sorted(strands, key=lambda strand: strand.first):
+        group = groups[-1] if groups else []
+        if 0 < len(group) < LANE_STRANDS and strand.first - group[0].first < LANE_STRANDS:
+            group.append(strand)
         else:
-            lanes.append([at])
-    return lanes
+            groups.append([strand])
+    return [PauliLane(group) for group in groups]
 
 
 def _is_worth_sorting(sizes: tuple[int, ...]) -> bool:
@@ -267,16 +267,37 @@ def _taken(branches: BlockTensor, places: Array, bits: Array | int) -> Array:
     return np.asarray(branches.data.reshape(-1, branches.shape[2]).take(2 * places + bits, axis=0))
 
 
-class SampleLane:
+class VectorLane(Lane):
+    """Carries so many row vectors along the whole chain, and writes what it finds into the point."""
+
+    def __init__(self, header: Header, count: int) -> None:
+        self.sites, self._qubit_count, self._count = range(header.site_count), header.qubit_count, count
+
+    @abstractmethod
+    def record(self, found: bytes, point: "Point") -> None: ...
+
+    def cost_s(self, tensor: BlockTensor) -> float:
+        return 5e-5 + 2.5 * product_cost_s(self._count, tensor)
+
+    def cargo_bytes(self, bond: int) -> int:
+        return 16 * bond * self._count
+
+    def workspace_bytes(self, step: Step) -> int:
+        """Each vector is carried through both values of the qubit before one is chosen."""
+        return 10 * self.cargo_bytes(step.widest_bond + len(step.sites) // 4) + 64 * step.widest_bond**2
+
+
+class SampleLane(VectorLane):
     """Draws a batch of shots qubit by qubit. Carries the bits so far, and each shot's left vector."""
 
-    def __init__(self, site_count: int, shots: int, seed: int, batch: int) -> None:
-        self.sites, self._shots, self._seed, self._batch = range(site_count), shots, seed, batch
+    def __init__(self, header: Header, shots: int, seed: int, batch: int) -> None:
+        super().__init__(header, shots)
+        self._seed, self._batch = seed, batch
 
     def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
-        drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._shots, 1), complex))
-        stream = np.random.PCG64([self._batch, self._seed]).advance(sites[0].site.index * self._shots)
-        chances = np.random.Generator(stream).random((len(sites), self._shots))
+        drawn, vectors = cargo.arrays or (np.empty(0, np.uint8), np.ones((self._count, 1), complex))
+        stream = np.random.PCG64([self._batch, self._seed]).advance(sites[0].site.index * self._count)
+        chances = np.random.Generator(stream).random((len(sites), self._count))
         bits = np.empty(chances.shape, bool)
         # The vectors are sorted for one site at a time. Over all other sites the kernel carries them itself.
         sectors = [resting.site.tensor.pattern.left_sizes for resting in sites]
@@ -302,27 +323,11 @@ class SampleLane:
     def finish(self, cargo: Cargo) -> bytes:
         return cargo.arrays[0].tobytes()
 
-    def samples(self, found: bytes, qubit_count: int) -> list[str]:
-        packed = np.frombuffer(found, np.uint8).reshape(len(self.sites), -1)[:qubit_count]
-        text = (np.unpackbits(packed, axis=1, count=self._shots).T + ord("0")).tobytes().decode()
-        return [text[shot * qubit_count : (shot + 1) * qubit_count] for shot in range(self._shots)]
-
-    def cost_s(self, tensor: BlockTensor) -> float:
-        return 5e-5 + 2.5 * product_cost_s(self._shots, tensor)
-
-    def cargo_bytes(self, bond: int) -> int:
-        return 16 * bond * self._shots
-
-    def workspace_bytes(self, step: Step) -> int:
-        """Each shot is carried through both outcomes before one is drawn."""
-        return 10 * self.cargo_bytes(step.widest_bond + len(step.sites) // 4) + 64 * step.widest_bond**2
-
-
-def sample_lanes(site_count: int, shots: int, seed: int) -> list[SampleLane]:
-    """Batches that can follow one another down the chain. Their size depends on nothing but the shots."""
-    size = min(max(128, math.ceil(shots / MOST_SAMPLE_LANES)), 4096)
-    starts = range(0, shots, size)
-    return [SampleLane(site_count, min(size, shots - start), seed, at) for at, start in enumerate(starts)]
+    def record(self, found: bytes, point: "Point") -> None:
+        width = self._qubit_count
+        packed = np.frombuffer(found, np.uint8).reshape(len(self.sites), -1)[:width]
+        text = (np.unpackbits(packed, axis=1, count=self._count).T + ord("0")).tobytes().decode()
+        point.samples.extend(text[start : start + width] for start in range(0, len(text), width))
 
 
 class Amplitude(Struct, frozen=True):
@@ -337,20 +342,23 @@ class Amplitude(Struct, frozen=True):
         return complex(self.real, self.imag)
 
 
-class AmplitudeLane:
+_ZERO_AMPLITUDE = Amplitude(0.0, 0.0, None, 0.0)
+
+
+class AmplitudeLane(VectorLane):
     """Carries, for each bit string, the logarithm of its left vector's length, and its direction.
 
     Logarithms and angles come from `math`, because NumPy's round differently with AVX-512 than without.
     """
 
-    def __init__(self, site_count: int, strings: Sequence[str]) -> None:
-        self.sites, self._strings = range(site_count), strings
+    def __init__(self, header: Header, strings: Sequence[str]) -> None:
+        super().__init__(header, len(strings))
+        self._strings, site_count = strings, header.site_count
         text = "".join(bits.ljust(site_count, "0") for bits in strings)
         self._bits = np.frombuffer(text.encode(), np.uint8).reshape(-1, site_count) - ord("0")
 
     def cross(self, sites: Sequence[Resting], cargo: Cargo, threads: int) -> Cargo:
-        count = len(self._strings)
-        logs, vectors = cargo.arrays or (np.zeros(count), np.ones((count, 1), complex))
+        logs, vectors = cargo.arrays or (np.zeros(self._count), np.ones((self._count, 1), complex))
         for resting in sites:
             site, work = resting.site.tensor, Contractions()
             rows, places = _in_blocks(vectors, site.pattern.left_sizes)
@@ -365,28 +373,22 @@ class AmplitudeLane:
         phases = [math.atan2(last.imag, last.real) for last in cargo.arrays[1][:, 0].tolist()]
         return np.array([cargo.arrays[0], phases]).tobytes()
 
-    def amplitudes(self, found: bytes) -> dict[str, Amplitude]:
+    def record(self, found: bytes, point: "Point") -> None:
         logs, phases = np.frombuffer(found).reshape(2, -1).tolist()
-        return {
-            bits: Amplitude(math.exp(log) * math.cos(phase), math.exp(log) * math.sin(phase), log, phase)
-            if log > -math.inf
-            else Amplitude(0.0, 0.0, None, 0.0)
-            for bits, log, phase in zip(self._strings, logs, phases, strict=True)
-        }
-
-    def cost_s(self, tensor: BlockTensor) -> float:
-        return 2e-5 + 1.2 * product_cost_s(len(self._strings), tensor)
-
-    def cargo_bytes(self, bond: int) -> int:
-        return 16 * bond * len(self._strings)
-
-    def workspace_bytes(self, step: Step) -> int:
-        return 8 * self.cargo_bytes(step.widest_bond) + 64 * step.widest_bond**2
+        for bits, log, phase in zip(self._strings, logs, phases, strict=True):
+            parts = math.exp(log) * math.cos(phase), math.exp(log) * math.sin(phase)
+            point.amplitudes[bits] = Amplitude(*parts, log, phase) if log > -math.inf else _ZERO_AMPLITUDE
 
 
-def amplitude_lanes(site_count: int, strings: Sequence[str]) -> list[AmplitudeLane]:
-    starts = range(0, len(strings), LANE_AMPLITUDES)
-    return [AmplitudeLane(site_count, strings[start : start + LANE_AMPLITUDES]) for start in starts]
+def vector_lanes(request: Request, header: Header) -> list[VectorLane]:
+    """Batches that can follow one another down the chain. Their sizes depend on the request alone."""
+    lanes, strings = list[VectorLane](), list(dict.fromkeys(request.amplitudes))
+    for start in range(0, len(strings), LANE_AMPLITUDES):
+        lanes.append(AmplitudeLane(header, strings[start : start + LANE_AMPLITUDES]))
+    size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_LANES)), 4096)
+    for batch, start in enumerate(range(0, request.shots, size)):
+        lanes.append(SampleLane(header, min(size, request.shots - start), request.seed or 0, batch))
+    return lanes
 
 
 def _normalise_rows(vectors: Array) -> Array:

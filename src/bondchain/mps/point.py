@@ -1,8 +1,8 @@
 """A point: all that was read at one layer. And the plan that says which steps find it."""
 
 import math
-from collections.abc import Iterable, Sequence
-from itertools import accumulate, islice, pairwise
+from collections.abc import Iterable
+from itertools import accumulate, pairwise, starmap
 
 import numpy as np
 import xxhash
@@ -13,7 +13,7 @@ from bondchain.mps import lanes, probes
 from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log
 from bondchain.mps.lanes import Amplitude
 from bondchain.mps.program import Program
-from bondchain.mps.request import Quantities
+from bondchain.mps.request import PauliString, Quantities, Request
 from bondchain.mps.site import Array, same_from_cap
 from bondchain.mps.steps import Findings, Topic
 from bondchain.mps.survey import SUMMARY_COLUMNS, Surveyor, is_local
@@ -83,29 +83,27 @@ def _covered(spans: Iterable[range], site_count: int) -> frozenset[int]:
 class Plan:
     """The survey and the lanes that read some quantities, and how their findings make a point."""
 
-    def __init__(self, program: Program, quantities: Quantities, is_final: bool) -> None:
+    def __init__(self, program: Program, request: Request, quantities: Quantities, is_final: bool) -> None:
         self._program, self._quantities, self._is_final = program, quantities, is_final
         header = program.header
-        self._entropy_bonds = range(header.qubit_count - 1 if quantities.entropies else 0)
-        self.cut_bonds = {*quantities.spectra, *self._entropy_bonds}  # Their Schmidt values are needed.
+        self._entropy_bonds = range(header.qubit_count - 1 if request.entropies else 0)
+        self._spectrum_bonds = sorted(set(request.spectra))
+        self.cut_bonds = {*request.spectra, *self._entropy_bonds}  # Their Schmidt values are needed.
         terms = [term for observable in quantities.observables.values() for term in observable]
         strings = {string for _, string in terms if string}
         local = set(filter(is_local, strings))
-        probed_bonds = probes.probed_bonds(quantities, header.qubit_count) if quantities.probes else []
+        probed_bonds = probes.probed_bonds(quantities, header.qubit_count) if request.probes else []
         self.surveyor = Surveyor(
-            local, probed_bonds, self.cut_bonds, set(quantities.spectra), bool(header.final_axes), is_final
+            local, probed_bonds, self.cut_bonds, set(request.spectra), bool(header.final_axes), is_final
         )
 
         string_strands = lanes.string_strands(strings - local)
-        self._string_strand_count = len(string_strands)
         self._tables = {key: lanes.table_strands(table) for key, table in quantities.correlations.items()}
         strands = [strand for strand, _ in string_strands]
         strands += [strand for rows in self._tables.values() for strand in rows]
-        self._dealt = lanes.deal_strands(strands)
-        self._pauli_lanes = [lanes.PauliLane([strands[at] for at in hand]) for hand in self._dealt]
-        self._amplitude_lanes = lanes.amplitude_lanes(header.site_count, quantities.amplitudes)
-        self._sample_lanes = lanes.sample_lanes(header.site_count, quantities.shots, quantities.seed)
-        self.lanes: list[lanes.Lane] = [*self._pauli_lanes, *self._amplitude_lanes, *self._sample_lanes]
+        pauli_lanes = lanes.pauli_lanes(strands)
+        self._vector_lanes = lanes.vector_lanes(request, header)
+        self.lanes: list[lanes.Lane] = [*pauli_lanes, *self._vector_lanes]
         if sum(len(lane.sites) for lane in self.lanes) > MAX_LANE_STEPS:
             raise BadInput(
                 "the request has too many Pauli strings that span many qubits.",
@@ -119,8 +117,14 @@ class Plan:
         self.correlated_sites = _covered(spans, header.site_count)
 
         # All means stand in one row: those of the survey, those of the strands, and a 1 for the identity.
-        on_strands = [string for _, group in string_strands for string in group]
-        positions = {string: at for at, string in enumerate([*on_strands, ()], self.surveyor.mean_count)}
+        in_order = [strand for lane in pauli_lanes for strand in lane.strands]
+        edges = list(
+            accumulate((len(each.probe_sites) for each in in_order), initial=self.surveyor.mean_count)
+        )
+        self._span_of = dict(zip(in_order, starmap(slice, pairwise(edges)), strict=True))
+        positions: dict[PauliString, int] = {(): edges[-1]}
+        for strand, group in string_strands:
+            positions |= {string: at for at, string in enumerate(group, self._span_of[strand].start)}
         positions |= {string: self.surveyor.position_of(string) for string in local}
         self._term_positions = np.array([positions[string] for _, string in terms], int)
         self._term_weights = np.array([weight for weight, _ in terms], float)
@@ -133,17 +137,18 @@ class Plan:
         summaries = np.frombuffer(b"".join(found[Topic.SUMMARIES])).reshape(-1, len(SUMMARY_COLUMNS))
         columns = dict(zip(SUMMARY_COLUMNS, summaries.T.tolist(), strict=True))
         local_means, probed = self.surveyor.means(b"".join(found[Topic.QUBITS]), b"".join(found[Topic.PAIRS]))
-        by_strand, amplitudes, samples = self._lane_answers(found[Topic.LANE])
+        pauli_count = len(self.lanes) - len(self._vector_lanes)
+        means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.LANE][:pauli_count]), [1.0]])
         cuts = dict(zip(sorted(self.cut_bonds), map(msgpack.decode, found[Topic.CUT]), strict=True))
 
         # If no gate has met the loss yet, only this reading has seen it.
-        found_no_state = any(np.isnan(means).any() for means in (local_means, *by_strand))
-        wiped_out = any(columns["wipeouts"]) or found_no_state
+        wiped_out = any(columns["wipeouts"]) or bool(np.isnan(means).any())
+        means = np.nan_to_num(means)
         ceiling = LOG_OF_NOTHING if wiped_out else 0.0
         pessimistic_logs = map(pessimistic_log, columns["discarded_amplitude"], columns["log_fidelity"])
         inner_bonds, is_final = slice(1, self._program.header.qubit_count), self._is_final
         least_weights = np.square(columns["least_schmidt"][inner_bonds] if len(probed) else [])
-        return Point(
+        point = Point(
             layer,
             is_final,
             gate_index=int(self._program.layer_starts[layer]),
@@ -160,40 +165,28 @@ class Plan:
             same_from_cap=same_from_cap(columns["same_from_cap"]),
             last_block_layers=[int(layer) - 1 for layer in columns["last_block_layer"][inner_bonds]],
             readout_mismatch=max(map(msgpack.decode, found[Topic.MISMATCH]), default=0.0),
-            observables=self._observables(local_means, by_strand[: self._string_strand_count]),
-            correlations=self._correlations(by_strand[self._string_strand_count :]),
+            observables=self._observables(means),
+            correlations=self._correlations(means),
             entropies=[cuts[bond][0] for bond in self._entropy_bonds],
-            spectra={bond: cuts[bond][1] for bond in self._quantities.spectra},
-            amplitudes=amplitudes,
+            spectra={bond: cuts[bond][1] for bond in self._spectrum_bonds},
             probed=probes.pack(probed),
             least_weights=probes.pack(least_weights),
-            samples=samples,
             state_digest=state_digest(found[Topic.DIGESTS]) if is_final else "",
             kernel_cpu_s=total(columns["cpu_s"]) if is_final else 0.0,
             critical_path_s=max(columns["path_s"]) if is_final else 0.0,
         )
+        for lane, data in zip(self._vector_lanes, found[Topic.LANE][pauli_count:], strict=True):
+            lane.record(data, point)
+        return point
 
-    def _lane_answers(self, findings: Sequence[bytes]) -> tuple[list[Array], dict[str, Amplitude], list[str]]:
-        """The values of each strand, the amplitudes and the samples, from each lane's finding."""
-        found, qubit_count = iter(findings), self._program.header.qubit_count
-        by_strand: dict[int, Array] = {}
-        for lane, hand in zip(self._pauli_lanes, self._dealt, strict=True):
-            by_strand |= dict(zip(hand, lane.values(next(found)), strict=True))
-        amplitudes: dict[str, Amplitude] = {}
-        for walk in self._amplitude_lanes:
-            amplitudes |= walk.amplitudes(next(found))
-        samples = [bits for batch in self._sample_lanes for bits in batch.samples(next(found), qubit_count)]
-        return [by_strand[at] for at in range(len(by_strand))], amplitudes, samples
-
-    def _observables(self, local_means: Array, by_strand: Sequence[Array]) -> dict[str, float]:
-        means = np.nan_to_num(np.concatenate([local_means, *by_strand, [1.0]]))
+    def _observables(self, means: Array) -> dict[str, float]:
         terms = (self._term_weights * means[self._term_positions]).tolist()
         sums = [math.fsum(terms[start:stop]) for start, stop in pairwise(self._term_edges)]
         return dict(zip(self._quantities.observables, sums, strict=True))
 
-    def _correlations(self, by_strand: Sequence[Array]) -> dict[str, Correlations]:
-        correlations, values = {}, iter(by_strand)
+    def _correlations(self, means: Array) -> dict[str, Correlations]:
+        correlations = {}
         for key, table in self._quantities.correlations.items():
-            filled = lanes.fill_table(table, list(islice(values, len(self._tables[key]))))
-            correlations[key] = Correlations(table.qubits, np.nan_to_num(filled).tolist())
+            filled = lanes.fill_table(table, [means[self._span_of[strand]] for strand in self._tables[key]])
+            correlations[key] = Correlations(table.qubits, filled.tolist())
         return correlations

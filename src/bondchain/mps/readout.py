@@ -101,17 +101,12 @@ class Reader:
         quantities = parse_request(request, program.header)
         self._depth, self._threshold = program.depth, request.stop_below_fidelity
         self._series_layers = series_layers(request, program.header)
-        wanted = {Purpose.FINAL: quantities}
+        wanted = {Purpose.FINAL: (request, quantities)}
         if self._series_layers:
-            wanted[Purpose.SERIES] = replace(quantities, shots=0)
+            wanted[Purpose.SERIES] = replace(request, shots=0), quantities
         if self._threshold is not None or request.probes:
-            wanted[Purpose.WATCH] = Quantities()
-        if self._threshold is not None:
-            wanted[Purpose.VERDICT] = Quantities()
-        self.readings = {
-            purpose: Reading(purpose, program, each, request.exact_readout)
-            for purpose, each in wanted.items()
-        }
+            wanted[Purpose.WATCH] = wanted[Purpose.VERDICT] = Request(), Quantities()
+        self.readings = {purpose: Reading(purpose, program, *each) for purpose, each in wanted.items()}
         self.layers = reading_layers(request, program.header)
         self.memory_factor = self.readings[Purpose.FINAL].memory_factor
 
@@ -152,10 +147,10 @@ class Reader:
 class Reading:
     """The steps that read one set of quantities, at any layer."""
 
-    def __init__(self, purpose: Purpose, program: Program, quantities: Quantities, is_exact: bool) -> None:
+    def __init__(self, purpose: Purpose, program: Program, request: Request, quantities: Quantities) -> None:
         self.purpose, self._program = purpose, program
-        self.plan = plan = Plan(program, quantities, is_final=purpose == Purpose.FINAL)
-        site_count = program.site_count
+        self.plan = plan = Plan(program, request, quantities, is_final=purpose == Purpose.FINAL)
+        site_count, is_exact = program.site_count, request.exact_readout
 
         self._long_lanes: list[int] = []
         self._short_lanes_from: dict[int, list[int]] = defaultdict(list)

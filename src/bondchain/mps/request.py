@@ -72,16 +72,10 @@ class Table(Struct, frozen=True):
 
 
 class Quantities(Struct, frozen=True):
-    """A request, checked against a program and parsed. Keys are as the user wrote them."""
+    """The parts of a request that need parsing. Keys are as the user wrote them."""
 
     observables: dict[str, PauliSum] = {}
     correlations: dict[str, Table] = {}
-    entropies: bool = False
-    spectra: tuple[int, ...] = ()
-    amplitudes: tuple[str, ...] = ()
-    shots: int = 0
-    seed: int = 0
-    probes: bool = False
 
 
 def parse_request(request: Request, header: Header) -> Quantities:
@@ -94,16 +88,7 @@ def parse_request(request: Request, header: Header) -> Quantities:
         check_bits(bits, qubit_count)
 
     tables, _ = _parse_tables(request, header)
-    return Quantities(
-        parse_observables(request.observables, qubit_count),
-        tables,
-        request.entropies,
-        tuple(sorted(set(request.spectra))),
-        tuple(dict.fromkeys(request.amplitudes)),
-        request.shots,
-        request.seed or 0,
-        request.probes,
-    )
+    return Quantities(parse_observables(request.observables, qubit_count), tables)
 
 
 def share_of_size_limit(request: Request, header: Header) -> float:
