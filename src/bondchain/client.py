@@ -27,7 +27,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
-from bondchain.mps.frames import frame_matrix, in_users_basis
+from bondchain.mps.frames import in_users_basis
 from bondchain.mps.request import check_truncation
 from bondchain.mps.result import Frame, Result
 from bondchain.mps.site import Site, read_sites
@@ -177,7 +177,7 @@ class Client:
             else:
                 raise Unreachable(f"{shard.file} keeps arriving damaged")
             for site in read_sites(file):
-                yield in_users_basis(site, frame_matrix(axes[site.index]) if axes else None)
+                yield in_users_basis(site, axes[site.index]) if axes else site
 
     def save_state(self, run: str, folder: Path) -> None:
         save_state(folder, self.state(run))

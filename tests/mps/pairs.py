@@ -1,5 +1,6 @@
 """Pairs of sites to apply a gate to."""
 
+import ctypes
 from functools import reduce
 from operator import attrgetter
 
@@ -7,7 +8,8 @@ import numpy as np
 from scipy.stats import unitary_group
 
 from bondchain.mps.environment import Contractions, is_single
-from bondchain.mps.site import SCALARS, TIMINGS, Site
+from bondchain.mps.native import kernel
+from bondchain.mps.site import SCALARS, Site
 from bondchain.mps.tensor import BlockTensor
 
 
@@ -52,7 +54,7 @@ def sites_of(pair):
 
 
 def bits(sites):
-    scalars = attrgetter(*(name for name in SCALARS.names if name not in TIMINGS))
+    scalars = attrgetter(*(name for name in SCALARS.names if name not in ("cpu_s", "path_s")))
     return [
         (site.tensor.table, site.tensor.data.tobytes(), site.schmidt.tobytes(), *scalars(site))
         for site in sites
@@ -87,3 +89,8 @@ def matmul(a, b, threads=1):
     work.is_single = all(map(is_single, tensors))
     product = work.left_half(*tensors)
     return work.run(threads).tensor(product).data.reshape(len(a), -1)
+
+
+def count_fallbacks():
+    """How many gates have been split by levels, and by rotations as a last resort (kernel/split.c)."""
+    return list((ctypes.c_ssize_t * 2).in_dll(kernel.library, "fallback_counts"))

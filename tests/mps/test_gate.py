@@ -10,12 +10,11 @@ from scipy.stats import unitary_group
 from threadpoolctl import threadpool_info, threadpool_limits
 
 from bondchain.mps.gate import Truncation, advance, apply_gate
-from bondchain.mps.native import kernel
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.mps.tiles import Pace, run_to_end
 from tests.mps.oracles import brickwork, dense, program_of
-from tests.mps.pairs import bits, matmul, noise, random_gate, sites_of, with_spectrum
+from tests.mps.pairs import bits, count_fallbacks, matmul, noise, random_gate, sites_of, with_spectrum
 
 SPECTRA = {
     "flat": lambda x: np.ones_like(x),
@@ -71,11 +70,11 @@ def test_a_gate_truncates_as_a_true_svd_would(a, b, spectrum, cap, cutoff, is_di
 @pytest.mark.parametrize("spectrum", SPECTRA)
 @pytest.mark.parametrize(("a", "b"), [(3, 3), (64, 64), (131, 117), (70, 150)])
 def test_no_spectrum_needs_the_fallback_at_the_default_cutoff(a, b, spectrum):
-    fallbacks = kernel.count_fallbacks()
+    fallbacks = count_fallbacks()
     for cap in (a, 2 * a):
         sites = sites_of(with_spectrum(a, b, SPECTRA[spectrum]))
         assert_truncated_as_by_svd(*sites, np.eye(4), Truncation(cap))
-    assert kernel.count_fallbacks() == fallbacks
+    assert count_fallbacks() == fallbacks
 
 
 @pytest.mark.parametrize("cutoff", [1e-14, 1e-10, 1e-6])
@@ -90,9 +89,9 @@ def test_a_weak_gate_on_a_thin_bond(bonds, decay, angle, cutoff):
 
 @pytest.mark.parametrize("bonds", [(1, 1, 1), (2, 1, 4), (8, 4, 2), (17, 20, 23), (560, 300, 571)])
 def test_the_matrix_acts_on_the_right_legs(bonds):
-    fallbacks = kernel.count_fallbacks()
+    fallbacks = count_fallbacks()
     assert_truncated_as_by_svd(*random_gate(*bonds), Truncation(400), threads=2)
-    assert kernel.count_fallbacks() == fallbacks
+    assert count_fallbacks() == fallbacks
 
 
 @pytest.mark.parametrize("cutoff", [1e-14, 0])

@@ -1,3 +1,4 @@
+import ctypes
 import platform
 
 import numpy as np
@@ -7,7 +8,7 @@ from bondchain.mps import gate
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
-from tests.mps.pairs import bits, random_gate, sites_of, with_spectrum
+from tests.mps.pairs import bits, count_fallbacks, random_gate, sites_of, with_spectrum
 from tests.mps.symmetries import charged_gate
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
 
@@ -49,8 +50,10 @@ def test_the_portable_build_agrees_closely_and_has_its_own_fingerprint(monkeypat
 
 @pytest.fixture
 def spoil_routes():
-    yield kernel.spoil_routes
-    kernel.spoil_routes(0)
+    """Lets so many of a gate's first routes give wrong vectors, which its check must catch."""
+    spoiled = ctypes.c_int.in_dll(kernel.library, "spoiled_routes")
+    yield lambda count: setattr(spoiled, "value", count)
+    spoiled.value = 0
 
 
 @pytest.mark.parametrize("spectrum", SPECTRA)
@@ -59,10 +62,10 @@ def spoil_routes():
 def test_wrong_factors_are_caught_and_the_next_route_takes_over(
     spoil_routes, spoiled, fallbacks, a, b, spectrum
 ):
-    sites, before = sites_of(with_spectrum(a, b, SPECTRA[spectrum])), kernel.count_fallbacks()
+    sites, before = sites_of(with_spectrum(a, b, SPECTRA[spectrum])), count_fallbacks()
     spoil_routes(spoiled)
     assert_truncated_as_by_svd(*sites, np.eye(4), Truncation(50))
-    assert np.subtract(kernel.count_fallbacks(), before).tolist() == fallbacks
+    assert np.subtract(count_fallbacks(), before).tolist() == fallbacks
 
 
 @pytest.mark.parametrize("spoiled", [1, 2])

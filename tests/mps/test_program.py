@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
-from bondchain.mps.program import MAGIC, Program, extend_history, write_program
+from bondchain.mps.program import MAGIC, Program, write_program
 from bondchain.mps.site import zero_site
 
 
@@ -34,7 +34,7 @@ def test_gates_come_back_in_order_and_each_site_sees_its_own(matrix_count, depth
             assert program.next_step(site) == (layer, bond)
             assert program.is_at(site, layer) and not program.is_at(site, layer + 1)
             assert not program.is_at(replace(site, history=site.history ^ 1), layer)
-            history = extend_history(site.history, layer, bond)
+            history = (site.history + (layer << 32) + bond + 1) * 0x9E3779B97F4A7C15 % 2**64
             sites[site.index] = replace(site, clock=site.clock + 1, layer=layer + 1, history=history)
     assert all(program.is_at(site, program.depth) for site in sites)
     assert [program.next_step(site) for site in sites] == [(program.depth, index) for index in range(6)]

@@ -10,14 +10,13 @@ from msgspec.structs import replace
 from scipy.linalg import expm
 
 from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.native import kernel
 from bondchain.mps.reference import run_reference
 from bondchain.mps.request import Request
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.mps.update import update
 from tests.mps.oracles import PAULIS, dense, program_of
-from tests.mps.pairs import bits, matmul, noise, random_gate
+from tests.mps.pairs import bits, count_fallbacks, matmul, noise, random_gate
 from tests.mps.symmetries import KINDS, charged_gate, evolved, start_bits, symmetric_brickwork
 
 SWAP = np.eye(4)[[0, 2, 1, 3]]
@@ -82,7 +81,7 @@ def test_any_pattern_of_blocks_and_of_zeros_in_the_gate(seed, cap, cutoff):
 )
 def test_large_blocks_on_any_threads_and_with_any_scratch_memory(sizes, modulus):
     gate, poison = charged_gate(sizes, modulus), np.full((700, 700), complex(np.nan, np.inf))
-    truncation, fallbacks = Truncation(250, precision="double"), kernel.count_fallbacks()
+    truncation, fallbacks = Truncation(250, precision="double"), count_fallbacks()
 
     def apply(threads):
         matmul(poison[:, :1], poison[:1])
@@ -90,13 +89,13 @@ def test_large_blocks_on_any_threads_and_with_any_scratch_memory(sizes, modulus)
 
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(apply, (3, 8))) == [bits(assert_follows_the_rule(*gate, truncation))] * 2
-    assert kernel.count_fallbacks() == fallbacks
+    assert count_fallbacks() == fallbacks
 
 
 def test_the_true_svd_goes_by_blocks_and_on_threads():
-    gate, (svd_count, _) = charged_gate((5, 40, 90, 60, 8), decay=0.6), kernel.count_fallbacks()
+    gate, (svd_count, _) = charged_gate((5, 40, 90, 60, 8), decay=0.6), count_fallbacks()
     left, right = assert_follows_the_rule(*gate, Truncation(400, 1e-22))
-    assert kernel.count_fallbacks()[0] == svd_count + 1 and left.tensor.fill < 0.4
+    assert count_fallbacks()[0] == svd_count + 1 and left.tensor.fill < 0.4
     assert bits(apply_gate(*gate, 0, Truncation(400, 1e-22, "double"), threads=4)) == bits([left, right])
 
 

@@ -18,7 +18,7 @@ from bondchain.circuit.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.routing import route
 from bondchain.circuit.symmetry import expose_symmetry
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
 
 if TYPE_CHECKING:
@@ -37,6 +37,8 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Options
     except Refusal as refusal:
         place = f"{name}:{refusal.line}" if refusal.line else name
         raise BadInput(f"{place}: {refusal.problem}", refusal.fix) from None
+    except Corrupt as error:
+        raise BadInput(f"{name}: {error}.", "compile the circuit again.") from None
     except RecursionError:
         raise BadInput(f"{name}: gates or expressions are nested too deeply.", "flatten them.") from None
     finally:
@@ -78,16 +80,18 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     gates, frames, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
-    facts = swap_count, barrier_layers, wiring, every_layers
     return write_program(
         file,
         qubit_count,
         *arrays,
-        *facts,
+        swap_count,
+        barrier_layers,
+        frames,
+        wiring=wiring,
+        symmetry=symmetry,
+        every_layers=every_layers,
         every_barriers=every_barriers,
         is_compiled=True,
-        frames=frames,
-        symmetry=symmetry,
     )
 
 

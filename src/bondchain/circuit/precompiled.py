@@ -1,29 +1,77 @@
-"""Accept a program file as a source. It is not trusted: its gates are checked, then written afresh."""
+"""Accept a program file as a source. It is not trusted: it is checked in full, and written afresh.
+
+Each gate is stored twice, as a step of each of its sites. So going along the chain, the layers of a site's
+left bond must be those that its neighbour has just given for its right bond. If also every site's layers
+rise, no two gates collide. The tables of the index are not checked, but made anew from the gates.
+"""
 
 import io
 from typing import IO
 
+import numpy as np
+
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import are_unitary
-from bondchain.circuit.refusals import Refusal
 from bondchain.errors import Corrupt
-from bondchain.mps.program import Header, Program
+from bondchain.mps.frames import USERS_AXIS, are_axes
+from bondchain.mps.pages import history_after
+from bondchain.mps.program import Header, Program, ProgramWriter
+from bondchain.mps.site import Array
+
+_OLD_DIGEST_LENGTH = 32  # Release 0.1 wrote a digest that anybody can forge. It is replaced unread.
+_MISMATCH = "the program does not match its header"
 
 
 def copy_program(data: bytes, file: IO[bytes]) -> Header:
-    try:
-        return _copy(Program(io.BytesIO(data)), file)
-    except Corrupt as error:
-        raise Refusal(f"{error}.", "compile the circuit again.") from None
-
-
-def _copy(program: Program, file: IO[bytes]) -> Header:
+    """Raises Corrupt unless the program's matrices, pages and header are sound and agree."""
+    program = Program(io.BytesIO(data))
     claimed = program.header
     refusals.check_qubit_count(max(claimed.site_count, len(claimed.wiring.measured_qubits)))
     refusals.check_gate_count(int(program.step_counts.sum(dtype=float)) // 2)
     if not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:
-        raise Corrupt("the program does not match its header")
+        raise Corrupt(_MISMATCH)
+
+    writer = ProgramWriter(file, claimed.qubit_count, claimed.barrier_layers)
     for matrices in program.matrix_blocks():
         if not are_unitary(matrices, tolerance=1e-4):  # A product gathers the errors of all its factors.
             raise Corrupt("the program has a matrix that is not unitary")
-    return program.copy_checked(file)
+        writer.add_matrices(matrices)
+    right_layers = [np.empty(0, np.uint32)]  # Of each site so far. Before the first there is no bond.
+    for site in range(program.site_count):
+        layers, bonds = _copy_steps(program, site, writer)
+        if not np.array_equal(layers[bonds != site], right_layers[-1]):
+            raise Corrupt(f"site {site} of the program and its neighbour disagree about their gates")
+        right_layers.append(layers[bonds == site])
+
+    layers = np.concatenate(right_layers)
+    depth = int(layers.max()) + 1 if len(layers) else 0
+    in_order, has_gates_past_the_end = [0, *claimed.barrier_layers, depth], len(right_layers[-1]) > 0
+    if depth > len(layers) or has_gates_past_the_end or in_order != sorted(in_order):
+        raise Corrupt("the program's layers are out of range")
+    is_digest_right = len(claimed.digest) == _OLD_DIGEST_LENGTH or claimed.digest == writer.digest()
+    if (claimed.gate_count, claimed.depth) != (len(layers), depth) or not is_digest_right:
+        raise Corrupt(_MISMATCH)
+    bonds = np.repeat(np.arange(program.site_count), [len(each) for each in right_layers[1:]])
+    return writer.finish(claimed, program.page_steps, layers, bonds)
+
+
+def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Array, Array]:
+    """Copy the site's pages, decoded as a node would decode them. Returns its steps' layers and bonds."""
+    header, pages, history = program.header, [], 0
+    axis = header.start_axes[site] if header.start_axes else USERS_AXIS
+    for raw, page in program.pages_of(site):
+        if page.first_history != history:
+            raise Corrupt(f"the program's steps for site {site} do not match their history")
+        history = history_after(history, page.layers, page.bonds)
+        if page.axes is not None:
+            if not are_axes(page.axes) or tuple(page.axes[0]) != axis:
+                raise Corrupt(f"the program's frames for site {site} are damaged")
+            axis = tuple(page.axes[-1])
+        writer.add_page(raw)
+        pages.append((page.layers, page.bonds))
+    if header.final_axes and axis != header.final_axes[site]:
+        raise Corrupt(_MISMATCH)
+    layers, bonds = np.concatenate(pages, axis=1)
+    if (layers[1:] <= layers[:-1]).any():
+        raise Corrupt("the program has two gates on one site in one layer")
+    return layers, bonds

@@ -63,15 +63,12 @@ def frame_rotations(axes: Array) -> Array:
     return np.array(rows).transpose(2, 0, 1)
 
 
-def frame_matrix(axis: Sequence[float]) -> Array | None:
-    """None for the user's own basis."""
-    return None if tuple(axis) == USERS_AXIS else frame_matrices(np.array([axis]))[0]
+def in_users_basis(site: Site, axis: Sequence[float]) -> Site:
+    """From the frame with this axis. Each block then has both values of the qubit, so the site may double."""
+    return site if tuple(axis) == USERS_AXIS else _turned(site, frame_matrices(np.array([axis]))[0])
 
 
-def in_users_basis(site: Site, frame: Array | None) -> Site:
-    """Each block then has a part at both values of the qubit, so the site may be twice as large."""
-    if frame is None:
-        return site
+def _turned(site: Site, frame: Array) -> Site:
     sums: dict[tuple[int, int, int], Array] = defaultdict(lambda: np.zeros((), complex))
     for left, stored, right, matrix in site.tensor.blocks():
         for qubit, factor in enumerate(frame[:, stored]):
@@ -103,9 +100,9 @@ def axis_of(site: Site) -> Axis | None:
 
 def in_frame(site: Site, axis: Axis) -> Site:
     """The reverse of `in_users_basis`, without the blocks that then hold only rounding."""
-    if (frame := frame_matrix(axis)) is None:
+    if axis == USERS_AXIS:
         return site
-    turned = in_users_basis(site, frame.conj().T).tensor
+    turned = _turned(site, frame_matrices(np.array([axis]))[0].conj().T).tensor
     sizes = {block[:3]: abs(block.matrix.view(block.matrix.real.dtype)).max() for block in turned.blocks()}
     blocks = [
         block

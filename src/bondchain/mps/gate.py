@@ -12,7 +12,8 @@ from msgspec.structs import astuple
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.native import for_kernel, kernel, single_threaded, tensor_for_kernel
-from bondchain.mps.program import Page, Program
+from bondchain.mps.pages import Page
+from bondchain.mps.program import Program
 from bondchain.mps.site import TALLIES, Array, Site
 from bondchain.mps.tensor import BlockTensor
 

@@ -168,7 +168,7 @@ class _Loop:
 
     def final_sites(self) -> list[Site]:
         for site in self.sites:
-            self.sites[site.index] = in_users_basis(site, self._program.frame(site.index, site.clock))
+            self.sites[site.index] = in_users_basis(site, self._program.axis(site.index, site.clock))
         return self.sites
 
 

@@ -140,20 +140,14 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
         """The share of the dense tensor's entries that are stored."""
         return self.data.size / (2 * self.shape[0] * self.shape[2])
 
-    def rows(self) -> Iterator[tuple[list[Place], Array]]:
-        """For each left sector that has blocks: their places, and a view of them side by side."""
+    def blocks(self) -> Iterator[Block]:
         (left_sizes, right_sizes, places), start = self.pattern, 0
         for left, group in groupby(places, lambda place: place[0]):
-            row = list(group)
-            stop = start + left_sizes[left] * sum(right_sizes[right] for _, _, right in row)
-            yield row, self.data[start:stop].reshape(left_sizes[left], -1)
-            start = stop
-
-    def blocks(self) -> Iterator[Block]:
-        right_sizes = self.pattern.right_sizes
-        for places, matrix in self.rows():
-            columns = sector_slices([right_sizes[right] for _, _, right in places])
-            yield from (Block(*place, matrix[:, part]) for place, part in zip(places, columns, strict=True))
+            row = list(group)  # The blocks of one left sector lie side by side, as one matrix.
+            columns = sector_slices([right_sizes[right] for _, _, right in row])
+            stop = start + left_sizes[left] * columns[-1].stop
+            matrix, start = self.data[start:stop].reshape(left_sizes[left], -1), stop
+            yield from (Block(*place, matrix[:, part]) for place, part in zip(row, columns, strict=True))
 
     def dense(self) -> Array:
         """All of B, in complex128. It may be a view, so do not write to it."""

@@ -19,7 +19,7 @@
 #define STRONGEST_WARM 4e-3   /* and no stronger ones than this are tried warm. */
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define LIGHT_PER_LOST 2e5    /* Rounding lighter rows to single blurs the lost weight by about 1%. */
-#define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See program.extend_history. */
+#define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
 typedef struct {
