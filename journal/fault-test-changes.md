@@ -76,6 +76,7 @@ as strict as before. New faults and new tests need no entry.
 | `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | As strict, by an independent review. While faults strike, moves overlap as they did; what changed after the healing is the system. Seeds 0 to 39 make 570 moves, where they made 714, and the planted bugs in migrations, convoys and swings are still caught. **A gap:** the simulator's forced moves never meet the real wait during faults. The scene "cuts jump" does, and fails if moves stop |
 | The simulator's harmful runs, and `tests/simulation/test_blame.py` | The run that must fail is now one that the kernel kills for its memory. A run that is plainly killed at one gate must instead outlast 12 lost attempts in isolation, cost the others no more restarts than before, and give the right answer once the kills stop. Seeds draw what they did, and a third of their killing runs are of the second kind. Sick machines are tried with both kinds of kill | [The control experiment is gone](blame.md), and with it `wait_s` in the simulated node | Not yet checked |
 | `tests/faults/test_blame.py`, and the campaign's "a run that kills its nodes" | The trap `kill` became `oom kill`, which also raises the count that the node reads. A new scene keeps the plain kill: ten attempts, never failed, at most two restarts of the others, and then the right answer | The same | Not yet checked |
+| The simulator's seeds from 10¹⁸ on, and `limits.py` | They are new: runs of every kind with [small limits](simulator.md#small-limits), and in half of them slow cores that nobody notices. The limits that all seeds drew have moved to that file. Four planted bugs are new. Lower seeds tell the stories that they told | Short chains never reached the code behind most limits. Before the first commit, `SITES_AT_ONCE` was also drawn as 1, which left 11 of 160 seeds stuck; it is now 2 or 3, for the reason given there | Not yet checked |
 
 ## The lost rack, reviewed
 

@@ -33,6 +33,18 @@ the balancer by random layouts, up to ten a second. One in 500 has 96 nodes, and
 - **Ticks are coarse** (0.1 to 0.3 s, against 4 to 50 ms), since they are most of the work. In half of the seeds the
   leader also thinks at once after some of its news.
 
+## Small limits
+Work is split into pages, windows and batches of hundreds of sites or files, and a simulated chain has a dozen sites. So the
+code for a second page had never run here. The seeds from 10¹⁸ on draw all such limits from one table, `limits.py`.
+
+- **A new range of seeds**, so that the old ones keep their stories. It mixes every kind of run, and adds runs with much to read.
+- **A limit is named without its module**, and is set wherever that name is bound. Patching one module would miss those that import it.
+- **The census needs no knowledge of the code.** A limit counts as reached if some seed sends or commits other bytes with it than
+  without it. Spies on private methods were the alternative, and would have to follow every rewrite.
+- **One site at a time is too few.** With `SITES_AT_ONCE` at 1, 11 of the first 160 seeds were stuck. A gate that needs a task of its own
+  starts when both of its sites come out of the native loop together, and one at a time they only go back in. All 11 pass when the loop alone
+  gives out two. The real limit is 1,024, where a pair that is split comes out whole the next time, so the table begins at 2.
+
 ## Can it fail?
 `test_planted_bugs.py` changes the source of one function at a time, and requires that the *right* promise is found
 broken. All 15 bugs are caught. Three of them at first took 40 to 155 s, which showed that the faults were

@@ -4,44 +4,53 @@ python -m tests.simulation 0 100000 --cores 32
 python -m tests.simulation 1000000 20000        circuits with a symmetry
 python -m tests.simulation 100000000 20000      readings in many stretches
 python -m tests.simulation 1000000000000000 2000    tolerances and other ladders
+python -m tests.simulation 1000000000000000000 2000    all of these, with small limits
 python -m tests.simulation 4711
 """
 
 import argparse
+import hashlib
 import os
 import sys
 import time
 from collections import Counter
 from multiprocessing import Pool
+from pathlib import Path
 
-from tests.simulation.simulation import node_count_of, simulate
+from tests.simulation.simulation import node_count_of, play, simulate
+from tests.simulation.world import World
 
 
 def try_seed(seed):
-    began_s = time.process_time()
+    began_s, world, failure = time.process_time(), World(seed), None
     try:
-        tally, failure = simulate(seed), None
+        play(world)
     except Exception as error:
-        tally, failure = Counter(), f"{type(error).__name__}: {error}"
-    return seed, tally, failure, time.process_time() - began_s
+        failure = f"{type(error).__name__}: {error}"
+    return seed, world.tally, world.story_hash, failure, time.process_time() - began_s
 
 
-def run_seeds(seeds, cores):
-    began_s, total, failed, cpu_s = time.monotonic(), Counter(), [], []
+def run_seeds(seeds, cores, stories_path):
+    began_s, total, failed, cpu_s, story_hashes = time.monotonic(), Counter(), [], [], {}
     with Pool(cores) as pool:
         largest_first = sorted(seeds, key=lambda seed: -(node_count_of(seed) or 0))
-        for seed, tally, failure, took_s in pool.imap_unordered(try_seed, largest_first):
+        for seed, tally, story_hash, failure, took_s in pool.imap_unordered(try_seed, largest_first):
             total += tally
             cpu_s.append(took_s)
+            story_hashes[seed] = story_hash
             if failure:
                 failed.append(seed)
                 print(f"seed {seed}: {failure[:200]}", flush=True)
+    stories = "".join(f"{seed} {story_hashes[seed]}\n" for seed in seeds)
+    if stories_path:
+        stories_path.write_text(stories)
     print(*(f"{count:>12,}  {name}" for name, count in sorted(total.items())), sep="\n")
     print(
         f"seeds {seeds.start} to {seeds.stop - 1}: {len(failed)} failed {sorted(failed)[:30]}, in "
         f"{time.monotonic() - began_s:.0f} s on {cores} cores. CPU-s a seed: median "
         f"{sorted(cpu_s)[len(cpu_s) // 2]:.3f}, mean {sum(cpu_s) / len(cpu_s):.3f}, most {max(cpu_s):.0f}"
     )
+    print(f"The hash of their stories is {hashlib.sha256(stories.encode()).hexdigest()[:16]}.")
     return not failed
 
 
@@ -51,10 +60,11 @@ def main():
     parser.add_argument("count", type=int, nargs="?", help="how many seeds; without it, replay the first")
     parser.add_argument("--cores", type=int, default=os.cpu_count())
     parser.add_argument("--as-first-release", action="store_true", help="replay it with the faults of 0.1")
+    parser.add_argument("--stories", type=Path, help="write the hash of each seed's story to this file")
     options = parser.parse_args()
     if options.count is None:
         simulate(options.first, print, options.as_first_release)
-    elif not run_seeds(range(options.first, options.first + options.count), options.cores):
+    elif not run_seeds(range(options.first, options.first + options.count), options.cores, options.stories):
         sys.exit(1)
 
 

@@ -16,10 +16,10 @@ LEADER_STEPS = [("Orders", 20), ("Commit", 2), ("Committed", 2)]
 
 
 class Faults:
-    def __init__(self, cluster, as_first_release=False):
+    def __init__(self, cluster, has_slow_cores=False):
         self._cluster, self._world, self._network = cluster, cluster.world, cluster.network
         # The leader notices a starved machine and spares it. One whose cores are slow keeps getting work.
-        self._slowed_by = "slowness" if as_first_release else "starvation"
+        self._slowed_by = "slowness" if has_slow_cores else "starvation"
         self._healing = False
         self._destroyed = set()
         self._draining = []

@@ -100,6 +100,7 @@ class Observer:
                 line = msgspec.json.decode(value)
                 events[key.split("/")[1]].append(line)
                 world.tally[f"history: {line['event']}"] += 1
+                world.note("store", *sorted(value for value in line.values() if type(value) in (int, float)))
                 if line["event"] == "restart" and not self.allows_rollback:
                     require(line["reason"].startswith("resumed"), "no needless rollback", line["reason"])
                 if world.trace:

@@ -75,6 +75,7 @@ class Process:
     def feed(self, event):
         world = self.world
         effects = self.core.handle(event)
+        world.note(self.name, len(effects))
         if world.trace:
             for line in describe(event, effects):
                 world.say(self.name, line)

@@ -11,7 +11,6 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from bondchain.mps.gate import advance, single_threaded
-from bondchain.mps.steps import Purpose
 from bondchain.mps.tiles import Pace, TileLoop
 from bondchain.protocol.balancer import Balancer, Move
 from bondchain.protocol.files import folder_of
@@ -20,12 +19,20 @@ from bondchain.protocol.ledger import Tuning, files_of
 from tests.simulation.cluster import Cluster, Shape
 from tests.simulation.faults import FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.handicaps import impose_handicap
+from tests.simulation.limits import (
+    DRAWN_BY_ALL,
+    SHORT_STRETCHES,
+    WINDOW_SITES,
+    constants_set_to,
+    draw_small_limits,
+)
 from tests.simulation.people import Researcher
 from tests.simulation.workloads import (
     draw_ladder_workload,
     draw_single_precision_workload,
     draw_symmetric_workload,
     draw_workload,
+    draw_workload_for_small_limits,
     draw_workload_for_stretches,
 )
 from tests.simulation.world import Breach, World, require
@@ -36,30 +43,12 @@ FINISH_WITHIN_S = (
     600.0  # Of the healing. A task that spins is given ten times the patience, which may double.
 )
 
-# Limits that small runs would never reach. Each seed keeps each as it is, or takes one of these.
-KNOBS = {
-    "checkpoints.SHORTEST_INTERVAL_S": [0.5, 2.0],
-    "coordinator.COMMIT_BYTES": [1],
-    "dispatch.WANTS_PER_ORDER": [4],
-    "ledger.HISTORY_LENGTH": [20],
-    "progress.READING_BYTES_PER_CORE": [0],
-    "scheduler.TURN_S": [2.0, 5.0],
-    "snapshots.GATHER_S": [0.1],
-    "snapshots.SHARD_BYTES": [300],
-}
-WINDOW_SITES = (1, 64, 2, 3, 1, 5, 64, 2, 1, 4, 64)  # The most sites in a step of a reading, by the seed.
-
-SYMMETRIC_FROM = 10**6  # Seeds from here on run circuits whose sites are in blocks.
-STRETCHES_FROM = 10**8  # From here on, even short chains are read in many stretches, and by blocks:
-SHORT_STRETCHES = {
-    "sweep.STRETCH_SITES": 2,
-    "sweep.FEWEST_STRETCHES": 1,
-    "sweep.MOST_WAVES": 3,
-    "readout.LEAST_GUESSED_BOND": {Purpose.FINAL: 1, Purpose.SERIES: 2},
-    "environment.SMALLEST_SECTORS": 1,
-}
-SINGLE_PRECISION_FROM = 10**12  # From here on, the bonds are also wide enough for single precision.
-LADDERS_FROM = 10**15  # From here on, every run has a tolerance or several caps.
+# A seed's number says what kind of runs it has. From each of these on:
+SYMMETRIC_FROM = 10**6  # their sites are in blocks;
+STRETCHES_FROM = 10**8  # they are read in many stretches;
+SINGLE_PRECISION_FROM = 10**12  # their bonds are also wide enough for single precision;
+LADDERS_FROM = 10**15  # they have a tolerance or several caps;
+SMALL_LIMITS_FROM = 10**18  # they are of any of these kinds, and meet all the limits of limits.py.
 
 
 def node_count_of(seed):
@@ -74,26 +63,27 @@ def simulate(seed, trace=None, as_first_release=False):
 
     With `as_first_release`, a seed below a million draws the cluster, the runs and the kinds of fault that it
     drew in release 0.1: no racks, no short bound on unsaved work, and none of the faults added since.
-    Its slow machines have slow cores, where those of other seeds are starved of CPU time.
     """
-    world, node_count = World(seed, trace), node_count_of(seed)
-    draw = draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload
-    draw = draw_workload_for_stretches if seed >= STRETCHES_FROM else draw
-    draw = draw_single_precision_workload if seed >= SINGLE_PRECISION_FROM else draw
-    draw = draw_ladder_workload if seed >= LADDERS_FROM else draw
+    return play(World(seed, trace), as_first_release)
+
+
+def play(world, as_first_release=False):
+    seed, node_count = world.seed, node_count_of(world.seed)
+    draw, limits = _workloads_and_limits(world)
+    has_slow_cores = as_first_release or (
+        seed >= SMALL_LIMITS_FROM and world.separate_stream("cores").random() < 0.5
+    )
     is_gentle = world.chance(0.15)
     shape = _draw_shape(world, node_count, is_gentle)
     shape.rack_count = 0 if as_first_release else (0, 0, 1, 2, 2, 3, 4)[seed % 7]
-    knobs = {name: world.pick(*values) for name, values in KNOBS.items() if world.chance(0.4)}
+    limits |= {name: world.pick(*values) for name, values in DRAWN_BY_ALL.items() if world.chance(0.4)}
     moves_per_s = world.pick(None, 0.3, 1, 3, 10) if node_count != 1000 else 0.1
-    world.say("seed", f"{seed}: {shape} {knobs}, forced moves a second: {moves_per_s}")
+    world.say("seed", f"{seed}: {shape} {limits}, forced moves a second: {moves_per_s}")
 
-    readout_knobs = {"readout.WINDOW_SITES": WINDOW_SITES[seed % len(WINDOW_SITES)]}
-    readout_knobs |= SHORT_STRETCHES if seed >= STRETCHES_FROM else {}
-    with substitutes(world, knobs, moves_per_s, readout_knobs):
+    with substitutes(world, limits, moves_per_s):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
-        faults, trouble_s = Faults(cluster, as_first_release), world.between(8, 30)
+        faults, trouble_s = Faults(cluster, has_slow_cores), world.between(8, 30)
         researchers = _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release)
         _let_loose(cluster, faults, trouble_s, is_gentle, FIRST_RELEASE_KINDS if as_first_release else KINDS)
         if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
@@ -114,6 +104,23 @@ def simulate(seed, trace=None, as_first_release=False):
     return world.tally
 
 
+def _workloads_and_limits(world):
+    """How this seed draws its workloads, and the limits that go with them."""
+    seed = world.seed
+    limits = {"WINDOW_SITES": WINDOW_SITES[seed % len(WINDOW_SITES)]}
+    if seed >= SMALL_LIMITS_FROM:
+        in_stretches = world.separate_stream("stretches").random() < 0.5
+        limits |= draw_small_limits(world) | (SHORT_STRETCHES if in_stretches else {})
+        return partial(draw_workload_for_small_limits, in_stretches=in_stretches), limits
+    if seed >= LADDERS_FROM:
+        return draw_ladder_workload, limits | SHORT_STRETCHES
+    if seed >= SINGLE_PRECISION_FROM:
+        return draw_single_precision_workload, limits | SHORT_STRETCHES
+    if seed >= STRETCHES_FROM:
+        return draw_workload_for_stretches, limits | SHORT_STRETCHES
+    return draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload, limits
+
+
 def finish(cluster, all_are_content):
     world = cluster.world
     deadline_s = world.now_s + FINISH_WITHIN_S
@@ -124,11 +131,11 @@ def finish(cluster, all_are_content):
 
 
 @contextmanager
-def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
+def substitutes(world, limits=None, moves_per_s=None):
     """The only changes to the code under test: its chance and its timings come from the seed."""
     is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
 
-    apart = Random(f"tiles {world.seed}")  # Drawing from the world would change the faults of every seed.
+    apart = world.separate_stream("tiles")
 
     def timed(site):
         took_s = world.now_s * is_timed
@@ -155,20 +162,21 @@ def substitutes(world, knobs=None, moves_per_s=None, readout_knobs=None):
         def take(self, most_sites):
             return [timed(site) if site.clock else site for site in super().take(most_sites)]
 
-    changes = {f"protocol.{name}": value for name, value in (knobs or {}).items()} | {
+    constants = (limits or {}) | {
+        "WIDEST_IN_TILES": apart.choice([2, 3, 8, 384, 384]),
+        "STAGING_LIMIT_S": 60.0,
+        "HUNG_AFTER_S": 15.0,
+        "SCRUB_EVERY_S": 5.0,
+    }
+    changes = {
         "protocol.gates.advance": seeded_advance,
         "protocol.gates.TileLoop": SeededLoop,
-        "protocol.gates.WIDEST_IN_TILES": apart.choice([2, 3, 8, 384, 384]),
         "mps.readout.kernel.cpu_s": lambda: 0.0,
-        "protocol.coordinator.STAGING_LIMIT_S": 60.0,
-        "protocol.keeper.HUNG_AFTER_S": 15.0,
-        "protocol.keeper.SCRUB_EVERY_S": 5.0,
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
     }
-    changes |= {f"mps.{name}": value for name, value in (readout_knobs or {}).items()}
     if moves_per_s:
         changes["protocol.conductor.Balancer"] = partial(RestlessBalancer, world, moves_per_s)
-    with ExitStack() as stack, single_threaded():
+    with ExitStack() as stack, single_threaded(), constants_set_to(constants):
         for name, value in changes.items():
             stack.enter_context(patch(f"bondchain.{name}", value))
         yield

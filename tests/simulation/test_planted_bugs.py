@@ -7,17 +7,21 @@ import textwrap
 import pytest
 
 from bondchain.protocol import retirement, status
+from bondchain.protocol.blame import Blame
+from bondchain.protocol.climbing import Judge
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.custody import Errands
 from bondchain.protocol.gates import Gates
 from bondchain.protocol.link import Link
 from bondchain.protocol.node import Node
 from bondchain.protocol.part import Part
+from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.segment import Segment
+from bondchain.protocol.succession import Succession
 from bondchain.runtime.disk import Disk
 from tests.simulation.scripted import scene
-from tests.simulation.simulation import node_count_of, simulate
+from tests.simulation.simulation import LADDERS_FROM, node_count_of, simulate
 from tests.simulation.store import Store
 from tests.simulation.test_saving import holders_without_the_leader, switch_off
 from tests.simulation.world import Breach
@@ -133,6 +137,30 @@ BUGS = {
         "stale or trouble or run.reason",
         "stale",
     ),
+    "a value retained for a layer that its site had already passed": (
+        "assertion",
+        RetainedSites.newly_reached,
+        "traveller.site.layer, ",
+        "",
+    ),
+    "a run blamed for its first failure": (
+        "only speed may degrade",
+        Blame._are_enough,
+        "len(repeats) >= enough and machine_count >= self._machines_to_convict(run)",
+        "True",
+    ),
+    "a leader hands over to a coordinator that is no better": (
+        "never stuck",
+        Succession._is_better,
+        "rival.node_count > own_count",
+        "rival.node_count >= own_count",
+    ),
+    "a ladder ends before it has a verdict": (
+        "right answer",
+        Judge.conduct,
+        "climb is not None and climb.next_cap is None",
+        "climb is None or climb.next_cap is None",
+    ),
 }
 
 
@@ -164,7 +192,8 @@ def test_a_retirement_that_comes_too_soon_is_caught_in_a_scripted_story(monkeypa
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)
-    for seed in (seed for seed in range(MOST_SEEDS) if not node_count_of(seed)):
+    first = LADDERS_FROM if "ladder" in bug else 0
+    for seed in (seed for seed in range(first, first + MOST_SEEDS) if not node_count_of(seed)):
         try:
             simulate(seed)
         except Breach as breach:

@@ -1,5 +1,6 @@
 """Small circuits of many shapes, each with what the one-node reference makes of it. Made once a process."""
 
+import inspect
 import io
 from bisect import bisect_left
 from functools import cache
@@ -191,6 +192,35 @@ def draw_ladder_workload(number):
     else:
         ladder = Ladder((random.choice([4, 12, 48, 64]),), random.choice([0.3, 0.03, 1e-6, 1e-13]))
     return LadderWorkload(ladder, qubit_count, places, request, number)
+
+
+@cache
+def draw_workload_for_small_limits(number, in_stretches):
+    """Of any kind, with a reference of its own: the limits decide bits, and so does `in_stretches`."""
+    if number % 64 == 63:
+        return draw_single_precision_workload.__wrapped__(number)
+    kinds = draw_workload, draw_symmetric_workload, draw_ladder_workload, _draw_much_to_read
+    return inspect.unwrap(kinds[number % len(kinds)])(number)
+
+
+def _draw_much_to_read(number):
+    """It has long Pauli strings, a table, amplitudes and samples, each of which takes several lanes."""
+    random = Random(f"much to read {number}")
+    qubit_count = random.randint(6, 12)
+
+    def pauli_string():
+        qubits = sorted(random.sample(range(qubit_count), random.randint(2, 4)))
+        return " ".join(f"{random.choice('XYZ')}{qubit}" for qubit in qubits)
+
+    request = Request(
+        observables=tuple(dict.fromkeys(pauli_string() for _ in range(random.randint(1, 6)))),
+        correlations=random.choice([(), ("ZZ",), ("XY 0-4",)]),
+        amplitudes=tuple("".join(random.choices("01", k=qubit_count)) for _ in range(random.choice([0, 5]))),
+        shots=random.choice([0, 0, 300]),
+        every_layers=random.choice([None, None, 8]),
+    )
+    places = brickwork(qubit_count, random.randint(8, 24))
+    return Workload(qubit_count, places, request, random.choice([2, 4]), number)
 
 
 def _program(qubit_count, places, seed, symmetry):

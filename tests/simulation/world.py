@@ -2,6 +2,7 @@
 
 import heapq
 import math
+import zlib
 from collections import Counter
 from itertools import count
 from random import Random
@@ -31,6 +32,7 @@ class World:
         self.trace = trace  # Takes each line of the story, if anyone wants it.
         self.poisoned_sites = []  # Those at which some run harms its nodes: see harm.py.
         self.tally = Counter()  # What happened how often, to show that the seeds reach the hard cases.
+        self.story_hash = 0  # Of all that was given to `note`.
         self._queue, self._order = [], count()
 
     def after(self, delay_s, action, *arguments):
@@ -52,6 +54,14 @@ class World:
     def say(self, who, what):
         if self.trace:
             self.trace(f"{self.now_s:9.3f}  {who:<8} {what}")
+
+    def note(self, who, *numbers):
+        """Add to the story's hash. No word of the code under test goes in, so renaming leaves it the same."""
+        self.story_hash = hash((self.story_hash, self.now_s, zlib.crc32(who.encode()), numbers))
+
+    def separate_stream(self, purpose):
+        """Chance for a new kind of draw. Taking it from `random` would change the faults of every seed."""
+        return Random(f"{purpose} {self.seed}")
 
     def chance(self, probability):
         return self.random.random() < probability

@@ -1,0 +1,77 @@
+"""The seeds with small limits pass, and reach the code behind every limit."""
+
+import zlib
+from functools import cache
+from unittest.mock import patch
+
+import pytest
+
+from bondchain.mps.program import Program
+from tests.simulation import limits, network, simulation, workloads
+from tests.simulation.simulation import SMALL_LIMITS_FROM, simulate
+from tests.simulation.store import Store
+from tests.simulation.world import World
+
+SEEDS = range(SMALL_LIMITS_FROM, SMALL_LIMITS_FROM + 300)
+NAMES = [*(name for name, _ in limits.DRAWN.values()), *limits.FIXED]
+
+
+@pytest.mark.parametrize("seed", SEEDS[:100])
+def test_faults_change_only_the_speed_with_small_limits(seed):
+    simulate(seed)
+
+
+def test_a_limit_that_is_gone_is_noticed():
+    with pytest.raises(AssertionError, match="NO_SUCH_LIMIT is gone"):
+        limits.constants_set_to({"NO_SUCH_LIMIT": 1}).__enter__()
+
+
+@cache
+def traffic(seed, without=None):
+    """A checksum of all that is sent and committed, with one limit left as it really is."""
+    checksum = 0
+
+    def noting(function, describe):
+        def noted(*arguments):
+            nonlocal checksum
+            result = function(*arguments)
+            checksum = zlib.crc32(describe(result, *arguments), checksum)
+            return result
+
+        return noted
+
+    drawn = limits.draw_small_limits(World(seed))
+    drawn.pop(without, None)
+    draw_workload = workloads.draw_workload_for_small_limits
+    if without in limits.FIXED:  # The references change with it, and so must stay out of the cache.
+        draw_workload = draw_workload.__wrapped__
+    with (
+        patch.object(simulation, "draw_small_limits", lambda _: drawn),
+        patch.object(simulation, "draw_workload_for_small_limits", draw_workload),
+        patch.object(network, "encode", noting(network.encode, lambda data, _: data)),
+        patch.object(Store, "commit", noting(Store.commit, lambda *call: repr(call[-1]).encode())),
+    ):
+        simulate(seed)
+    return checksum
+
+
+def test_the_traffic_of_a_seed_repeats():
+    assert traffic(SEEDS[0]) == traffic(SEEDS[0], "no limit")
+
+
+@pytest.mark.parametrize("name", [name for name in NAMES if name != "CACHED_PAGES"])
+def test_a_small_limit_makes_a_difference_in_some_seed(name):
+    seeds = (seed for seed in SEEDS if name in limits.draw_small_limits(World(seed)))
+    assert any(traffic(seed) != traffic(seed, without=name) for seed in seeds)
+
+
+def test_a_small_cache_of_pages_makes_a_difference_in_some_seed():
+    """Nothing shows outside the node, but for the number of pages that it reads."""
+    seed = next(seed for seed in SEEDS if "CACHED_PAGES" in limits.draw_small_limits(World(seed)))
+    simulate(seed)  # From now on, the references are cached.
+    counts = []
+    for without in None, "CACHED_PAGES":
+        with patch.object(Program, "_read_page", autospec=True, side_effect=Program._read_page) as read:
+            traffic.__wrapped__(seed, without)
+        counts.append(read.call_count)
+    assert counts[0] > counts[1]
