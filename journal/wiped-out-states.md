@@ -31,7 +31,7 @@ by the same code wherever it runs. The values stay numbers, since JSON has no Na
 
 Each site's norms were checked, but not how sites fit together, so a state of norm 0 passed. Contracting the chain would
 settle it, at bond³ for each site, in order, on the coordinator. Instead each condition of the canonical form is applied to
-one probe vector (`mps/canonical.py`), which took 0.09 s for a site of bond 1,024, in any order of shards.
+one probe vector (`FormCheck` in `mps/state.py`), which took 0.09 s for a site of bond 1,024, in any order of shards.
 
 A fixed tolerance would refuse our own saved states, which truncation has bent. Over 714 states of 16 qubits, at caps of 1
 to 32, the form was off by at most 0.46 √(−log of the pessimistic fidelity), and by 2e-14 without truncation. We allow 10
