@@ -65,7 +65,7 @@ The [two trials](../docs/guarantees.md#on-separate-machines) found no breach. Pr
 | The store had no quorum for minutes, with every machine up. A member was still a learner when one of the two voters was killed. The voters wait for a learner to stop before they restart, and a learner stops when it has no leader. But it calls no elections, so it went on naming the dead one. Only the limit of five minutes on catching up would have ended that. A learner that lingers now asks the other guards. Release 0.1 has the same code | Campaign seed 21100: a store member paused for 40 s, and then the leader's machine killed | `test_etcd_member.py`, "makes way for them" |
 | A machine asked three times in a row for a circuit from the one holder that it could not reach, and the run was restarted for it. The leader offers another source each second, and that fell into step with the time-out. A source that failed is now shunned until another has had its turn | Reading the restarts of campaign seed 21001, in a long cut; the cause is inferred from the logs. It broke no promise | `test_keeper.py`, "not asked again before another" |
 | A submission whose uploaded files were gone filled a machine's orders with wants that could not be met. Another run's files were never asked for, and it was restarted. Half of an order's room now goes round all wants | Simulator seed 7100472, which has room for four wants in an order | `tests/protocol/test_dispatch.py` |
-| A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_crowds.py`, and that fault, unchanged |
+| A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/test_limits.py`, and that fault, unchanged |
 | A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. So are the reads that judge a ladder's rung, which had the same flaw | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |
 | A slow disk paused a run with "m3-1 is cut off from m1-1". A node answers no peer while it loads, and that silence was held against the link as soon as the node reported that it had loaded. The healthy link was also remembered as broken. A node now has 2.5 s to answer from when the leader sees it loaded, so a real cut shows up to that much later after a load or a change of leader | Campaign seed 71012, run r101. The cause was inferred from the logs, and then shown in a scripted simulation | `test_reasons.py`, "slow to load" |
 | A revoked machine was reported as "no answer from", and counted as a lost node, so two revocations in a row could isolate a healthy run. The reason now says that it was revoked, and nothing is held against the run | The independent check | `test_reasons.py`, "revoked machines" |

@@ -2,18 +2,26 @@
 
 Importing takes each process a few tenths of a second, which is most of a short job. So a command that will
 probably need a child starts it first of all, and the two import side by side. That is why this module may
-import only the standard library.
+import only a little of the standard library, and why supervisor.py is not a part of it.
+
+No child may outlive whoever needs it. The two ways to make sure of that are here too.
 """
 
 import atexit
+import fcntl
 import os
+import select
+import signal
 import socket
 import subprocess
 import sys
+import threading
+import time
 from typing import NamedTuple
 
 SUPERVISOR, COMPILER = "bondchain.cli.host", "bondchain.circuit.worker"
 _ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
+_PR_SET_PDEATHSIG = 1
 
 
 class Child(NamedTuple):
@@ -58,3 +66,43 @@ def start(module: str) -> Child:
 def _kill_unused() -> None:
     while _started_ahead:
         _started_ahead.popitem()[1].kill()
+
+
+def die_with_parent(parent_pid: int) -> None:
+    """Call it in the child. On Linux the child is killed when the thread that started it ends."""
+    import ctypes  # Here, because it would delay the start of every child.
+
+    def watch_parent() -> None:
+        while os.getppid() == parent_pid:
+            time.sleep(1.0)
+        os._exit(1)
+
+    if sys.platform == "linux":  # This also ends a child that is stopped, or has become another program.
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    else:
+        threading.Thread(target=watch_parent, name="parent", daemon=True).start()
+    if os.getppid() != parent_pid:  # It died before we asked.
+        os._exit(1)
+
+
+def dying_with_us(program: str) -> list[str]:
+    """A command that calls `die_with_parent`, and then becomes the program. (`preexec_fn` can deadlock.)"""
+    return [sys.executable, "-IS", __file__, str(os.getpid()), program]
+
+
+def die_when_closed(caller: socket.socket) -> None:
+    """For a process that serves a caller who is not its parent: end when the caller hangs up.
+
+    SIGIO does it, which ends the process even inside native code that never lets a Python thread run.
+    """
+    signal.signal(signal.SIGIO, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGIO])
+    fcntl.fcntl(caller, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(caller, fcntl.F_SETFL, os.O_ASYNC)
+    if select.select([caller], [], [], 0)[0]:  # It hung up before we asked.
+        os._exit(0)
+
+
+if __name__ == "__main__":  # See `dying_with_us`.
+    die_with_parent(int(sys.argv[1]))
+    os.execv(sys.argv[2], sys.argv[2:])

@@ -33,7 +33,7 @@ from bondchain.mps.result import Frame, Result
 from bondchain.mps.site import Site, read_sites
 from bondchain.mps.state import save_state
 from bondchain.protocol.ledger import MachineState, Shard
-from bondchain.protocol.status import MachineStatus, Status
+from bondchain.protocol.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.runtime.config import Config, is_loopback
 from bondchain.runtime.disk import fits_name
 from bondchain.runtime.keys import load_operator_token
@@ -196,8 +196,8 @@ class Client:
     def queue(self) -> list[schemas.Share]:
         return self._get(list[schemas.Share], "queue")
 
-    def coordinators(self) -> list[schemas.CoordinatorStatus]:
-        return self._get(list[schemas.CoordinatorStatus], "coordinators")
+    def coordinators(self) -> list[CoordinatorStatus]:
+        return self._get(list[CoordinatorStatus], "coordinators")
 
     def machines(self) -> list[MachineStatus]:
         return self._get(list[MachineStatus], "machines", or_stale=True)

@@ -36,7 +36,7 @@ def test_without_a_quorum_only_stale_reads_answer(cluster: EtcdCluster) -> None:
         store.commit(term, {"key": b"value"})
         eventually(lambda: store.read("", stale=True))
         cluster.kill("c1", "c2")
-        for call in (lambda: store.commit(term, {"other": b""}), lambda: store.read(""), store.leader):
+        for call in (lambda: store.commit(term, {"other": b""}), lambda: store.read("")):
             with pytest.raises(StoreError):
                 call()
         assert store.read("", stale=True) == {"key": b"value"}

@@ -26,7 +26,6 @@ def test_a_killed_holder_frees_the_lease_at_once_and_its_commits_stay(tmp_path: 
         revision = int(holder.stdout.readline())
         assert store.lead("second") is None
         holder.kill()
-    assert store.leader() is None
     assert store.lead("second") > revision
     assert store.read("") == {"key": b"kept"}
 

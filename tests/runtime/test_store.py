@@ -53,12 +53,10 @@ def test_commits_set_and_delete_and_reads_go_by_prefix(connect: Opener) -> None:
 
 def test_one_of_many_contenders_leads_even_under_the_same_name(connect: Opener) -> None:
     stores = [connect() for _ in range(6)]
-    assert stores[0].leader() is None
     with ThreadPoolExecutor(6) as pool:
         terms = list(pool.map(lambda store: store.lead("twin"), stores))
     assert terms.count(None) == 5
     assert [store.lead("twin") for store in stores] == terms
-    assert {store.leader() for store in stores} == {"twin"}
 
 
 def test_a_resigned_term_never_returns_or_commits(connect: Opener) -> None:
@@ -66,7 +64,6 @@ def test_a_resigned_term_never_returns_or_commits(connect: Opener) -> None:
     old_term = store.lead("a")
     revision = store.commit(old_term, {"key": b"kept"})
     store.resign()
-    assert store.leader() is None
     for term in (old_term, 0):
         with pytest.raises(StoreError):
             store.commit(term, {"key": b"late"})
@@ -84,7 +81,6 @@ def test_a_silent_leader_is_replaced_and_fenced(connect: Opener) -> None:
     with pytest.raises(StoreError):
         sleeper.commit(old_term, {"key": b"late"})
     sleeper.resign()
-    assert rival.leader() == "rival"
     assert sleeper.lead("sleeper") is None
     assert rival.read("") == {"key": b"kept"}
 

@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.protocol.files import folder_of
 from bondchain.protocol.ledger import Shard, Tuning
-from bondchain.runtime import local, records
+from bondchain.runtime import local
 from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.store import read_ledger
 from bondchain.runtime.verify import check_history, verify
 from tests.command import workload
 from tests.etcd_cluster import eventually
@@ -98,7 +99,7 @@ class Copy:
     def __init__(self, source, folder):
         shutil.copytree(source, folder)
         self.config, self.keys = local.load_config(folder), local.read_store(folder, "")
-        self.saved = records.ledger(self.read).saved["r1"]
+        self.saved = read_ledger(self.read).saved["r1"]
 
     def read(self, prefix):
         return {key: value for key, value in self.keys.items() if key.startswith(prefix)}

@@ -3,9 +3,10 @@
 import hashlib
 import math
 import shutil
+import subprocess
 import tempfile
 import time
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -16,8 +17,10 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, NotSaved, Unreachable
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime import keys, local
+from bondchain.runtime.config import Config
 
 NODES_START_S = 10.0
+UP_WITHIN_S = 120.0
 RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
 
 
@@ -80,16 +83,8 @@ class HostCluster:
 
     def wait_for_nodes(self) -> None:
         """So that the first layout has them all. One that is slow to start can still join later."""
-        deadline_s = time.monotonic() + NODES_START_S
-        while time.monotonic() < deadline_s:
-            try:
-                nodes = [node for machine in self.client.machines() for node in machine.nodes]
-            except Unreachable as error:
-                self.check_alive(error)
-                continue
-            if sum(node.responsive and node.threads > 0 for node in nodes) >= self._node_count:
-                return
-            time.sleep(0.02)
+        if not _wait_for_nodes(self.client, self._config, self._supervisor, NODES_START_S):
+            self.check_alive()
 
     def save_and_stop(self) -> None:
         """Return once every run is suspended to a checkpoint, or the supervisor has given up on that."""
@@ -108,10 +103,46 @@ class HostCluster:
                 "in another folder.",
             )
 
-    def check_alive(self, error: Unreachable) -> None:
+    def check_alive(self, error: Unreachable | None = None) -> None:
         if isinstance(error, NotSaved):
             raise error
         if self._supervisor.poll() is not None:
             raise Unreachable(
                 f"the cluster has stopped. The end of its log:\n{local.last_words(self._folder)}"
             )
+
+
+def start_in_background(folder: Path, host: Host) -> Config:
+    """Start a cluster that outlives this process, and return once all its nodes answer."""
+    nodes, threads = host.shape(usable_cores())
+    config, supervisor = local.start(
+        folder, nodes, threads, host.machines, host.grace_s, attached=False, racks=host.racks
+    )
+    if not _wait_for_nodes(
+        Client.as_operator(config, patience_s=0.5), config, supervisor.process, UP_WITHIN_S
+    ):
+        local.stop(folder)
+        raise Unreachable(f"the cluster did not start. The end of its log:\n{local.last_words(folder)}")
+    return config
+
+
+def has_all_nodes(client: Client, config: Config) -> bool:
+    """Whether each machine in the file has as many working nodes as it should, unless it is revoked."""
+    lacking = {machine.name: machine.nodes for machine in config.machines}
+    for found in client.machines():
+        working_count = sum(node.responsive and node.threads > 0 for node in found.nodes)
+        if found.state == "revoked" or working_count >= lacking.get(found.name, 0):
+            lacking.pop(found.name, None)
+    return not any(lacking.values())
+
+
+def _wait_for_nodes(
+    client: Client, config: Config, supervisor: subprocess.Popen[bytes], within_s: float
+) -> bool:
+    deadline_s = time.monotonic() + within_s
+    while supervisor.poll() is None and time.monotonic() < deadline_s:
+        with suppress(Unreachable):
+            if has_all_nodes(client, config):
+                return True
+        time.sleep(0.02)
+    return False

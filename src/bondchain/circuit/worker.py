@@ -5,7 +5,6 @@ import importlib
 import os
 import pickle
 import resource
-import select
 import signal
 import socket
 import traceback
@@ -15,6 +14,7 @@ from pathlib import Path
 import msgspec
 import psutil
 
+from bondchain.children import die_when_closed
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.confinement import confine_to
 from bondchain.circuit.isolated import CIRCUIT, Reply
@@ -67,7 +67,7 @@ def main() -> None:
 def _serve(caller: socket.socket) -> None:
     caller.sendall(b".")
     task, arguments, limits = pickle.load(caller.makefile("rb"))
-    _die_when_closed(caller)
+    die_when_closed(caller)
     _limit_memory(limits.memory_bytes)
     if limits.file_bytes is not None:
         _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
@@ -85,16 +85,6 @@ def _serve(caller: socket.socket) -> None:
         reply = Reply(traceback=traceback.format_exc())
     fcntl.fcntl(caller, fcntl.F_SETFL, 0)
     caller.sendall(msgspec.json.encode(reply) + b"\n")
-
-
-def _die_when_closed(caller: socket.socket) -> None:
-    """By SIGIO, which ends the process even inside native code that never lets a Python thread run."""
-    signal.signal(signal.SIGIO, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGIO])
-    fcntl.fcntl(caller, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(caller, fcntl.F_SETFL, os.O_ASYNC)
-    if select.select([caller], [], [], 0)[0]:
-        os._exit(0)
 
 
 def _limit_memory(extra_bytes: int) -> None:

@@ -11,13 +11,16 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
+from msgspec.structs import replace
+
+from bondchain.files import close_to_others
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.memory import total_bytes
 from bondchain.protocol.status import Process, Role
-from bondchain.runtime import keys, local, private
+from bondchain.runtime import keys, local
 from bondchain.runtime.config import Config, Coordinator, Machine
 from bondchain.runtime.node_process import NodeProcess
-from bondchain.runtime.supervisor import Notice, log_as_json, supervise
+from bondchain.runtime.supervisor import Notice, supervise
 
 SAVE_WITHIN_S = 120.0
 
@@ -37,7 +40,7 @@ def node_children(
     memory_bytes, arithmetic = (host_bytes or total_bytes()) // max(1, sharing), fingerprint()
 
     def be_node(name: str, index: int, threads: int) -> None:
-        private.close_to_others(machine.data_dir)
+        close_to_others(machine.data_dir)
         NodeProcess(config, machine, name, index, threads, memory_bytes, arithmetic).run(notice)
 
     if not names:
@@ -50,10 +53,30 @@ def coordinator_child(config: Config, name: str, notice: Notice | None = None) -
     def be_coordinator() -> None:
         from bondchain.service.server import run_coordinator  # Here, as most machines need no web server.
 
-        private.close_to_others(config.coordinator(name).data_dir)
+        close_to_others(config.coordinator(name).data_dir)
         run_coordinator(config, name, notice)
 
     return {name: be_coordinator}
+
+
+def run_nodes(config: Config, machine: Machine, notice_s: float) -> None:
+    """Run a separate machine's nodes until stopped. After SIGTERM they have `notice_s` to hand over."""
+    keys.load_credentials(config, machine)  # Better to refuse here than in each node.
+    names = [f"{machine.name}-{index}" for index in range(machine.nodes)]
+    notice = Notice(names, notice_s)
+    children = node_children(config, machine, names, machine.nodes, notice=notice if names else None)
+    supervise(children, notice=notice)
+
+
+def run_coordinator_host(config: Config, name: str) -> None:
+    """Run a coordinator until stopped, with a node that only keeps its machine's files."""
+    settings = config.coordinator(name)
+    machine = config.machine(settings.machine, settings.host)
+    machine = replace(
+        machine, first_node_port=machine.node_port(machine.nodes)
+    )  # After its own nodes' ports.
+    keys.load_credentials(config, machine)
+    supervise(coordinator_child(config, name) | node_children(config, machine, [], 1, keeper=f"{name}-files"))
 
 
 def run_everything(folder: Path, attached: bool) -> None:
@@ -89,6 +112,5 @@ if __name__ == "__main__":
     gc.freeze()
     gc.enable()
     if wanted := local.wait_for_start():
-        log_as_json()
         run_everything(*wanted)
         os._exit(0)  # The children are gone, and the caller need not wait for modules to be taken apart.

@@ -21,7 +21,8 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.status import Status, on_one_file_system, run_status, with_last_frame
-from bondchain.runtime import local, records
+from bondchain.runtime import local
+from bondchain.runtime.store import read_frames, read_history, read_ledger
 from bondchain.runtime.verify import verify as verify_cluster
 
 AnyRun = Annotated[
@@ -48,7 +49,7 @@ def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile =
     """Print a run's layouts, checkpoints, restarts and pauses as JSON lines, oldest first."""
     if folder:
         read = partial(local.read_store, folder)
-        lines = records.history(read, run) if (run := _choose(records.ledger(read), run)) else b""
+        lines = read_history(read, run) if (run := _choose(read_ledger(read), run)) else b""
     else:
         run = _named(run)
         lines = connect(None, config_file).history(run)
@@ -116,7 +117,7 @@ def _choose(ledger: Ledger, run: str | None) -> str | None:
 
 def _local_status(folder: Path, run: str | None) -> Status:
     found = None
-    if (run := _choose(records.ledger(partial(local.read_store, folder)), run)) is not None:
+    if (run := _choose(read_ledger(partial(local.read_store, folder)), run)) is not None:
         with suppress(Unreachable):
             found = connect(folder, None, patience_s=0.0).status(run)
     return replace(found or _stored_status(folder, run), processes=local.processes(folder))
@@ -133,13 +134,13 @@ def _stored_status(folder: Path, run: str | None) -> Status:
     why = "the cluster is not running. Start it again with the same command, and the run goes on"
     if local.is_running(folder):
         why = "the coordinator does not answer: it is stopped, or is being started again"
-    ledger, alive = records.ledger(read), {process.name for process in local.processes(folder)}
+    ledger, alive = read_ledger(read), {process.name for process in local.processes(folder)}
     found = run_status(ledger.runs[run], ledger.saved[run], roster, None, stale=why)
     unreachable = tuple(name for name in found.unreachable if name not in alive)
     found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if local.load_config(folder).one_file_system:
         found = on_one_file_system(found)
-    return with_last_frame(found, records.frames(read, run))
+    return with_last_frame(found, read_frames(read, run))
 
 
 def _show(found: Status) -> None:

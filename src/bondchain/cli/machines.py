@@ -7,11 +7,10 @@ from typing import Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from bondchain.cli.host import coordinator_child, node_children
+from bondchain.cli.host import run_coordinator_host, run_nodes
 from bondchain.mps.fingerprint import fingerprint
 from bondchain.runtime.config import Config
-from bondchain.runtime.keys import generate, load_credentials
-from bondchain.runtime.supervisor import Notice, log_as_json, supervise
+from bondchain.runtime.keys import generate
 
 ConfigFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 
@@ -56,22 +55,9 @@ def node(
     config = Config.load(config_file)
     entry = config.machine(machine or socket.gethostname(), host, rack)
     entry = replace(entry, nodes=entry.nodes if nodes is None else nodes, threads=threads or entry.threads)
-    load_credentials(config, entry)
-    log_as_json()
-    names = [f"{entry.name}-{k}" for k in range(entry.nodes)]
-    notice = Notice(names, notice_s)
-    supervise(
-        node_children(config, entry, names, entry.nodes, notice=notice if names else None), notice=notice
-    )
+    run_nodes(config, entry, notice_s)
 
 
 def coordinator(config_file: ConfigFile, name: Annotated[str, Option(help="As in the file.")]) -> None:
     """Run a coordinator and its etcd member until stopped, with a node that keeps this machine's files."""
-    config = Config.load(config_file)
-    settings = config.coordinator(name)
-    entry = config.machine(settings.machine, settings.host)
-    if entry.first_node_port:  # The port after those of the machine's own nodes.
-        entry = replace(entry, first_node_port=entry.node_port(entry.nodes))
-    load_credentials(config, entry)
-    log_as_json()
-    supervise(coordinator_child(config, name) | node_children(config, entry, [], 1, keeper=f"{name}-files"))
+    run_coordinator_host(Config.load(config_file), name)

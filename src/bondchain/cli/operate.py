@@ -1,6 +1,5 @@
 """What operators do: `cluster`, `token`, `machine` and `store`."""
 
-import math
 import sys
 import time
 from pathlib import Path
@@ -8,17 +7,13 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from bondchain.api.host import Host
-from bondchain.children import usable_cores
+from bondchain.api.host import Host, start_in_background
 from bondchain.cli import machines
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
-from bondchain.client import Client
-from bondchain.errors import BadInput, Unreachable
+from bondchain.errors import BadInput
 from bondchain.protocol.status import MachineStatus
 from bondchain.runtime import local
 from bondchain.runtime.config import Config
-
-UP_WITHIN_S = 120.0
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -45,17 +40,13 @@ def up(
     grace: Annotated[float, Option(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
 ) -> None:
     """Start a cluster in the background, and print its URL. Runs that the folder holds go on."""
-    if math.isnan(grace):
-        raise BadInput("times must be finite.", "give a number of seconds.")
-    nodes, threads = Host(nodes, threads, machines).shape(usable_cores())
-    config, supervisor = local.start(folder, nodes, threads, machines, grace, attached=False, racks=racks)
-    client, deadline_s = Client.as_operator(config, patience_s=0.5), time.monotonic() + UP_WITHIN_S
-    while not _has_nodes(client, config):
-        if supervisor.process.poll() is not None or time.monotonic() > deadline_s:
-            local.stop(folder)
-            raise Unreachable(f"the cluster did not start. The end of its log:\n{local.last_words(folder)}")
-        time.sleep(0.02)
-    print(f"Nodes up: {nodes}. Next: bondchain token create USER --dir {folder}", file=sys.stderr, flush=True)
+    config = start_in_background(folder, Host(nodes, threads, machines, grace, racks=racks))
+    node_count = sum(each.nodes for each in config.machines)
+    print(
+        f"Nodes up: {node_count}. Next: bondchain token create USER --dir {folder}",
+        file=sys.stderr,
+        flush=True,
+    )
     print(config.api_url(config.coordinators[0]))
 
 
@@ -211,14 +202,3 @@ def _state_of(machine: MachineStatus) -> str:
         not machine.reachable and state not in ("gone", "revoked")
     )
     return ", ".join([state, *notes])
-
-
-def _has_nodes(client: Client, config: Config) -> bool:
-    """Do all nodes answer, but for those of revoked machines?"""
-    try:
-        found = client.machines()
-    except Unreachable:
-        return False
-    revoked = {each.name for each in found if each.state == "revoked"}
-    expected = sum(each.nodes for each in config.machines if each.name not in revoked)
-    return sum(node.responsive and node.threads > 0 for each in found for node in each.nodes) >= expected

@@ -28,6 +28,7 @@ REFERENCE_MODULE = "bondchain.mps.reference"
 # These compute no bit of a site or a point. Any other module counts, so a new one cannot be forgotten.
 MODULES_WITHOUT_ARITHMETIC = {
     "bondchain.errors",
+    "bondchain.files",
     "bondchain.mps.cost",
     "bondchain.mps.memory",
     "bondchain.mps.result",

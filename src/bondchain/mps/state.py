@@ -17,6 +17,7 @@ from typing import IO, NamedTuple
 import numpy as np
 
 from bondchain.errors import BadInput
+from bondchain.files import sync
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.frames import USERS_AXIS, Axis, axis_of, in_frame
 from bondchain.mps.memory import ensure_room
@@ -65,10 +66,10 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
             path = partial / f"sites-{shard[0].index:06d}.npz"
             with path.open("wb") as file:
                 write_sites(file, shard)
-            _sync(path)
-        _sync(partial)
+            sync(path)
+        sync(partial)
         partial.rename(folder)
-        _sync(folder.parent)
+        sync(folder.parent)
     finally:
         shutil.rmtree(scratch)
 
@@ -313,11 +314,3 @@ def _in_shards(sites: Iterable[Site]) -> Iterator[list[Site]]:
         shard.append(site)
         size += site.tensor.nbytes
     yield shard
-
-
-def _sync(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

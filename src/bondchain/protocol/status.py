@@ -93,6 +93,14 @@ class NodeStatus(Struct, frozen=True):
     link: LinkSpeed | None = None  # As the node has measured it.
 
 
+class CoordinatorStatus(Struct, frozen=True):
+    name: str
+    url: str
+    leading: bool
+    processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
+    store: str = ""  # What that member is doing, or what it waits for.
+
+
 class MachineStatus(Struct, frozen=True):
     name: str
     state: MachineState

@@ -23,7 +23,6 @@ Relative paths are relative to the file.
 """
 
 import ipaddress
-import os
 import re
 import tomllib
 from collections import Counter
@@ -35,6 +34,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from bondchain.errors import BadInput
+from bondchain.files import write_whole
 
 _NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"  # Names become folder names.
 Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
@@ -170,12 +170,7 @@ class Config(_Section, frozen=True, kw_only=True):
             return str(target.relative_to(folder) if target.is_relative_to(folder) else target)
 
         folder.mkdir(parents=True, exist_ok=True)
-        draft = path.with_name(f".{path.name}.{os.getpid()}")
-        with draft.open("wb") as file:
-            file.write(msgspec.toml.encode(self, enc_hook=relative))
-            file.flush()
-            os.fsync(file.fileno())
-        draft.replace(path)
+        write_whole(path, msgspec.toml.encode(self, enc_hook=relative))
 
     @staticmethod
     def load(path: Path) -> "Config":

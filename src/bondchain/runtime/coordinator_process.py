@@ -2,6 +2,7 @@
 
 import hmac
 import logging
+import os
 import threading
 import time
 from collections import Counter
@@ -29,14 +30,16 @@ from bondchain.protocol.coordinator import (
 from bondchain.protocol.effects import Done, Job, LogBug, Send, Tick
 from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
+from bondchain.protocol.status import CoordinatorStatus, Process
 from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
+from bondchain.runtime import etcd_guard_port
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.keys import load_credentials, load_operator_token
 from bondchain.runtime.peers import SERVICE, Inbox, Peers
 from bondchain.runtime.standby import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store import StoreError, open_store
-from bondchain.runtime.stream import Listener, Trust
+from bondchain.runtime.stream import Listener, Stream, Trust
 from bondchain.runtime.supervisor import Notice, crash_on_error
 from bondchain.runtime.transfer import fetch_file
 
@@ -47,6 +50,7 @@ RENEW_EVERY_S = 0.2
 SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
 ANSWER_WITHIN_S = 20.0
+SURVEY_EVERY_S = 0.5
 PARALLEL_READS = 8
 DOORMEN = 8  # All nodes call at once when a coordinator starts.
 
@@ -68,7 +72,7 @@ class CoordinatorProcess:
         if config.store == "etcd":
             from bondchain.runtime import etcd_member  # Here, because one host starts sooner without it.
 
-            self.member = etcd_member.EtcdMember(config, name)
+            self.member = etcd_member.EtcdMember(config, name, self._own_status)
         self.disk_root = config.machine(settings.machine).data_dir
         self._file_system = FileSystem(self.disk_root)
         self.disk = Disk(self._file_system, partial(fetch_file, trust))
@@ -81,7 +85,10 @@ class CoordinatorProcess:
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False
-        self._listener.start({SERVICE: self._inbox.adopt}, DOORMEN)
+        self._surveyed: dict[str, CoordinatorStatus | None] = {}  # What the others last said of themselves.
+        self._listener.start(
+            {SERVICE: self._inbox.adopt, etcd_guard_port.SERVICE: self._answer_survey}, DOORMEN
+        )
 
     @contextmanager
     def view(self) -> Iterator[Coordinator]:
@@ -98,6 +105,14 @@ class CoordinatorProcess:
     @property
     def better_rival(self) -> str:
         return self._core.succession.better_rival
+
+    def coordinators(self) -> list[CoordinatorStatus]:
+        """All of them, as this one sees them. That is only ever shown to people, and decides nothing."""
+        known = self._surveyed | {self.settings.name: self._own_status()}
+        return [
+            known.get(each.name) or CoordinatorStatus(each.name, self.config.api_url(each), False, ())
+            for each in self.config.coordinators
+        ]
 
     def term(self) -> Term:
         """Raises NotLeader unless it is the latest. Without the lock, look up single values of its ledger."""
@@ -131,6 +146,11 @@ class CoordinatorProcess:
         if len(self.config.coordinators) > 1:
             for chore in (self._compare_standings, self._keep_standing_by):
                 threading.Thread(target=crash_on_error(chore), name="succession", daemon=True).start()
+        for other in self.config.coordinators:
+            if other != self.settings:
+                threading.Thread(
+                    target=self._keep_surveying, args=[other.name], name="survey", daemon=True
+                ).start()
         if self.member:
             threading.Thread(
                 target=self.member.run, args=[threading.Event()], name="etcd", daemon=True
@@ -151,6 +171,30 @@ class CoordinatorProcess:
             while time.monotonic() < (soonest_s if self._has_news else latest_s):
                 for message in self._inbox.receive(SHORTEST_TICK_S):
                     self._receive(message)
+
+    def _own_status(self) -> CoordinatorStatus:
+        me, member, is_leading = self.settings, self.member, self.is_leading
+        place, state = (me.machine, str(me.data_dir)), "leading" if is_leading else "following"
+        processes = [Process(me.name, "coordinator", os.getpid(), *place, state)]
+        if member and (pid := member.pid):
+            processes.append(Process(f"{me.name}-etcd", "store", pid, *place, member.state))
+        url, store_state = self.config.api_url(me), member.state if member else ""
+        return CoordinatorStatus(me.name, url, is_leading, tuple(processes), store_state)
+
+    def _keep_surveying(self, name: str) -> None:
+        other, trust = self.config.coordinator(name), self.member.trust if self.member else self._trust
+        while True:
+            self._surveyed[name] = etcd_guard_port.ask(
+                self.config, trust, other, etcd_guard_port.Question()
+            ).status
+            time.sleep(SURVEY_EVERY_S)
+
+    def _answer_survey(self, stream: Stream) -> None:
+        """With etcd the guard answers instead, at a port of its own."""
+        if stream.peer.role == "coordinator":
+            etcd_guard_port.serve(
+                lambda _: etcd_guard_port.Answer(self.settings.name, self._own_status()), stream
+            )
 
     def _receive(self, report: Message) -> None:
         """A leader stops on hearing of a later term than its own, so no node's bare word for one is taken."""

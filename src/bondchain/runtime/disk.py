@@ -18,6 +18,7 @@ import xxhash
 from blake3 import blake3
 
 from bondchain.errors import Corrupt
+from bondchain.files import sync
 from bondchain.protocol.files import Want, content_of, folder_of, is_old_name
 from bondchain.protocol.keeper import PARTIAL, FetchError
 from bondchain.protocol.slowness import SLOW_SYNC_S
@@ -91,12 +92,8 @@ class FileSystem:
         """Make the folder's entries durable, and the way to it."""
         path = self.root / folder
         for each in [path, *path.parents][: folder.count("/") + 3]:
-            handle = os.open(each, os.O_RDONLY)
-            try:
-                with self.syncs.timing():
-                    os.fsync(handle)
-            finally:
-                os.close(handle)
+            with self.syncs.timing():
+                sync(each)
 
     def sync_all(self) -> None:
         """As `sync_folder` for every folder."""

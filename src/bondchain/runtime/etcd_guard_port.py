@@ -1,4 +1,9 @@
-"""How guards hear from each other and from the operator: a frame of JSON each way, with the store's keys."""
+"""The survey: the one way in which coordinators ask each other something directly.
+
+It needs neither a leader nor a quorum. A question and its answer are one frame of JSON each. Guards ask for
+each other's reports before they start an etcd member. Every coordinator also keeps asking the others for
+their statuses, to show to people. The operator's override of the guards travels the same way.
+"""
 
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -7,54 +12,55 @@ from contextlib import suppress
 import msgspec
 
 from bondchain.errors import BadInput
+from bondchain.protocol.status import CoordinatorStatus
 from bondchain.runtime.config import Config, Coordinator, host_port
 from bondchain.runtime.etcd_guard import Phase, Report
 from bondchain.runtime.keys import load_store_credentials
-from bondchain.runtime.stream import Listener, Stream, Trust, call
+from bondchain.runtime.stream import Stream, Trust, call
 
-SERVICE = b"guard"
+SERVICE = b"survey"
 _CONNECT_TIMEOUT_S = 1.0
 _ANSWER_TIMEOUT_S = 5.0  # The answer may have to be read from a slow disk.
 
 
 class Question(msgspec.Struct, forbid_unknown_fields=True):
+    wants_report: bool = False  # A report may take reading etcd's log, so only guards ask for one.
     give_up: list[str] | None = None  # Set only by the operator's override.
 
 
-class GuardPort:
-    def __init__(self, config: Config, me: Coordinator, answer: Callable[[Question], Report]) -> None:
-        trust, self._answer = Trust(load_store_credentials(config)), answer
-        self._listener = Listener(trust, config.bind_address(me.host), me.host, me.etcd_guard_port)
+class Answer(msgspec.Struct):
+    name: str
+    status: CoordinatorStatus | None = None
+    report: Report | None = None
 
-    def open(self) -> None:
-        self._listener.start({SERVICE: self._serve})
 
-    def close(self) -> None:
-        self._listener.close()
+def serve(answer: Callable[[Question], Answer], stream: Stream) -> None:
+    stream.set_patience(_CONNECT_TIMEOUT_S)
+    with suppress(ValueError, msgspec.DecodeError):
+        question = msgspec.json.decode(stream.receive(), type=Question)
+        stream.send(msgspec.json.encode(answer(question)))
 
-    def _serve(self, stream: Stream) -> None:
-        stream.set_patience(_CONNECT_TIMEOUT_S)
-        with suppress(ValueError, msgspec.DecodeError):
-            question = msgspec.json.decode(stream.receive(), type=Question)
-            stream.send(msgspec.json.encode(self._answer(question)))
+
+def ask(config: Config, trust: Trust, other: Coordinator, question: Question) -> Answer:
+    """The answer is empty if none came. Without etcd there is no guard, and so we call at the nodes' port."""
+    port = other.etcd_guard_port if config.store == "etcd" else other.port
+    with suppress(OSError, msgspec.DecodeError):
+        stream = call(trust, host_port(other.host, port), SERVICE, _CONNECT_TIMEOUT_S)
+        with stream.socket:
+            stream.set_patience(_ANSWER_TIMEOUT_S)
+            stream.send(msgspec.json.encode(question))
+            answer = msgspec.json.decode(stream.receive(), type=Answer)
+            if answer.name == other.name:
+                return answer
+    return Answer(other.name)
 
 
 def survey(config: Config, members: Iterable[Coordinator], give_up: list[str] | None = None) -> list[Report]:
-    """The reports of those that answer."""
-    trust = Trust(load_store_credentials(config))
-
-    def ask(member: Coordinator) -> Report | None:
-        with suppress(OSError, msgspec.DecodeError):
-            stream = call(trust, host_port(member.host, member.etcd_guard_port), SERVICE, _CONNECT_TIMEOUT_S)
-            with stream.socket:
-                stream.set_patience(_ANSWER_TIMEOUT_S)
-                stream.send(msgspec.json.encode(Question(give_up)))
-                if (report := msgspec.json.decode(stream.receive(), type=Report)).name == member.name:
-                    return report
-        return None
-
+    """The reports of those guards that answer."""
+    trust, question = Trust(load_store_credentials(config)), Question(wants_report=True, give_up=give_up)
     with ThreadPoolExecutor(len(config.coordinators)) as pool:
-        return [report for report in pool.map(ask, members) if report]
+        answers = pool.map(lambda member: ask(config, trust, member, question), members)
+        return [answer.report for answer in answers if answer.report]
 
 
 def describe_loss(config: Config, gone: Collection[str] = ()) -> str:

@@ -5,18 +5,24 @@ import random
 import signal
 import threading
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 from typing import Any
 
 from bondchain.errors import BadInput
+from bondchain.files import rotate_log
+from bondchain.protocol.status import CoordinatorStatus
 from bondchain.runtime.config import Config
 from bondchain.runtime.etcd_client import EtcdClient, peer_url
 from bondchain.runtime.etcd_disk import read_disk
 from bondchain.runtime.etcd_guard import Decision, Phase, Report, Step, decide
-from bondchain.runtime.etcd_guard_port import GuardPort, Question, survey
+from bondchain.runtime.etcd_guard_port import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.etcd_process import EtcdProcess
 from bondchain.runtime.etcd_store import EtcdStore
+from bondchain.runtime.keys import load_store_credentials
 from bondchain.runtime.store import DamagedValue, StoreError
+from bondchain.runtime.stream import Listener, Trust
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +42,14 @@ class EtcdMember:
     unseat_after_s = 30.0  # A voter silent for this long loses its seat, so that no restart waits for it.
     defragment_from_bytes = 256 * 2**20  # Of unused space in the database file.
 
-    def __init__(self, config: Config, coordinator_name: str) -> None:
+    def __init__(
+        self,
+        config: Config,
+        coordinator_name: str,
+        status: Callable[[], CoordinatorStatus | None] = lambda: None,
+    ) -> None:
+        """`status` gives what the survey tells the other coordinators of this one."""
+        self._status = status
         self.state = "starting"  # One line, for `status`.
         self._config = config
         self._me = config.coordinator(coordinator_name)
@@ -45,7 +58,8 @@ class EtcdMember:
         self._clients = {each.name: EtcdClient(config, [each]) for each in config.coordinators}
         self._own_client = self._clients[coordinator_name]
         self._others_client = EtcdClient(config, self._others)
-        self._port = GuardPort(config, self._me, self._answer)
+        self.trust, host = Trust(load_store_credentials(config)), self._me.host
+        self._port = Listener(self.trust, config.bind_address(host), host, self._me.etcd_guard_port)
 
         self._phase = Phase.STOPPED
         self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
@@ -65,7 +79,7 @@ class EtcdMember:
         return self._phase is Phase.SERVING
 
     def run(self, stop: threading.Event) -> None:
-        self._port.open()
+        self._port.start({SERVICE: partial(serve, self._answer)})
         try:
             while not stop.is_set():
                 try:
@@ -85,11 +99,11 @@ class EtcdMember:
 
     # Talking with the other guards.
 
-    def _answer(self, question: Question) -> Report:
+    def _answer(self, question: Question) -> Answer:
         if question.give_up is not None:
             log.warning("An operator accepts the loss of writes, and gives up on %s", question.give_up)
             self._override = question.give_up, time.monotonic() + _OVERRIDE_FOR_S
-        return self._report()
+        return Answer(self._me.name, self._status(), self._report() if question.wants_report else None)
 
     def _report(self) -> Report:
         name, phase = self._me.name, self._phase
@@ -241,7 +255,7 @@ class EtcdMember:
     def _tidy(self, status: dict[str, Any]) -> None:
         """Nobody reads old revisions. Compacting frees their pages, and defragmenting shrinks the file."""
         call = self._own_client.call
-        self._etcd.trim_log()
+        rotate_log(self._etcd.log_path)
         compact_to, self._compact_to = self._compact_to, int(status["header"]["revision"])
         used_bytes = int(status["dbSizeInUse"])
         if int(status["dbSize"]) - used_bytes > max(used_bytes, self.defragment_from_bytes):

@@ -1,27 +1,19 @@
 """The etcd program: which versions will do, its settings, and running it as a child that dies with us."""
 
 import hashlib
-import os
 import re
 import shutil
-import socket
 import subprocess
 import sys
 from collections.abc import Iterable
 from pathlib import Path
 
+from bondchain import children, files
 from bondchain.errors import BadInput
-from bondchain.runtime import keys, logs
+from bondchain.runtime import keys
 from bondchain.runtime.config import Config, Coordinator, host_port
 from bondchain.runtime.etcd_client import client_url, peer_url
-
-# Asks Linux for SIGKILL when the starting thread ends, then becomes etcd. (`preexec_fn` can deadlock.)
-_DIE_WITH_PARENT = """
-import ctypes, os, sys
-ctypes.CDLL(None).prctl(1, 9)
-if os.getppid() == int(sys.argv[1]):
-    os.execv(sys.argv[2], sys.argv[2:])
-"""
+from bondchain.runtime.stream import listen
 
 GO_SETTINGS = {
     "GOMAXPROCS": "4",  # The other cores are for gates.
@@ -67,18 +59,17 @@ class EtcdProcess:
         address = self._config.bind_address(self._me.host)
         for port in (self._me.etcd_client_port, self._me.etcd_peer_port):
             # Raises if the port is taken, which must not be mistaken for a disk that etcd cannot run on.
-            family = socket.AF_INET6 if ":" in address else socket.AF_INET
-            socket.create_server((address, port), family=family).close()
+            listen(address, port).close()
         # Settings go in the environment, where etcd overlooks those that its version does not have.
         environment = {
             f"ETCD_{name.upper().replace('-', '_')}": str(value)
             for name, value in self._settings(address, member_names).items()
         }
         self._me.data_dir.mkdir(parents=True, exist_ok=True)
-        self.trim_log()
+        files.rotate_log(self.log_path)
         with self.log_path.open("ab") as log:
             self._child = subprocess.Popen(
-                [sys.executable, "-ISc", _DIE_WITH_PARENT, str(os.getpid()), self._program],
+                children.dying_with_us(self._program),
                 env=environment | GO_SETTINGS,
                 stdin=subprocess.DEVNULL,
                 stdout=log,
@@ -100,17 +91,14 @@ class EtcdProcess:
             if not keep_copy:
                 shutil.rmtree(copy)
 
-    def trim_log(self) -> None:
-        logs.rotate(self.log_path)
-
     def _settings(self, address: str, member_names: Iterable[str] | None) -> dict[str, str | int | Path]:
         config, me = self._config, self._me
         members = config.coordinators if member_names is None else map(config.coordinator, member_names)
-        files = keys.load_tls(config, "store")
+        tls_files = keys.load_tls(config, "store")
         tls: dict[str, str | Path] = {
-            "cert-file": files.certificate,
-            "key-file": files.key,
-            "trusted-ca-file": files.ca,
+            "cert-file": tls_files.certificate,
+            "key-file": tls_files.key,
+            "trusted-ca-file": tls_files.ca,
             "client-cert-auth": "true",
         }
         return {
@@ -122,7 +110,7 @@ class EtcdProcess:
             "initial-advertise-peer-urls": peer_url(me),
             "initial-cluster": ",".join(f"{member.name}={peer_url(member)}" for member in members),
             "initial-cluster-state": "new" if member_names is None else "existing",
-            "initial-cluster-token": hashlib.sha256(files.ca.read_bytes()).hexdigest(),
+            "initial-cluster-token": hashlib.sha256(tls_files.ca.read_bytes()).hexdigest(),
             **tls,
             **{f"peer-{name}": value for name, value in tls.items()},
             # A machine with several addresses may call from one that the certificate does not name.

@@ -38,6 +38,8 @@ _PAGE_BYTES = 2**23
 _STRETCH_KEYS = 1000
 _PLAIN, _COMPRESSED = b"p", b"z"
 
+_Json = dict[str, Any]
+
 
 class _Entry(msgspec.Struct):
     key: bytes = b""
@@ -48,6 +50,33 @@ class _Entry(msgspec.Struct):
 class _Range(msgspec.Struct):
     kvs: list[_Entry] = []
     count: int = 0
+
+
+class _Response(msgspec.Struct):
+    response_range: _Range = msgspec.field(default_factory=_Range)  # Empty for a write.
+
+
+class _Header(msgspec.Struct):
+    revision: int
+
+
+class _Answer(msgspec.Struct):
+    """etcd's answer to a transaction. Every request of ours is one."""
+
+    header: _Header
+    succeeded: bool = False  # Its conditions held.
+    responses: list[_Response] = []
+    values: dict[str, bytes] = {}  # Not from etcd: `_read` puts the checked and unpacked values here.
+
+    def found(self, index: int) -> _Range:
+        return self.responses[index].response_range
+
+    def entry(self, index: int) -> _Entry:
+        """The key that this operation asked for. One that does not exist has revision 0."""
+        return next(iter(self.found(index).kvs), _Entry())
+
+
+_parse = msgspec.json.Decoder(_Answer, strict=False).decode  # Not strict: etcd sends integers as text.
 
 
 class _Lease:
@@ -88,62 +117,47 @@ class EtcdStore:
     def lead(self, name: str) -> int | None:
         with self._lease_lock:
             if self._term is not None:
-                renewed, _, _ = self._transact([_written_at(_LEADER, self._term)], [_put(_PULSE, b"")])
-                if renewed:
+                if self._transact([_put(_PULSE, b"")], only_if=[_written_at(_LEADER, self._term)]).succeeded:
                     return self._term
                 self._term = None
-            leader, pulse = self._get(_LEADER, _PULSE)
+            seen = self._transact([_get(_LEADER), _get(_PULSE)])
+            leader, pulse = seen.entry(0), seen.entry(1)
             if not leader.mod_revision or self._lease.has_lapsed(pulse.mod_revision):
                 claim = os.urandom(_TOKEN_BYTES) + name.encode()
-                won, revision, leader = self._transact(
-                    [_written_at(_LEADER, leader.mod_revision), _written_at(_PULSE, pulse.mod_revision)],
-                    [_put(_LEADER, claim), _put(_PULSE, b""), _put(_STAMP, b"0")],
-                    or_get=_LEADER,
-                )
-                if won or leader.value == claim:
-                    self._term = revision if won else leader.mod_revision
+                unchanged = [
+                    _written_at(_LEADER, leader.mod_revision),
+                    _written_at(_PULSE, pulse.mod_revision),
+                ]
+                writes = [_put(_LEADER, claim), _put(_PULSE, b""), _put(_STAMP, b"0")]
+                self._term = self._write_once(writes, only_if=unchanged)
             return self._term
 
     def resign(self) -> None:
         with self._lease_lock, suppress(StoreError):
             term, self._term = self._term, None
             if term is not None:
-                self._transact([_written_at(_LEADER, term)], [_delete(_LEADER)])
-
-    def leader(self) -> str | None:
-        """A leader that died is named until another takes over."""
-        (leader,) = self._get(_LEADER)
-        return leader.value[_TOKEN_BYTES:].decode(errors="replace") if leader.mod_revision else None
+                self._transact([_delete(_LEADER)], only_if=[_written_at(_LEADER, term)])
 
     def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
-        own = _NOTE + name.encode()
         all_notes = {"request_range": {"key": _NOTE, "range_end": _NOTE + b"\xff"}}
-        answer = self._client.call("kv/txn", {"success": [_put(own, seal(name, note)), all_notes]})
+        answer = self._transact([_put(_NOTE + name.encode(), seal(name, note)), all_notes])
         notes: dict[str, bytes] = {}
-        for entry in msgspec.convert(answer["responses"][1]["response_range"], _Range, strict=False).kvs:
+        for entry in answer.found(1).kvs:
             with suppress(DamagedValue):  # Its owner will soon write it again.
                 notes.update([unseal(entry.key.removeprefix(_NOTE), entry.value)])
         notes.pop(name, None)
         return notes
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
-        return self._read_range(_span(prefix, _end_of(prefix)) | {"limit": limit}, stale)
+        return self._read([_span(prefix, _end_of(prefix)) | {"limit": limit}], stale).values
 
     def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
-        def parse(raw: bytes) -> dict[str, bytes]:
-            entries = _entries(msgspec.json.decode(raw))
-            return _unpack(_Range([entry for entry in entries if entry.mod_revision]))
-
-        ranges = [{"request_range": {"key": _DATA + key.encode(), "serializable": True}} for key in keys]
-        found: dict[str, bytes] = self._client.call(
-            "kv/txn", {"success": ranges}, needs_quorum=False, slow_after_s=1.5, timeout_s=15, parse=parse
-        )
-        return found
+        return self._read([{"key": _DATA + key.encode()} for key in keys], stale=True).values
 
     def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
         start, limit = prefix, _PAGE_KEYS[0]
-        while page := self._read_range(_span(start, _end_of(prefix)) | {"limit": limit}, stale):
+        while page := self._read([_span(start, _end_of(prefix)) | {"limit": limit}], stale).values:
             yield page
             start = next(reversed(page)) + "\0"
             fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
@@ -154,7 +168,7 @@ class EtcdStore:
             revision, changes = self._read_changes_since(prefix, since, keys)
             if revision >= since:
                 return revision, changes
-        revision, _ = self._read_ranges([_span(prefix, prefix + "\0")])
+        revision = self._read([_span(prefix, prefix + "\0")]).header.revision
         values = {key: value for page in self.pages(prefix) for key, value in page.items()}
         revision, meanwhile = self._read_changes_since(prefix, revision, values.keys())
         return revision, dict.fromkeys(keys - values.keys()) | values | meanwhile
@@ -170,45 +184,15 @@ class EtcdStore:
         starts = [prefix, *known[_STRETCH_KEYS::_STRETCH_KEYS]]
         spans = list(map(_span, starts, [*starts[1:], _end_of(prefix)]))
         written = _span(prefix, _end_of(prefix)) | {"min_mod_revision": since + 1}
-        requests = [written, *(span | {"count_only": True} for span in spans)]
-        revision, (found, *counted) = self._read_ranges(requests)
-        changes: dict[str, bytes | None] = {**_unpack(found)}
+        answer = self._read([*(span | {"count_only": True} for span in spans), written])
+        changes: dict[str, bytes | None] = {**answer.values}
         new_counts = Counter(bisect_right(starts, key) - 1 for key in changes if key not in keys)
         for number, span in enumerate(spans):
             stretch = known[number * _STRETCH_KEYS : (number + 1) * _STRETCH_KEYS]
-            if counted[number].count < len(stretch) + new_counts[number]:
-                _, [listed] = self._read_ranges([span | {"keys_only": True}])
-                present = {entry.key for entry in listed.kvs}
+            if answer.found(number).count < len(stretch) + new_counts[number]:
+                present = {entry.key for entry in self._read([span | {"keys_only": True}]).found(0).kvs}
                 changes |= {key: None for key in stretch if _DATA + key.encode() not in present}
-        return revision, changes
-
-    def _read_range(self, request: dict[str, Any], stale: bool) -> dict[str, bytes]:
-        entries: dict[str, bytes] = self._client.call(
-            "kv/range",
-            request | {"serializable": stale},
-            needs_quorum=not stale,
-            slow_after_s=1.5,
-            timeout_s=15,
-            parse=lambda answer: _unpack(msgspec.json.decode(answer, type=_Range, strict=False)),
-        )
-        return entries
-
-    def _read_ranges(self, requests: list[dict[str, Any]]) -> tuple[int, list[_Range]]:
-        """All at one revision, which is returned too."""
-
-        def parse(raw: bytes) -> tuple[int, list[_Range]]:
-            answer = msgspec.json.decode(raw)
-            found = [response["response_range"] for response in answer["responses"]]
-            ranges = msgspec.convert(found, list[_Range], strict=False)
-            if not requests[0].get("keys_only"):
-                _unpack(ranges[0])  # If this member's copy is damaged, another is asked.
-            return int(answer["header"]["revision"]), ranges
-
-        request = {"success": [{"request_range": each} for each in requests]}
-        result: tuple[int, list[_Range]] = self._client.call(
-            "kv/txn", request, slow_after_s=1.0, timeout_s=15, parse=parse
-        )
-        return result
+        return answer.header.revision, changes
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         writes, size_bytes = [], 0
@@ -219,42 +203,68 @@ class EtcdStore:
         with self._commit_lock:
             stamp = f"{term:020}.{next(self._serials):020}".encode()
             is_newer = {"key": _STAMP, "target": "VALUE", "result": "LESS", "value": stamp}
-            applied, revision, last = self._transact(
-                [_written_at(_LEADER, max(term, 1)), is_newer],  # Revision 0 would match a missing key.
-                [_put(_STAMP, stamp), *writes],
-                or_get=_STAMP,
-                extra_s=size_bytes / _SLOWEST_BYTES_PER_S,
-            )
-        if not applied and last.value != stamp:
+            still_leads = _written_at(_LEADER, max(term, 1))  # Revision 0 would match a missing key.
+            extra_s = size_bytes / _SLOWEST_BYTES_PER_S
+            revision = self._write_once([_put(_STAMP, stamp), *writes], [still_leads, is_newer], extra_s)
+        if revision is None:
             raise StoreError(f"term {term} no longer leads")
-        return revision if applied else last.mod_revision
+        return revision
 
     def close(self) -> None:
         self.resign()
         self._client.close()
 
-    def _get(self, *keys: bytes) -> list[_Entry]:
-        return _entries(self._client.call("kv/txn", {"success": [_range(key) for key in keys]}))
+    def _read(self, ranges: list[_Json], stale: bool = False) -> _Answer:
+        """Read ranges of the callers' keys at one revision. If a member's copy is damaged, ask another."""
+
+        def parse(raw: bytes) -> _Answer:
+            answer = _parse(raw)
+            for index, asked in enumerate(ranges):
+                if not asked.get("keys_only"):
+                    answer.values.update(map(_unpack, answer.found(index).kvs))
+            return answer
+
+        request = {"success": [{"request_range": each | {"serializable": stale}} for each in ranges]}
+        answer: _Answer = self._client.call(
+            "kv/txn", request, needs_quorum=not stale, slow_after_s=1.5, timeout_s=15, parse=parse
+        )
+        return answer
+
+    def _write_once(self, writes: list[_Json], only_if: list[_Json], extra_s: float = 0.0) -> int | None:
+        """Return the revision at which the writes were made, or None if the conditions forbade them.
+
+        etcd may get the request twice. The conditions then fail the second time, and that may be the answer
+        that we hear. So the first write must put a value that is ours alone, by which we can tell.
+        """
+        own = writes[0]["request_put"]
+        answer = self._transact(writes, only_if, otherwise=[_get(own["key"])], extra_s=extra_s)
+        if answer.succeeded:
+            return answer.header.revision
+        return answer.entry(0).mod_revision if answer.entry(0).value == own["value"] else None
 
     def _transact(
-        self, conditions: list[Any], writes: list[Any], or_get: bytes = _LEADER, extra_s: float = 0.0
-    ) -> tuple[bool, int, _Entry]:
-        """Returns whether the writes were made, the revision, and if they were not, the entry `or_get`."""
-        request = {"compare": conditions, "success": writes, "failure": [_range(or_get)]}
-        answer = self._client.call("kv/txn", request, slow_after_s=0.4 + extra_s, timeout_s=3 + 2 * extra_s)
-        succeeded = answer.get("succeeded", False)
-        return succeeded, int(answer["header"]["revision"]), _Entry() if succeeded else _entries(answer)[0]
+        self,
+        operations: list[_Json],
+        only_if: Sequence[_Json] = (),
+        otherwise: Sequence[_Json] = (),
+        extra_s: float = 0.0,
+    ) -> _Answer:
+        request = {"compare": only_if, "success": operations, "failure": otherwise}
+        answer: _Answer = self._client.call(
+            "kv/txn", request, slow_after_s=0.4 + extra_s, timeout_s=3 + 2 * extra_s, parse=_parse
+        )
+        return answer
 
 
-def _written_at(key: bytes, revision: int) -> dict[str, Any]:
+def _written_at(key: bytes, revision: int) -> _Json:
     return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
 
 
-def _range(key: bytes) -> dict[str, Any]:
+def _get(key: bytes) -> _Json:
     return {"request_range": {"key": key}}
 
 
-def _span(start: str, end: str) -> dict[str, Any]:
+def _span(start: str, end: str) -> _Json:
     """Of the callers' keys."""
     return {"key": _DATA + start.encode(), "range_end": _DATA + end.encode()}
 
@@ -263,17 +273,12 @@ def _end_of(prefix: str) -> str:
     return prefix + chr(sys.maxunicode)
 
 
-def _put(key: bytes, value: bytes) -> dict[str, Any]:
+def _put(key: bytes, value: bytes) -> _Json:
     return {"request_put": {"key": key, "value": value}}
 
 
-def _delete(key: bytes) -> dict[str, Any]:
+def _delete(key: bytes) -> _Json:
     return {"request_delete_range": {"key": key}}
-
-
-def _entries(answer: dict[str, Any]) -> list[_Entry]:
-    found = [response["response_range"].get("kvs", [{}])[0] for response in answer["responses"]]
-    return msgspec.convert(found, list[_Entry], strict=False)
 
 
 def _pack(key: str, value: bytes) -> bytes:
@@ -282,9 +287,6 @@ def _pack(key: str, value: bytes) -> bytes:
     return seal(key, _PLAIN + value if is_small else _COMPRESSED + zlib.compress(value, 1))
 
 
-def _unpack(found: _Range) -> dict[str, bytes]:
-    values = {}
-    for entry in found.kvs:
-        key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
-        values[key] = packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])
-    return values
+def _unpack(entry: _Entry) -> tuple[str, bytes]:
+    key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
+    return key, packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])

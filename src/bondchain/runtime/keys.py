@@ -17,13 +17,14 @@ A client needs only the token, so the functions that need certificates.py import
 import logging
 import os
 import secrets
-import tempfile
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
 from bondchain.errors import BadInput
+from bondchain.files import write_whole
 from bondchain.runtime.config import Config, Machine
 
 if TYPE_CHECKING:
@@ -165,24 +166,11 @@ def _ensure(path: Path, make: Callable[[], bytes]) -> list[Path]:
     """Write the file unless it exists. The list holds it if we did."""
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        return [path] if not path.exists() and _write_once(path, make()) else []
+        if path.exists():
+            return []
+        with suppress(FileExistsError):  # Another process was quicker, and its key must stay.
+            write_whole(path, make(), replace=False)
+            return [path]
+        return []
     except OSError as error:
         raise BadInput(f"{path.parent}: cannot write the cluster's keys: {error.strerror}.") from None
-
-
-def _write_once(path: Path, content: bytes) -> bool:
-    """The file appears whole or not at all, and never replaces one that another process wrote first."""
-    with tempfile.NamedTemporaryFile(dir=path.parent) as draft:  # Created with mode 600.
-        draft.write(content)
-        draft.flush()
-        os.fsync(draft.fileno())
-        try:
-            path.hardlink_to(draft.name)
-        except FileExistsError:
-            return False
-    folder = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(folder)
-    finally:
-        os.close(folder)
-    return True

@@ -20,10 +20,10 @@ from typing import IO
 
 import msgspec
 
-from bondchain import children
+from bondchain import children, files
 from bondchain.errors import BadInput, Unreachable
 from bondchain.protocol.status import Process
-from bondchain.runtime import keys, private, slow_link
+from bondchain.runtime import keys, slow_link
 from bondchain.runtime.config import Config, Coordinator, Limits, Machine
 from bondchain.runtime.sqlite_store import peek
 from bondchain.runtime.store import StoreError
@@ -46,7 +46,7 @@ def config_path(folder: Path) -> Path:
 
 
 def is_running(folder: Path) -> bool:
-    return _read_if_held(folder / "lock") is not None
+    return files.read_if_locked(folder / "lock") is not None
 
 
 def load_config(folder: Path) -> Config:
@@ -84,14 +84,14 @@ def processes(folder: Path) -> tuple[Process, ...]:
     found = []
     for path in (folder / "processes").glob("*"):
         with suppress(msgspec.DecodeError):
-            found.append(msgspec.json.decode(_read_if_held(path) or b"", type=Process))
+            found.append(msgspec.json.decode(files.read_if_locked(path) or b"", type=Process))
     return tuple(sorted(found, key=lambda process: (process.role, len(process.name), process.name)))
 
 
 def stop(folder: Path) -> None:
     """Return once no process of the cluster is left."""
     deadline_s = time.monotonic() + 30.0
-    while (supervisor := _read_if_held(folder / "lock")) is not None:
+    while (supervisor := files.read_if_locked(folder / "lock")) is not None:
         if time.monotonic() > deadline_s:
             raise Unreachable(f"some process of the cluster in {folder} will not end")
         if not supervisor and load_config(folder).one_file_system:
@@ -111,12 +111,12 @@ def lock(folder: Path, mode: int = 0o700) -> IO[str]:
     """
     try:
         folder.mkdir(mode, parents=True, exist_ok=True)
-        private.check_others_cannot_write(folder)
+        files.check_others_cannot_write(folder)
         for name in _OUR_ENTRIES:
-            private.close_to_others(folder / name)
-        file = open(folder / "lock", "a", opener=private.opener)  # noqa: SIM115
+            files.close_to_others(folder / name)
+        file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115
         deadline_s = time.monotonic() + 3.0  # Processes that were just killed need a moment to go.
-        while not _try_lock(file):
+        while not files.try_lock(file):
             if time.monotonic() > deadline_s:
                 file.close()
                 raise BadInput(
@@ -137,10 +137,9 @@ def start(
     """Start the cluster's supervisor. If it is `attached`, it ends when its control socket is closed."""
     slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
     folder = folder.absolute()
-    with lock(folder) as held, open(folder / "log", "ab", opener=private.opener) as log:
+    with lock(folder) as held, open(folder / "log", "ab", opener=files.private_opener) as log:
         config = configure(folder, nodes, threads, machines, grace_s, racks=racks)
         config.save(config_path(folder))
-        private.close_to_others(config_path(folder))
         keys.generate_token(config)  # The supervisor makes the rest, as it loads that library anyway.
         supervisor = children.start(children.SUPERVISOR)
         print(supervisor.process.pid, file=held)
@@ -225,20 +224,3 @@ def _free_ports(count: int, preferred: int | None = None) -> list[int]:
                 continue
         ports[port] = None
     return list(ports)
-
-
-def _read_if_held(path: Path) -> bytes | None:
-    with suppress(FileNotFoundError), path.open("rb") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return file.read()
-    return None
-
-
-def _try_lock(lock: IO[str]) -> bool:
-    try:
-        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True

@@ -15,6 +15,7 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal
 
+from bondchain.files import try_lock
 from bondchain.runtime.store import StoreError, seal, unseal
 
 _BUSY_TIMEOUT_S = 5.0
@@ -81,11 +82,6 @@ class SqliteStore:
                     db.execute("UPDATE head SET leader = NULL WHERE term = ?", [self._held[0]])
                 self._release()
 
-    def leader(self) -> str | None:
-        with self._transaction("DEFERRED") as db:
-            term, leader = db.execute("SELECT term, leader FROM head").fetchone()
-            return leader if self._is_held(term) else None
-
     def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
         """Coordinators that share this store share a host, so they have nothing to compare."""
         return {}
@@ -140,10 +136,8 @@ class SqliteStore:
 
     def _is_held(self, term: int) -> bool:
         with suppress(FileNotFoundError), self._lease_path(term).open("rb") as file:
-            try:
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-            except BlockingIOError:
-                return abs(time.time() - os.fstat(file.fileno()).st_mtime) < self._lease_s
+            is_fresh = abs(time.time() - os.fstat(file.fileno()).st_mtime) < self._lease_s
+            return is_fresh and not try_lock(file, fcntl.LOCK_SH)
         return False
 
     def _lease_path(self, term: int) -> Path:

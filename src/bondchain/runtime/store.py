@@ -1,10 +1,15 @@
 """The store: a small map that only the leader may change. Only coordinators talk to it."""
 
 import zlib
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Callable, Collection, Mapping, Set
 from typing import Protocol
 
+from bondchain.mps.result import Frame
+from bondchain.protocol.ledger import Ledger, history_key, history_prefix, run_key, saved_key, timeline_key
+from bondchain.protocol.timeline import decode_frames
 from bondchain.runtime.config import Config
+
+Read = Callable[[str], dict[str, bytes]]  # Gives all keys with a prefix, in order, and their values.
 
 
 class StoreError(Exception):
@@ -26,9 +31,6 @@ class Store(Protocol):
 
     def resign(self) -> None:
         """Give up our term, so that `lead` never returns it again. Never raises."""
-
-    def leader(self) -> str | None:
-        """The name that the leader gave, if there is one."""
 
     def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
         """Post a coordinator's note, whether it leads or not. Returns the last of each other coordinator."""
@@ -80,3 +82,31 @@ def unseal(key: bytes, sealed: bytes) -> tuple[str, bytes]:
     if zlib.crc32(value, zlib.crc32(key)).to_bytes(4) != sealed[:4]:
         raise DamagedValue(f"the store's copy of {key.decode(errors='replace')!r} is damaged")
     return key.decode(), value
+
+
+# Reading about runs straight from the store, for those who have no leader to ask.
+
+
+def read_ledger(read: Read, run: str | None = None) -> Ledger:
+    """All of it, or at least what it says of one run."""
+    found = Ledger()
+    for prefix in (run_key(run), saved_key(run)) if run else (Ledger.PREFIX,):
+        found.apply(read(prefix))
+    if run not in found.runs and run in found.saved:  # It was submitted between the two reads.
+        del found.saved[run]
+    return found
+
+
+def read_history(read: Read, run: str) -> bytes:
+    """JSON lines, oldest first."""
+    return b"".join(line + b"\n" for line in read(history_prefix(run)).values())
+
+
+def read_history_page(read: Read, run: str, first: int, digits: int) -> dict[int, bytes]:
+    """By serial: event `first`, and those after it whose serials differ only in their last `digits`."""
+    page = read(history_key(run, first)[:-digits])
+    return {serial: line for key, line in page.items() if (serial := int(key.rpartition("/")[2])) >= first}
+
+
+def read_frames(read: Read, run: str) -> list[Frame]:
+    return decode_frames(read(timeline_key(run)).get(timeline_key(run)))

@@ -196,6 +196,19 @@ def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETIN
     return stream
 
 
+def listen(address: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    try:  # By default, Linux allows no larger backlog.
+        return socket.create_server(
+            (address, port), family=family, backlog=4096, dualstack_ipv6=address == "::"
+        )
+    except OSError as error:
+        raise BadInput(
+            f"cannot listen on {host_port(address, port)}: {error.strerror}.",
+            "check that it is not running already, and that this is its host.",
+        ) from None
+
+
 @dataclass
 class _Stranger:
     deadline_s: float
@@ -206,16 +219,7 @@ class Listener:
     """Gives each caller that shows a certificate a thread, which runs the service that it names."""
 
     def __init__(self, trust: Trust, bind_address: str, host: str, port: int) -> None:
-        family = socket.AF_INET6 if ":" in bind_address else socket.AF_INET
-        try:
-            self._socket = socket.create_server(
-                (bind_address, port), family=family, backlog=4096, dualstack_ipv6=bind_address == "::"
-            )
-        except OSError as error:
-            raise BadInput(
-                f"cannot listen on {host_port(bind_address, port)}: {error.strerror}.",
-                "check that it is not running already, and that this is its host.",
-            ) from None
+        self._socket = listen(bind_address, port)
         self._socket.setblocking(False)
         self.address = host_port(host, self._socket.getsockname()[1])
         self._trust = trust

@@ -3,7 +3,6 @@
 The supervisor has one thread and forks, so a node is back within milliseconds, with NumPy already loaded.
 """
 
-import ctypes
 import json
 import logging
 import mmap
@@ -21,12 +20,12 @@ from multiprocessing.process import BaseProcess
 from pathlib import Path
 from typing import ParamSpec
 
+from bondchain import files
+from bondchain.children import die_with_parent
 from bondchain.errors import BadInput
-from bondchain.runtime import logs, private
 
 RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
 _BAD_INPUT = 2
-_PR_SET_PDEATHSIG = 1
 
 P = ParamSpec("P")
 log = logging.getLogger(__name__)
@@ -90,7 +89,8 @@ def supervise(
     A child that cannot start at all ends everything. All that the children write is private. The logs
     that are named are rotated.
     """
-    os.umask(private.MASK)
+    _log_as_json()
+    os.umask(files.PRIVATE_UMASK)
     # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
     on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
     notice = notice or Notice((), 0.0)
@@ -113,7 +113,7 @@ def supervise(
                     process.start()
                     running[name], started_s[name] = process, time.monotonic()
             for path in log_paths:
-                logs.rotate(path)
+                files.rotate_log(path)
             watched = [process.sentinel for process in running.values()] + [0] * until_stdin_closes
             if 0 in wait(watched, 0.1):
                 return
@@ -146,7 +146,7 @@ def crash_on_error(function: Callable[P, object]) -> Callable[P, None]:
     return guarded
 
 
-def log_as_json() -> None:
+def _log_as_json() -> None:
     """One JSON object a line, on stderr. A record may add to it with `extra={"fields": ...}`."""
 
     class Formatter(logging.Formatter):
@@ -170,17 +170,10 @@ def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inhe
     for number in (signal.SIGINT, signal.SIGUSR1):  # A terminal, or Slurm, sends these to the whole group.
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, on_term)
-    if sys.platform == "linux":  # This also ends a child that is stopped.
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-
-    def watch_parent() -> None:
-        while os.getppid() == parent:
-            time.sleep(1.0)
-        os._exit(1)
+    die_with_parent(parent)
 
     def reraise(failure: threading.ExceptHookArgs) -> None:
         raise failure.exc_value or RuntimeError()
 
-    threading.Thread(target=watch_parent, name="parent", daemon=True).start()
     threading.excepthook = crash_on_error(reraise)
     crash_on_error(child)()

@@ -16,9 +16,9 @@ from bondchain.mps.state import ChainCheck
 from bondchain.protocol.checkpoints import KEPT_MANIFESTS
 from bondchain.protocol.custody import name_sites
 from bondchain.protocol.ledger import Manifest, Run, Saved, files_of
-from bondchain.runtime import records
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import fits_name
+from bondchain.runtime.store import Read, read_history, read_ledger
 
 Event = dict[str, Any]
 
@@ -32,13 +32,13 @@ class Verdict:
     breaches: list[str] = field(default_factory=list)
 
 
-def verify(config: Config, read: records.Read) -> list[Verdict]:
+def verify(config: Config, read: Read) -> list[Verdict]:
     """The cluster may be running, so a file counts as missing only if the store still names it afterwards."""
-    ledger, verdicts = records.ledger(read), []
+    ledger, verdicts = read_ledger(read), []
     for run in sorted(ledger.runs.values(), key=lambda run: run.number):
-        events = [msgspec.json.decode(line) for line in records.history(read, run.id).splitlines()]
+        events = [msgspec.json.decode(line) for line in read_history(read, run.id).splitlines()]
         verdict = Verdict(run.id, len(events))
-        if len(events) < run.event - run.forgotten and run.id in records.ledger(read, run.id).runs:
+        if len(events) < run.event - run.forgotten and run.id in read_ledger(read, run.id).runs:
             verdict.breaches.append(f"the history lacks {run.event - run.forgotten - len(events)} events")
         verdict.breaches += check_history(events, run.spec.site_count, run.spec.keep_state)
         _check_files(config, read, run, ledger.saved[run.id], verdict)
@@ -124,7 +124,7 @@ def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:
             yield f"{name} has sites {name_sites(shard['sites'])} on too few machines"
 
 
-def _check_files(config: Config, read: records.Read, run: Run, saved: Saved, verdict: Verdict) -> None:
+def _check_files(config: Config, read: Read, run: Run, saved: Saved, verdict: Verdict) -> None:
     sound: dict[str, Path] = {}
     faults = []
     inputs = run.input_names if run.phase in ("active", "done") else []
@@ -138,7 +138,7 @@ def _check_files(config: Config, read: records.Read, run: Run, saved: Saved, ver
                 faults.append((name, machine, f"{path} {fault}"))
             else:
                 sound[name] = path
-    now = records.ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
+    now = read_ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
     verdict.breaches += [fault for name, machine, fault in faults if machine in now.get(name, ())]
 
     with ExitStack() as stack:

@@ -16,14 +16,13 @@ from starlette.routing import Route
 from bondchain.mps.result import Frame, Result
 from bondchain.protocol.commands import NotLeader, Refused
 from bondchain.protocol.ledger import UNFINISHED, Shard
-from bondchain.protocol.status import MachineStatus, Status, with_last_frame
+from bondchain.protocol.status import CoordinatorStatus, MachineStatus, Status, with_last_frame
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.store import StoreError
 from bondchain.service import dashboard, schemas
-from bondchain.service.crowds import Batches
 from bondchain.service.desk import Desk
 from bondchain.service.intake import FORM, Intake
-from bondchain.service.peers import Peers
+from bondchain.service.limits import Batches
 from bondchain.service.phases import Phases
 from bondchain.service.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound
 from bondchain.service.routing import JSON, Api
@@ -39,12 +38,12 @@ Time = Annotated[float, Meta(ge=0, le=1e12)]
 log = logging.getLogger(__name__)
 
 
-def make_app(process: CoordinatorProcess, peers: Peers) -> Starlette:
-    desk, tokens = Desk(process, peers), Tokens(process)
+def make_app(process: CoordinatorProcess) -> Starlette:
+    desk, tokens = Desk(process), Tokens(process)
     api = Api(tokens.identify)
     phases = Phases(process)
     _add_runs(api, desk, Intake(process, phases), phases)
-    _add_cluster(api, desk, process, peers)
+    _add_cluster(api, desk, process)
     _add_tokens(api, tokens)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
@@ -57,7 +56,7 @@ def make_app(process: CoordinatorProcess, peers: Peers) -> Starlette:
             headers["WWW-Authenticate"] = "Bearer"
         elif code == 503:
             detail = desk.explain(error if isinstance(error, NotLeader | OSError) else NotLeader())
-            if leader := next((each for each in peers.all() if each.leading), None):
+            if leader := next((each for each in process.coordinators() if each.leading), None):
                 headers[schemas.LEADER_HEADER] = leader.url
         return Response(msgspec.json.encode(schemas.Problem(detail)), code, headers, JSON)
 
@@ -166,7 +165,7 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         return StreamingResponse(desk.shard(caller, run, number), media_type="application/octet-stream")
 
 
-def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess, peers: Peers) -> None:
+def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess) -> None:
     @api.endpoint("GET", "/health")
     async def health() -> schemas.Health:
         """Whether this coordinator is alive, and whether it leads."""
@@ -184,9 +183,9 @@ def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess, peers: Peers
         return desk.queue()
 
     @api.endpoint("GET", "/coordinators", any_coordinator=True)
-    def coordinators(caller: Caller) -> list[schemas.CoordinatorStatus]:
+    def coordinators(caller: Caller) -> list[CoordinatorStatus]:
         """The coordinators and their members of the store, as this one sees them."""
-        return peers.all()
+        return process.coordinators()
 
     @api.endpoint("GET", "/machines")
     def machines(caller: Caller, stale: bool = False) -> list[MachineStatus]:

@@ -21,7 +21,7 @@ import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 from uvicorn.server import ServerState
 
-from bondchain.service.crowds import Arrivals, has_hung_up
+from bondchain.service.limits import Arrivals, has_hung_up
 
 TLS_BUFFER_BYTES = (
     2**15

@@ -31,10 +31,14 @@ from bondchain.protocol.status import (
     with_duties,
 )
 from bondchain.protocol.timeline import decode_frames
-from bondchain.runtime import records
 from bondchain.runtime.coordinator_process import CoordinatorProcess
-from bondchain.runtime.store import StoreError
-from bondchain.service.peers import Peers
+from bondchain.runtime.store import (
+    StoreError,
+    read_frames,
+    read_history,
+    read_history_page,
+    read_ledger,
+)
 from bondchain.service.refusals import Forbidden, NotFound
 from bondchain.service.schemas import Caller, Change, Event, Events, Share, Summary
 
@@ -43,8 +47,8 @@ PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's d
 
 
 class Desk:
-    def __init__(self, process: CoordinatorProcess, peers: Peers) -> None:
-        self._process, self._peers = process, peers
+    def __init__(self, process: CoordinatorProcess) -> None:
+        self._process = process
         self._read_stale = partial(process.store.read, stale=True)
 
     def status(self, caller: Caller, run_id: str, stale: bool = False) -> Status:
@@ -60,7 +64,7 @@ class Desk:
                 status = run_status(run, saved, roster, None, stale=self.explain(why))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
-        others = [process for each in self._peers.all() for process in each.processes]
+        others = [process for each in self._process.coordinators() for process in each.processes]
         return replace(status, processes=(*others, *status.processes))
 
     def statuses(self, asked: Collection[tuple[Caller, str]]) -> dict[tuple[Caller, str], Status | Exception]:
@@ -86,7 +90,7 @@ class Desk:
 
     def explain(self, why: Exception) -> str:
         """Why the leader's word cannot be had from this coordinator."""
-        coordinators = self._peers.all()
+        coordinators = self._process.coordinators()
         if str(why) or (leader := next((each for each in coordinators if each.leading), None)) is None:
             notes = [f"{each.name} does not answer" for each in coordinators if not each.processes]
             notes += [f"store on {c.name}: {c.store}" for c in coordinators if c.store not in ("", "serving")]
@@ -169,7 +173,7 @@ class Desk:
 
     def history(self, caller: Caller, run_id: str, stale: bool = False) -> bytes:
         self._record(caller, run_id, stale)
-        return records.history(partial(self._process.store.read, stale=stale), run_id)
+        return read_history(partial(self._process.store.read, stale=stale), run_id)
 
     def events(self, caller: Caller, run_id: str, after: int, stale: bool = False) -> Events:
         """The store is read only if there is something new, and little of it if little is."""
@@ -177,7 +181,7 @@ class Desk:
         if (first := max(after, run.forgotten) + 1) > run.event:
             return Events([], more=False)
         read = partial(self._process.store.read, stale=stale)
-        lines = records.history_page(read, run_id, first, digits=1 if run.event - first < 10 else 2)
+        lines = read_history_page(read, run_id, first, digits=1 if run.event - first < 10 else 2)
         events = [replace(msgspec.json.decode(line, type=Event), serial=n) for n, line in lines.items()]
         return Events(events, more=max(lines, default=0) < run.event)
 
@@ -187,7 +191,7 @@ class Desk:
             if conductor := term.conductors.get(run_id):
                 return list(conductor.timeline.frames)
         self._record(caller, run_id, stale)
-        return records.frames(partial(self._process.store.read, stale=stale), run_id)
+        return read_frames(partial(self._process.store.read, stale=stale), run_id)
 
     def result(self, caller: Caller, run_id: str, so_far: bool = False) -> Result:
         run, saved = self._record(caller, run_id)
@@ -268,7 +272,7 @@ class Desk:
                 return _find(term.ledger, caller, run_id)
         except NotLeader:
             read_one = partial(self._read_stale, limit=1)  # The keys of r1 are prefixes of those of r1000.
-            if not stale or run_id not in (ledger := records.ledger(read_one, run_id)).saved:
+            if not stale or run_id not in (ledger := read_ledger(read_one, run_id)).saved:
                 raise  # The run may be newer than our copy.
             return _find(ledger, caller, run_id)
 

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
 
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -33,16 +34,12 @@ class Metrics(Collector):
     def _machines(self) -> Iterable[Metric]:
         machines = self._desk.machines(self._caller)
         threads = {m.name: sum(node.threads for node in m.nodes if node.responsive) for m in machines}
+        failing = {machine.name: bool(machine.disk_error) for machine in machines}
         busy_s = {node.name: node.busy_s for machine in machines for node in machine.nodes}
         return [
             _gauge("machine_up", "Whether it answers.", "machine", {m.name: m.reachable for m in machines}),
             _gauge("machine_threads", "Threads of its nodes that answer.", "machine", threads),
-            _gauge(
-                "disk_failing",
-                "Whether it failed lately.",
-                "machine",
-                {m.name: bool(m.disk_error) for m in machines},
-            ),
+            _gauge("disk_failing", "Whether it failed lately.", "machine", failing),
             _counter("node_busy_seconds_total", "Time spent computing.", "node", busy_s),
         ]
 
@@ -65,15 +62,17 @@ class Metrics(Collector):
         ]
 
 
-def _gauge(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
-    family = GaugeMetricFamily(f"bondchain_{name}", meaning, labels=[label] if label else [])
+def _family(
+    kind: type[GaugeMetricFamily | CounterMetricFamily],
+    name: str,
+    meaning: str,
+    label: str,
+    values: Mapping[str, float],
+) -> Metric:
+    family = kind(f"bondchain_{name}", meaning, labels=[label] if label else [])
     for key, value in values.items():
         family.add_metric([key], value)
     return family
 
 
-def _counter(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
-    family = CounterMetricFamily(f"bondchain_{name}", meaning, labels=[label])
-    for key, value in values.items():
-        family.add_metric([key], value)
-    return family
+_gauge, _counter = partial(_family, GaugeMetricFamily), partial(_family, CounterMetricFamily)

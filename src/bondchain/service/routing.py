@@ -22,7 +22,7 @@ from starlette.types import ASGIApp
 
 from bondchain.errors import BadInput
 from bondchain.protocol.commands import NotLeader
-from bondchain.service.large_answers import LargeAnswers
+from bondchain.service.limits import LargeAnswers
 from bondchain.service.refusals import CODES, Busy, Forbidden, TooLarge, Unauthorised
 from bondchain.service.schemas import Caller, Problem
 

@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 
 from bondchain.mps.result import Result
 from bondchain.protocol.ledger import MachineState, Priority
-from bondchain.protocol.status import Process, State
+from bondchain.protocol.status import State
 
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
@@ -117,11 +117,3 @@ class Change(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Declaration(Struct, frozen=True, forbid_unknown_fields=True):
     state: MachineState
-
-
-class CoordinatorStatus(Struct, frozen=True):
-    name: str
-    url: str
-    leading: bool
-    processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
-    store: str = ""  # What that member is doing, or what it waits for.

@@ -4,16 +4,21 @@ import asyncio
 import socket
 import ssl
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import pytest
 import uvicorn
 from starlette.responses import Response
 
+from bondchain.mps.request import Request
 from bondchain.runtime.keys import load_tls
-from bondchain.service import crowds
+from bondchain.service import limits
 from bondchain.service.connections import Listener
 from tests.faults.cluster import Cluster, loopback_hosts
+from tests.service.clusters import one_host, submission
+
+FETCHES = 24
 
 
 def hello() -> bytes:
@@ -54,12 +59,12 @@ def handshakes_in_order(tmp_path, callers: int, leavers: int) -> list[int]:
 
 
 def test_handshakes_go_to_the_newest_who_are_still_there(tmp_path, monkeypatch):
-    monkeypatch.setattr(crowds, "OVERDUE_S", 1e9)
+    monkeypatch.setattr(limits, "OVERDUE_S", 1e9)
     assert handshakes_in_order(tmp_path, callers=8, leavers=3) == [4, 3, 2, 1, 0]
 
 
 def test_those_who_have_waited_long_go_first(tmp_path, monkeypatch):
-    monkeypatch.setattr(crowds, "OVERDUE_S", -1.0)
+    monkeypatch.setattr(limits, "OVERDUE_S", -1.0)
     assert handshakes_in_order(tmp_path, callers=4, leavers=0) == [0, 1, 2, 3]
 
 
@@ -75,7 +80,7 @@ def test_those_who_ask_during_a_look_up_share_the_next_and_its_failure_ends_noth
         return {key: key.upper() for key in keys}
 
     async def ask() -> None:
-        shared = crowds.Batches(look_up)
+        shared = limits.Batches(look_up)
         first = asyncio.create_task(shared.get("bad"))
         await asyncio.to_thread(has_begun.wait)
         others = asyncio.gather(*map(shared.get, "abca"))
@@ -88,3 +93,30 @@ def test_those_who_ask_during_a_look_up_share_the_next_and_its_failure_ends_noth
 
     asyncio.run(ask())
     assert batches == [["bad"], ["a", "b", "c"], ["a"]]
+
+
+def test_a_flood_of_fetches_takes_the_memory_of_a_few_and_holds_up_only_its_sender(tmp_path):
+    (circuit := tmp_path / "wide.qasm").write_text(
+        'OPENQASM 2.0;\ninclude "qelib1.inc";\nqreg q[64];\nh q;\n'
+    )
+    with one_host(tmp_path / "cluster", nodes=1, machines=1) as cluster, ExitStack() as stack:
+        hog = cluster.user()
+        run = hog.client.submit(circuit, submission(max_bond=1, request=Request(shots=2**18)))
+        at_rest_bytes = cluster.peak_bytes()
+        hog.client.wait(run)
+        one_fetch_bytes = cluster.peak_bytes() - at_rest_bytes
+
+        with ThreadPoolExecutor(FETCHES) as pool:
+            digests = pool.map(lambda _: hash(hog.http.get(f"/runs/{run}/result").content), range(FETCHES))
+        assert len(set(digests)) == 1
+
+        never_read = (
+            f"GET /runs/{run}/result HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {hog.token}\r\n\r\n"
+        )
+        links = [stack.enter_context(cluster.connect(never_read)) for _ in range(FETCHES)]
+        assert links[0].recv(12) == b"HTTP/1.1 200"
+        assert len(cluster.operator.result(run).plain_samples) == 2**18
+        assert cluster.peak_bytes() - at_rest_bytes < 5 * one_fetch_bytes
+
+        stack.close()
+        assert len(hog.client.result(run).plain_samples) == 2**18

@@ -5,8 +5,10 @@ from pathlib import Path
 
 import pytest
 
+from bondchain import files
 from tests.command import bondchain
-from tests.service.clusters import bell
+from tests.etcd_cluster import eventually
+from tests.service.clusters import bell, one_host
 
 
 @pytest.fixture(autouse=True)
@@ -48,3 +50,25 @@ def test_a_folder_that_others_can_write_to_is_refused(tmp_path):
     done = run_in(folder)
     assert done.returncode == 2 and "other users can write" in done.stderr
     assert not list(folder.iterdir())
+
+
+def test_a_clusters_log_is_rotated_and_its_processes_write_on(tmp_path):
+    with one_host(tmp_path / "cluster", nodes=1, machines=1) as cluster:
+        log = cluster.folder / "log"
+        with log.open("a") as file:
+            file.write("an old line\n" * 2**20)
+        eventually(lambda: log.stat().st_size < 2**20)
+        cluster.user("ada")
+        assert "added a token" in log.read_text() and "\0" not in log.read_text()
+        assert "an old line" in (cluster.folder / "log.1").read_text()
+
+
+def test_a_file_is_replaced_only_if_that_is_allowed_and_no_draft_is_left(tmp_path):
+    path = tmp_path / "key"
+    files.write_whole(path, b"first", replace=False)
+    with pytest.raises(FileExistsError):
+        files.write_whole(path, b"second", replace=False)
+    assert path.read_bytes() == b"first" and open_to_others(tmp_path) <= {"."}
+    files.write_whole(path, b"third", mode=0o644)
+    assert path.read_bytes() == b"third" and open_to_others(tmp_path) - {"."} == {"key"}
+    assert list(tmp_path.iterdir()) == [path]

@@ -1,0 +1,100 @@
+"""Files that are private, that appear whole or not at all, that are locked, or that must not grow for ever.
+
+Circuits, results, logs and the store are nobody else's to read. The supervisor sets the umask of all the
+cluster's processes, so whatever they create is private without each place having to say so. The functions
+here are for what commands create, and for what was there before.
+"""
+
+import fcntl
+import os
+import shutil
+import stat
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+from typing import IO, Any
+
+from bondchain.errors import BadInput
+
+PRIVATE_UMASK = 0o077
+LOG_MAX_BYTES = 8 * 2**20
+
+
+def private_opener(path: str, flags: int) -> int:
+    """For `open`: a file that it creates is private from its first moment."""
+    return os.open(path, flags, 0o600)
+
+
+def close_to_others(path: Path) -> None:
+    """Make it private, if it exists and is ours. A folder that is shared on purpose, as /tmp is, stays so."""
+    with suppress(OSError):  # A failing disk is reported by whoever needs it.
+        status = path.stat()
+        if status.st_uid == os.geteuid() and not status.st_mode & stat.S_ISVTX:
+            path.chmod(stat.S_IMODE(status.st_mode) & ~PRIVATE_UMASK)
+
+
+def check_others_cannot_write(folder: Path) -> None:
+    """Whoever can write to a cluster's folder can put their own keys, or links to our files, in it."""
+    status = folder.stat()
+    if status.st_uid not in (0, os.geteuid()) or status.st_mode & stat.S_IWOTH:
+        raise BadInput(
+            f"{folder}: other users can write to this folder, and so could take over a cluster in it.",
+            f"use a folder of your own, such as {folder / 'bondchain'}.",
+        )
+
+
+def write_whole(path: Path, content: bytes, mode: int = 0o600, replace: bool = True) -> None:
+    """Make the file appear whole and durable, or not at all.
+
+    Without `replace`, this raises FileExistsError if there is one, even if another process made it just now.
+    """
+    handle, draft = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
+    try:
+        with os.fdopen(handle, "wb") as file:
+            file.write(content)
+            os.fchmod(handle, mode)
+        sync(Path(draft))
+        (os.replace if replace else os.link)(draft, path)
+    finally:
+        Path(draft).unlink(missing_ok=True)
+    sync(path.parent)
+
+
+def sync(path: Path) -> None:
+    """Make a file's bytes, or a folder's entries, survive a loss of power."""
+    handle = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(handle)
+    finally:
+        os.close(handle)
+
+
+def try_lock(file: IO[Any], kind: int = fcntl.LOCK_EX) -> bool:
+    """Lock the file until it is closed, or return False if somebody else holds it."""
+    try:
+        fcntl.flock(file, kind | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def read_if_locked(path: Path) -> bytes | None:
+    """The file's bytes if a process holds its lock. A lock ends with its holder, so that process lives."""
+    with suppress(FileNotFoundError), path.open("rb") as file:
+        if not try_lock(file, fcntl.LOCK_SH):
+            return file.read()
+    return None
+
+
+def rotate_log(path: Path) -> None:
+    """Move a log that has grown too large to NAME.1, in place of the one before.
+
+    It is copied and emptied rather than renamed, because its writers keep it open. They append, so they go on
+    at its new end. A line that is written during the copy may be lost.
+    """
+    with suppress(OSError):  # There may be no log yet, and a failing disk is reported by whoever needs it.
+        if path.stat().st_size > LOG_MAX_BYTES:
+            try:
+                shutil.copyfile(path, f"{path}.1")
+            finally:
+                os.truncate(path, 0)  # Also if the disk has no room for the copy.
