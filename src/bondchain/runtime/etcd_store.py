@@ -36,6 +36,7 @@ _COMPRESS_FROM_BYTES = 512
 _PAGE_KEYS = 16, 4096  # The fewest and the most in a page.
 _PAGE_BYTES = 2**23
 _STRETCH_KEYS = 1000
+_READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
 _PLAIN, _COMPRESSED = b"p", b"z"
 
 _Json = dict[str, Any]
@@ -61,7 +62,7 @@ class _Header(msgspec.Struct):
 
 
 class _Answer(msgspec.Struct):
-    """etcd's answer to a transaction. Every request of ours is one."""
+    """etcd's answer to a transaction."""
 
     header: _Header
     succeeded: bool = False  # Its conditions held.
@@ -149,7 +150,7 @@ class EtcdStore:
         return notes
 
     def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
-        return self._read([_span(prefix, _end_of(prefix)) | {"limit": limit}], stale).values
+        return self._read_span(prefix, _end_of(prefix), limit, stale)
 
     def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
         return self._read([{"key": _DATA + key.encode()} for key in keys], stale=True).values
@@ -157,7 +158,7 @@ class EtcdStore:
     def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
         start, limit = prefix, _PAGE_KEYS[0]
-        while page := self._read([_span(start, _end_of(prefix)) | {"limit": limit}], stale).values:
+        while page := self._read_span(start, _end_of(prefix), limit, stale):
             yield page
             start = next(reversed(page)) + "\0"
             fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
@@ -214,6 +215,17 @@ class EtcdStore:
         self.resign()
         self._client.close()
 
+    def _read_span(self, start: str, end: str, limit: int, stale: bool) -> dict[str, bytes]:
+        """This is no transaction, because a member that is still a learner would refuse one."""
+
+        def parse(raw: bytes) -> dict[str, bytes]:
+            return dict(map(_unpack, msgspec.json.decode(raw, type=_Range, strict=False).kvs))
+
+        request = _span(start, end) | {"limit": limit, "serializable": stale}
+        return dict(
+            self._client.call("kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE)
+        )
+
     def _read(self, ranges: list[_Json], stale: bool = False) -> _Answer:
         """Read ranges of the callers' keys at one revision. If a member's copy is damaged, ask another."""
 
@@ -226,7 +238,7 @@ class EtcdStore:
 
         request = {"success": [{"request_range": each | {"serializable": stale}} for each in ranges]}
         answer: _Answer = self._client.call(
-            "kv/txn", request, needs_quorum=not stale, slow_after_s=1.5, timeout_s=15, parse=parse
+            "kv/txn", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE
         )
         return answer
 
