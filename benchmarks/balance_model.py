@@ -181,7 +181,8 @@ class Cluster:
         pushes = self.rng.normal(0, case.spread * math.sqrt(1 - keep**2), case.machines)
         self.log_speeds = keep * self.log_speeds + pushes
         self.time_gates()
-        progress.absorb({}, self.now_s)
+        progress.advance_clock(self.now_s, is_computing=True)
+        progress.measure_pace()
         progress.advance_horizon(None, [self.sites.program.depth], case.machines, 10**6)
         workers = [
             Worker(name, name, case.threads, case.threads * 2**32, stopwatch.timings, case.link)

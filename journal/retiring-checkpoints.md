@@ -29,7 +29,7 @@ It also leaves the scene "both copies are unreachable and then one is back" true
 |---|---|
 | The dates of the two checkpoints | They include pauses and time in the queue, and dates jump |
 | The CPU time that sites carry, over the cores | It leaves out all but the gates, which is most of a run of small gates |
-| **A clock that runs only while the run computes** (`work_clock.py`) | Chosen. Each manifest has its reading, and the estimate grows in proportion if fewer threads are left |
+| **A clock that runs only while the run computes** (`progress.py`) | Chosen. Each manifest has its reading, and the estimate grows in proportion if fewer threads are left |
 
 The clock is committed every 30 s, so a new leader loses at most that. The wait itself is not committed: a new leader
 has not seen the silence for itself, and begins it afresh.

@@ -39,9 +39,14 @@ class MovingRate:
         return self._now_s - self._steps[0].at_s if self._steps else 0.0
 
     @property
+    def growth(self) -> float:
+        """How much the total has grown in that time."""
+        return self._steps[-1].total - self._steps[0].total if self._steps else 0.0
+
+    @property
     def per_s(self) -> float:
         """0 until the total has been seen to grow."""
-        return (self._steps[-1].total - self._steps[0].total) / self.span_s if self.span_s > 0 else 0.0
+        return self.growth / self.span_s if self.span_s > 0 else 0.0
 
     def time_for_s(self, amount: float) -> float | None:
         """How long so much more would take. None if it is too early to say."""

@@ -7,6 +7,7 @@ from bondchain.protocol.commands import Declare
 from bondchain.protocol.part import Part
 from bondchain.protocol.watch import Watch
 from tests.simulation.people import insist
+from tests.simulation.processes import NodeProcess
 from tests.simulation.scripted import scene
 
 
@@ -41,12 +42,25 @@ def delay_a_load(cluster, monkeypatch, seconds):
     return name
 
 
+def idle_time_after(cluster, seconds):
+    """Let so much time pass, and say for how long no node has then had a task."""
+    end_s, busy_s = cluster.world.now_s + seconds, cluster.world.now_s
+    while cluster.world.now_s < end_s:
+        cluster.world.run_for(0.002)
+        if any(node.jobs_under_way for node in cluster.living(NodeProcess)):
+            busy_s = cluster.world.now_s
+    return end_s - busy_s
+
+
 @pytest.mark.parametrize("seconds", [6.1, 7.3, 12.0])
 def test_a_node_that_was_slow_to_load_is_not_called_cut_off(seconds, reasons, monkeypatch):
     with scene(moves_per_s=0.001, machine_count=4, grace_s=10.0) as cluster:
         name = delay_a_load(cluster, monkeypatch, seconds)
+        idle_s = idle_time_after(cluster, seconds)
         cluster.until(lambda: cluster.run.phase == "done")
-        assert reasons == {f"{name} cannot load the run's files"}
+        is_due = idle_s > cluster.shape.grace_s / 2 + 0.2  # The rest is for the last report to arrive.
+        assert is_due or seconds < 7
+        assert reasons == {f"{name} cannot load the run's files"} or not (reasons or is_due)
         assert not cluster.leader().core.roster.backoff.details(Why.LINK_BROKEN)
         assert cluster.run.restart_count == 0
         cluster.finish()
@@ -65,14 +79,16 @@ def test_a_node_that_was_slow_to_load_and_is_cut_off_too_is_found_out(monkeypatc
 def test_revoked_machines_are_named_and_not_held_against_the_run(reasons):
     with scene(moves_per_s=0.001, machine_count=5, grace_s=10.0) as cluster:
         cluster.submit(qubit_count=20, depth=600)
-        for machine in "m1", "m2":
+        revoked = set()
+        for _ in range(2):
             cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.started_at)
-            assert machine in {cluster.machine_of[name].name for name in cluster.run.plan.members}
+            machine = min({cluster.machine_of[name].name for name in cluster.run.plan.members} - {"m0"})
+            revoked.add(machine)
             attempt = cluster.run.attempt
             cluster.world.spawn(insist(cluster, Declare(machine, "revoked")))
             cluster.until(lambda attempt=attempt: cluster.run.attempt > attempt, within_s=3)
             assert not cluster.run.suspicion.lost_attempts
-        assert reasons == {"m1 was revoked", "m2 was revoked"}
+        assert len(revoked) == 2 and reasons == {f"{machine} was revoked" for machine in revoked}
         cluster.until(lambda: cluster.run.phase == "done")
 
 

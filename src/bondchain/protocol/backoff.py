@@ -15,6 +15,9 @@ class Why(Enum):
     LATE = auto()  # A machine that is late with other machines' files. It gets no copies.
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
+    UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has made it hand over.
+    MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. It starts no other yet.
+    CHECKPOINT_FAILED = auto()  # A run. No other checkpoint of it is begun yet.
     LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.
     WORKERS_APART = auto()  # All links between workers, under the empty name.
 

@@ -24,6 +24,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from bondchain.mps.memory import HOW_TO_NEED_LESS
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
 from bondchain.protocol.ledger import Draft, Run
 from bondchain.protocol.roster import KnownNode, Roster
@@ -59,11 +60,10 @@ class Reach:
 
 
 class Blame:
-    """One for each run. It holds only timers, which a new leader starts again. The rest is in the store."""
+    """One for each run. It holds only a timer, which a new leader starts again. The rest is in the store."""
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
-        self._retry_at_s = 0.0
         self._well_since_s: float | None = None
 
     def isolation(self, run: Run) -> Isolation | None:
@@ -78,10 +78,6 @@ class Blame:
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
         return Isolation(avoided, suspicion.least_threads, occupied)
-
-    @property
-    def is_backing_off(self) -> bool:
-        return self._roster.clock.now_s < self._retry_at_s
 
     def see_start(self) -> None:
         self._well_since_s = None
@@ -113,7 +109,7 @@ class Blame:
         elif failure and failure.kind != "killed":
             repeats = _repeats(suspicion)
             verdict = self._verdict(repeats) if self._are_enough(draft.run, repeats) else ""
-            self._back_off(len(repeats))
+            self._back_off(draft.run, len(repeats))
 
         is_suspect = suspicion.lost_attempts > 1 or (failure is not None and failure.kind != "crowded")
         if is_suspect and not before.is_isolated:
@@ -169,10 +165,11 @@ class Blame:
         at_hand = {node.identity.machine for node in candidates if node.identity.name in working}
         return max(min(2, len(known)), min(MACHINES_TO_CONVICT, len(at_hand)))
 
-    def _back_off(self, repeat_count: int) -> None:
+    def _back_off(self, run: Run, repeat_count: int) -> None:
         """Give a machine that is sick or crowded the time to recover."""
         if repeat_count > 1:
-            self._retry_at_s = self._roster.clock.now_s + min(2.0 ** (repeat_count - 2), LONGEST_BACKOFF_S)
+            for_s = min(2.0 ** (repeat_count - 2), LONGEST_BACKOFF_S)
+            self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, for_s)
 
     def _ask_for_more_memory(
         self, run: Run, suspicion: Suspicion, granted: tuple[str, ...]
@@ -195,7 +192,7 @@ class Blame:
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
         if wider == suspicion:  # What it asked for last time is not to be had just now.
-            self._retry_at_s = roster.clock.now_s + LONGEST_BACKOFF_S
+            roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S)
         return wider, ""
 
     def _candidates(self, run: Run) -> list[KnownNode]:

@@ -41,7 +41,6 @@ class Checkpoints:
         self._run_ahead = run_ahead
         self._proposed: Mark | None = None  # The newest that was drafted, until it is seen committed.
         self._named_s = roster.clock.now_s
-        self._not_before_s = 0.0
         self._passed_s: float | None = None  # Since when every site has been past the mark.
         self._passed_computed_s: float | None = None  # The same moment, on the run's work clock.
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
@@ -69,7 +68,8 @@ class Checkpoints:
                 self._propose(draft, nearer, from_retained=True)
             return
         every_s = self._interval_s(draft.run.spec.tuning)
-        if now_s < self._not_before_s or not (at_once or now_s - self._named_s >= every_s):
+        is_due = at_once or now_s - self._named_s >= every_s
+        if not is_due or self._roster.backoff.holds(draft.run.id, Why.CHECKPOINT_FAILED):
             return
         lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
         layer = min(progress.front + lead, progress.horizon)
@@ -111,7 +111,7 @@ class Checkpoints:
         if mark.layer <= draft.saved.newest_layer:
             return self._drop(draft, "")  # Saved work must never go backwards.
         if self._passed_computed_s is None and progress.slowest >= mark.layer:
-            self._passed_computed_s = progress.work.computed_s
+            self._passed_computed_s = progress.computed_s
         reports = {name: report for name, report in reports.items() if report.mark == mark.serial}
         if missing := [name for name, report in reports.items() if report.missed]:
             machines = sorted({roster.nodes[name].identity.machine for name in missing})
@@ -145,7 +145,7 @@ class Checkpoints:
         if any(draft.saved.read_through < layer < mark.layer for layer in self._readings):
             return False  # A restart from here could not make that point again.
 
-        computed_s = self._passed_computed_s or progress.work.computed_s
+        computed_s = self._passed_computed_s or progress.computed_s
         self._commit(draft, mark, [shard for _, shard in shards], copies, computed_s)
         self._writes_s.append(max(report.write_s for report in reports.values()))
         self._problem, self._lacked_values_count = "", 0
@@ -282,6 +282,6 @@ class Checkpoints:
         self._named_s = -float("inf")
         if problem:
             self._problem, self._told_serial = problem, draft.run.mark
-            self._not_before_s = self._roster.clock.now_s + RETRY_AFTER_ERROR_S
+            self._roster.backoff.add(draft.run.id, Why.CHECKPOINT_FAILED, RETRY_AFTER_ERROR_S)
             draft.record("checkpoint_failed", reason=problem)
         return False

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.mps.result import Frame
+from bondchain.protocol.backoff import Why
 from bondchain.protocol.balancer import Balancer, Move, Worker
 from bondchain.protocol.blame import Blame, Reach, suspect_layers, why_isolated
 from bondchain.protocol.checkpoints import Checkpoints
@@ -19,8 +20,7 @@ from bondchain.protocol.eligibility import can_begin_isolated, usable_workers
 from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Member, Plan, Run, Saved, Shard, starting_shards, timeline_key
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.pace import Pace, Stage
-from bondchain.protocol.progress import Progress
+from bondchain.protocol.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.run_ahead import RunAhead
@@ -117,15 +117,16 @@ class Conductor:
             return
         progress, wall_s = self.progress, self._roster.clock.wall_s
         reports = reports_on(run, self._roster)
-        progress.absorb(reports, self._roster.clock.now_s)
-        progress.work.advance(self._roster.clock.now_s, self.trouble is None, progress.slowest)
+        progress.absorb(reports)
+        progress.advance_clock(self._roster.clock.now_s, is_computing=self.trouble is None)
         if _has_loaded(run.plan, reports):
-            self._pace.observe()
+            progress.measure_pace()
+            self._time_left.observe()
         nodes = self._roster.nodes
         owners = [nodes[name].identity for name in run.plan.layout.by_node if name in nodes]
         needed_from = self._checkpoints.lowest_needed_layer(run.plan, progress)
         self.run_ahead.revise(
-            owners, progress.work.layers_per_s, progress.state_bytes, needed_from, saved.newest_layer
+            owners, progress.possible_layers_per_s, progress.state_bytes, needed_from, saved.newest_layer
         )
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
         if not self._suspending:
@@ -151,11 +152,11 @@ class Conductor:
             serial = run.plan.mark.serial if run.plan.mark else None
             written = (shard for each in reports.values() if each.mark == serial for shard in each.shards)
             return Stage("saving", sum(len(shard.sites) for shard in written) / self._program.site_count)
-        return self._pace.stage()
+        return self._time_left.stage()
 
     def unsaved_s(self, run: Run, saved: Saved) -> float:
         """How much computing a restart would have to do again."""
-        return max(0.0, self.progress.work.computed_s - _saved_computed_s(saved)) if run.plan else 0.0
+        return max(0.0, self.progress.computed_s - _saved_computed_s(saved)) if run.plan else 0.0
 
     def why_unsaved(self, run: Run, saved: Saved) -> str:
         return self._checkpoints.why_unsaved(run, saved, self.progress)
@@ -196,7 +197,7 @@ class Conductor:
             self._tell_of(draft, trouble or (no_verdict if draft.saved.is_read else None))
 
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:
-        if self._blame.is_backing_off:
+        if self._roster.backoff.holds(draft.run.id, Why.MAY_FAIL_AGAIN):
             return Trouble(f"waiting to try again, after {why_isolated(draft.run.suspicion)}")
         lacks_nodes = draft.run.suspicion.is_isolated and len(workers) < len(self._granted)
         if lacks_nodes and not can_begin_isolated(draft.run, workers, self.progress.state_bytes):
@@ -250,8 +251,8 @@ class Conductor:
         return trouble
 
     def _note_times(self, draft: Draft, reports: dict[str, RunReport]) -> None:
-        if self.progress.work.computed_s - draft.run.computed_s >= COMMIT_WORK_CLOCK_EVERY_S:
-            draft.update(computed_s=self.progress.work.computed_s)
+        if self.progress.computed_s - draft.run.computed_s >= COMMIT_WORK_CLOCK_EVERY_S:
+            draft.update(computed_s=self.progress.computed_s)
         if draft.run.started_at is None and any(report.loaded for report in reports.values()):
             draft.update(started_at=draft.wall_s)
         is_timed = draft.run.started_at is not None and draft.run.gates_done_at is None
@@ -409,7 +410,7 @@ class Conductor:
         self.progress = Progress(
             self._program.site_count, layer, shards, self._roster.clock.now_s, computed_s
         )
-        self._pace = Pace(self._program.step_counts, self.progress)
+        self._time_left = TimeLeft(self._program.step_counts, self.progress)
 
     def _record_layout(self, draft: Draft, move: Move) -> None:
         run = draft.run

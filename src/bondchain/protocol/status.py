@@ -14,8 +14,7 @@ from bondchain.protocol.blame import why_isolated
 from bondchain.protocol.conductor import Conductor, reports_on
 from bondchain.protocol.crossing import LinkSpeed
 from bondchain.protocol.ledger import MachineState, Run, Saved
-from bondchain.protocol.pace import Phase, Stage
-from bondchain.protocol.progress import Progress
+from bondchain.protocol.progress import Phase, Progress, Stage
 from bondchain.protocol.racks import rack_warnings
 from bondchain.protocol.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.timeline import cuts_of, profile
@@ -123,7 +122,7 @@ def run_status(
         trouble = trouble or (conductor.watch.check_silence(plan) if plan else None)
     else:
         progress, trouble = Progress(run.spec.site_count if plan else 2, 0, (), 0.0), None
-        progress.absorb(reports_on(run, roster), 0.0)
+        progress.absorb(reports_on(run, roster))
     silent = tuple(name for name in (plan.members if plan else ()) if not roster.responsive(name))
     if not conductor and run.phase == "active" and not stale:
         trouble = _why_not_begun(run, roster, silent)

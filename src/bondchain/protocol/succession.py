@@ -61,7 +61,7 @@ class Succession:
         self._echoes: dict[str, tuple[int, float]] = {}  # By node: the probe that it last echoed, and when.
         self._post_serial = self._probe_serial = 0
         self._free_bytes = AMPLE_ROOM_BYTES
-        self._probed_s = self._unfit_s = -math.inf
+        self._probed_s = -math.inf
         self._disk_worked_s = self._held_own_s = 0.0
         self._better_posts: Counter[str] = Counter()  # By rival, since we last held our own.
         self.is_outmatched = False
@@ -75,8 +75,8 @@ class Succession:
     def standing(self, free_bytes: int) -> Standing:
         """What to post now, with so much room on this machine's disk."""
         roster, machine = self._roster, self._machine
-        has_disk = machine in roster.machines and not roster.backoff.holds(machine, Why.DISK_FAILED)
-        would_serve = has_disk and self._clock.now_s - self._unfit_s > UNFIT_FOR_S
+        is_unfit = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
+        would_serve = machine in roster.machines and not is_unfit
         free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
         self._post_serial, self._free_bytes = self._post_serial + 1, free_bytes
         return Standing(
@@ -103,7 +103,7 @@ class Succession:
         if not roster.term or works(self._machine) or not any(map(works, roster.machines)):
             self._disk_worked_s = now_s
         elif self.is_unfit:
-            self._unfit_s = now_s
+            roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
         self._compare_reach()
         return self._probe() if self._rivals and not roster.term else []
 

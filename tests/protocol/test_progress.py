@@ -5,8 +5,7 @@ from itertools import groupby
 import numpy as np
 import pytest
 
-from bondchain.protocol.pace import Pace
-from bondchain.protocol.progress import Progress
+from bondchain.protocol.progress import Progress, TimeLeft
 from tests.simulation.scripted import scene
 
 
@@ -24,13 +23,13 @@ def test_a_run_passes_through_its_phases_in_order():
 def paced(bonds_at_second, steps_a_second, seconds):
     """A chain of 20 sites with 1,000 steps each, watched once a second."""
     progress = Progress(20, 0, (), 0.0)
-    pace = Pace(np.full(20, 1000), progress)
+    time_left = TimeLeft(np.full(20, 1000), progress)
     for second in range(seconds):
         progress.bonds[1:-1] = bonds_at_second(second)
         progress.clocks += steps_a_second(second)
-        progress.work.computed_s = float(second)
-        pace.observe()
-    return pace.stage()
+        progress.computed_s = float(second)
+        time_left.observe()
+    return time_left.stage()
 
 
 def test_cheap_gates_that_are_behind_it_do_not_flatter_the_time_left():
