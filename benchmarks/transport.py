@@ -16,7 +16,7 @@ import numpy as np
 from bondchain.mps.site import Site, read_sites, write_sites
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.files import Want
-from bondchain.protocol.messages import Envelope, Message, Packet, Traveller
+from bondchain.protocol.messages import Convoy, Envelope, Message, Packet, Traveller
 from bondchain.runtime import certificates, peers, transfer
 from bondchain.runtime.certificates import Holder
 from bondchain.runtime.disk import Disk, FileSystem
@@ -75,7 +75,9 @@ def main() -> None:
             BlockTensor.from_dense(np.random.default_rng().normal(size=(bond, 2, 2 * bond)).view(complex)),
             np.ones(bond),
         )
-        message = Envelope("r1", 1, 1, "m-0", 1, "m-1", 1, Packet(1, 1, Traveller(site), True, 0, (), 0))
+        message = Envelope(
+            "r1", 1, 1, "m-0", 1, "m-1", 1, Packet(1, 1, Convoy([Traveller(site)]), True, 0, (), 0)
+        )
         times, began_cpu_s = [], time.process_time()
         for _ in range(max(3, min(2000, 2**29 // site.tensor.nbytes))):
             began_s = time.perf_counter()
@@ -83,7 +85,7 @@ def main() -> None:
             back = arrived.get()
             times.append(time.perf_counter() - began_s)
         cpu_s = (time.process_time() - began_cpu_s) / len(times)
-        assert np.array_equal(back.packet.parcel.site.tensor, site.tensor)
+        assert np.array_equal(back.packet.parcel.travellers[0].site.tensor, site.tensor)
         mib, trip_ms = site.tensor.nbytes / 2**20, statistics.median(times) * 1e3
         saved_ms = checkpoint_s(trust, site) * 1e3
         print(f"{bond:<5} {mib:<8.3f} {trip_ms:<14.2f} {cpu_s * 1e3:<14.2f} {saved_ms:.0f}")

@@ -128,3 +128,15 @@ release 0.1 (0 to 39, and the kept ones with small clusters), 112 drew other fau
 they were kept for. `simulate(seed, as_first_release=True)` draws from the old list, with no racks and no short bound on unsaved work,
 and all 125 then draw the kinds of fault and the researchers' plans that they did. `make test` runs the kept seeds that way, and seeds 0 to 299
 both ways. What happens after the first message still differs whenever the protocol does, which is why each bug also has a scripted test.
+
+## Effects as plain data (not yet checked)
+
+Effects no longer carry closures or labels, and sites always cross a cut in a `Convoy`. No check, limit, timing, workload or seed was changed,
+and 209 seeds told the same stories before and after, line for line.
+
+| Where | Change |
+|---|---|
+| The simulator and its tests | They call `runtime.tasks.perform`, and know a job by its type. Stories print that type and the job's spot |
+| The traps `gate`, `task`, `harmful gate` and `load` | They wrap `perform`, and spring at the same moments |
+| Six planted bugs | Each is planted in the function to which its line has moved |
+| `test_garbage.py` | The malformed site is inside a `Convoy`, so that the decoder still gets as far as the site |

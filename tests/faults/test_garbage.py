@@ -12,7 +12,7 @@ import msgspec
 import psutil
 import pytest
 
-from bondchain.protocol.messages import Chores, Identity, Message, Orders, Report
+from bondchain.protocol.messages import Chores, Convoy, Identity, Message, Orders, Report
 from bondchain.protocol.speeds import NO_TIMINGS
 from bondchain.runtime import keys, peers, stream, transfer
 from bondchain.runtime.frames import FrameWriter
@@ -110,7 +110,8 @@ def claim_a_later_term(address: Address, cluster: Cluster) -> None:
 def nonsense(draw: random.Random) -> list[list[bytes]]:
     """What another version of the software might send."""
     site = {"index": 0, "tensor": [[1, 2, 1], b"", ["(,)f8", [1], None]]}
-    bad_packet = {"type": "Envelope", "packet": {"parcel": {"type": "Traveller", "site": site}}}
+    sites = {"type": Convoy.__name__, Convoy.__struct_fields__[0]: [{"site": site}]}
+    bad_packet = {"type": "Envelope", "packet": {"parcel": sites}}
     heads = [
         b"",
         draw.randbytes(200),

@@ -5,11 +5,13 @@ from io import BytesIO
 import pytest
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.effects import Clock, Done, Host, Job, Tick
-from bondchain.protocol.files import Want
-from bondchain.protocol.keeper import SCRUB_EVERY_S, FetchError, Keeper
+from bondchain.protocol.effects import Host, Tick
+from bondchain.protocol.files import FetchError, Want
+from bondchain.protocol.keeper import SCRUB_EVERY_S, Keeper
 from bondchain.protocol.messages import Chores, Identity, Orders
 from bondchain.protocol.node import Node
+from bondchain.protocol.tasks import Done, FetchFile, Job
+from bondchain.runtime.tasks import perform
 
 TICK_S = 0.2
 
@@ -32,18 +34,19 @@ class Shelf:
 
 
 def keep(shelf: Shelf, term: int, for_s: float) -> None:
-    clock, jobs = Clock(), list[Job]()
-    keeper = Keeper(Chores((term, 1), 0), Host(clock, jobs.append, lambda: None, lambda _: None))
+    node = Host("n0", 1)
+    clock, jobs = node.clock, node.effects
+    keeper = Keeper(node, Chores((term, 1), 0))
     for tick in range(round(for_s / TICK_S)):
         clock.advance(Tick(tick * TICK_S))
         keeper.work()
         while jobs:
             job = jobs.pop()
             try:
-                result = job.work(shelf)
+                result = perform(job, shelf)
             except OSError as error:
                 result = error
-            Done(job, result).deliver()
+            keeper.finish(job, result)
 
 
 def test_thousands_of_small_files_are_all_read_within_one_period() -> None:
@@ -65,10 +68,10 @@ def test_what_an_earlier_appointment_wanted_is_not_fetched_again(next_chores: Ch
 
     def feed(event: Orders | Tick | Done) -> None:
         for job in (effect for effect in node.handle(event) if isinstance(effect, Job)):
-            if job.label == "obtain":
+            if isinstance(job, FetchFile):
                 fetches.append(job)
             else:
-                feed(Done(job, job.work(Shelf(0, 0))))
+                feed(Done(job, perform(job, Shelf(0, 0))))
 
     wants = tuple(Want(f"r1/checkpoint-1/{k:032x}-64.npz", "there", "a dead machine") for k in range(8))
     feed(Orders((1, 1), "n0", "c0", 0.1, (), Chores((1, 1), 0, wants)))
@@ -83,8 +86,9 @@ def test_what_an_earlier_appointment_wanted_is_not_fetched_again(next_chores: Ch
 @pytest.mark.parametrize("timeout_s", [1.5, 2.0, 3.5, 5.5])
 def test_a_source_that_timed_out_is_not_asked_again_before_another(timeout_s: float) -> None:
     """The leader offers another source each second, which could fall into step with the time-outs."""
-    clock, jobs, asked = Clock(), list[Job](), list[str | None]()
-    keeper = Keeper(Chores((1, 1), 0), Host(clock, jobs.append, lambda: None, lambda _: None))
+    node = Host("n0", 1)
+    clock, jobs, asked = node.clock, node.effects, list[str | None]()
+    keeper = Keeper(node, Chores((1, 1), 0))
     disk, hung = Shelf(0, 0), dict[int, Job]()
     disk.obtain = lambda want: asked.append(want.address)
     for tenth in range(100):
@@ -92,11 +96,11 @@ def test_a_source_that_timed_out_is_not_asked_again_before_another(timeout_s: fl
         source = ("cut off", "sound")[tenth // 10 % 2]
         keeper.follow(Chores((1, 1), 0, (Want(f"r1/input/{0:032x}-64.program", "there", source),)))
         if tenth in hung:
-            Done(hung[tenth], FetchError("timed out")).deliver()
+            keeper.finish(hung[tenth], FetchError("timed out"))
         while jobs:
-            result = (job := jobs.pop()).work(disk)
-            if job.label == "obtain" and asked[-1] == "cut off":
+            result = perform(job := jobs.pop(), disk)
+            if isinstance(job, FetchFile) and asked[-1] == "cut off":
                 hung[tenth + round(10 * timeout_s)] = job
             else:
-                Done(job, result).deliver()
+                keeper.finish(job, result)
     assert asked[:2] == ["cut off", "sound"]

@@ -5,11 +5,11 @@ from hypothesis import strategies as st
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.link import ASK_AFTER_S, SLOWEST_BYTES_PER_S, Link
-from bondchain.protocol.messages import Traveller
+from bondchain.protocol.messages import Convoy, Traveller
 
 
 def parcel(index):
-    return Traveller(zero_site(index))
+    return Convoy([Traveller(zero_site(index))])
 
 
 def test_a_packet_that_arrives_twice_is_delivered_once():
@@ -50,7 +50,7 @@ def test_silence_brings_a_question_and_never_the_parcel_again():
 def test_a_large_site_gets_time_before_its_link_is_called_silent():
     sender, tensor = Link(), np.zeros((500, 2, 500), complex)
     assert sender.unanswered_s(50.0) == 0
-    sender.send(Traveller(Site(0, BlockTensor.from_dense(tensor), np.ones(500))), 50.0)
+    sender.send(Convoy([Traveller(Site(0, BlockTensor.from_dense(tensor), np.ones(500)))]), 50.0)
     due_s = 50.0 + tensor.nbytes / SLOWEST_BYTES_PER_S
     assert (sender.unanswered_s(due_s - 1), sender.unanswered_s(due_s + 3)) == (0, 3)
 
@@ -67,7 +67,7 @@ def test_every_parcel_arrives_exactly_once_whatever_the_network_does(moves):
 
     def deliver(end, packet, now_s):
         arrived, again = ends[end].receive(packet, now_s)
-        delivered[1 - end].extend([arrived.site.index] if arrived else [])
+        delivered[1 - end].extend([arrived.travellers[0].site.index] if arrived else [])
         wire.extend((1 - end, each) for each in again)
 
     for now_s, (move, choice) in enumerate(moves):

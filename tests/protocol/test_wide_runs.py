@@ -5,13 +5,15 @@ import pytest
 
 from bondchain.mps.program import Program
 from bondchain.mps.request import Request
-from bondchain.protocol import gates, segment, site_table
-from bondchain.protocol.effects import Done, Job, Send, Task, Tick
+from bondchain.protocol import gates, segment, site_table, snapshots
+from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Inputs, Member, Plan
 from bondchain.protocol.messages import Assignment, Identity, Orders
 from bondchain.protocol.node import Node
+from bondchain.protocol.tasks import Done, LoadSites, Task
 from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.tasks import perform
 from tests.simulation.simulation import simulate
 from tests.simulation.workloads import Workload
 
@@ -29,8 +31,10 @@ def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monke
     layout, members = Layout((Range("n0", 0, SITES),)), {"n0": Member(1, "n0", 1, (0, SITES))}
     assignment = Assignment("r1", 0, -1, 100.0, Plan(1, 1, 0, 0, -1, 1, layout, members, None), inputs)
     node = Node(Identity("n0", 1, "n0", "n0", "", 1, 2**30, ""), ["c0"])
-    [load] = [e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is Job]
-    events = [Done(load, load.work(disk)), *(Tick(0.3 * step) for step in range(20))]
+    [load] = [
+        e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is LoadSites
+    ]
+    events = [Done(load, perform(load, disk)), *(Tick(0.3 * step) for step in range(20))]
 
     placed, reported, next_step = [], set(), Program.next_step
     monkeypatch.setattr(Program, "next_step", lambda *both: placed.append(both[1].index) or next_step(*both))
@@ -50,6 +54,7 @@ def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monke
 @pytest.mark.parametrize("seed", range(8_000, 8_040))
 def test_faults_change_only_the_speed_when_sites_wait_in_a_backlog(seed, monkeypatch):
     monkeypatch.setattr(gates, "SITES_AT_ONCE", 2)
+    monkeypatch.setattr(snapshots, "SITES_AT_ONCE", 2)
     monkeypatch.setattr(segment, "SITES_AT_ONCE", 2)  # Simulated chains are short.
     monkeypatch.setattr(site_table, "NARROW_SITES", 2)
     monkeypatch.setattr(site_table, "PAGE_SITES", 4)

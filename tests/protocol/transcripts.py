@@ -9,17 +9,18 @@
 Lines that start with => say what the nodes do in answer. The circuit is a brickwork on four qubits.
 """
 
-import io
 from unittest.mock import patch
 
 from bondchain.mps.request import Request
 from bondchain.mps.site import read_sites
-from bondchain.protocol.effects import Done, Job, Send, Task, Tick
+from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Inputs, Mark, Member, Plan
 from bondchain.protocol.messages import Assignment, Envelope, Identity, Orders, travellers_in
 from bondchain.protocol.node import Node
+from bondchain.protocol.tasks import Done, Job, RunGate, WriteShard
 from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.tasks import perform
 from tests.simulation.workloads import Workload
 
 DEPTH = 8
@@ -86,19 +87,15 @@ class _Stage:
     def _feed(self, name, event):
         for effect in self._nodes[name].handle(event):
             match effect:
-                case Task():
-                    self._gates[name] = Done(effect, sites := effect.work(self._disk))
-                    assert all(map(self._workload.has_bits_of, sites))
-                    self._say(
-                        name, f"starts layer {sites[0].layer - 1} on sites {sites[0].index},{sites[1].index}"
-                    )
-                case Job(label):
-                    result = effect.work(self._disk)
-                    if label == "write shard":
+                case RunGate(left=left, right=right, spot=spot):
+                    self._gates[name] = Done(effect, advanced := perform(effect, self._disk))
+                    assert all(map(self._workload.has_bits_of, advanced.sites))
+                    self._say(name, f"starts layer {spot.first_layer} on sites {left.index},{right.index}")
+                case Job():
+                    result = perform(effect, self._disk)
+                    if isinstance(effect, WriteShard):
                         with self._disk.open(result) as file:
-                            self._say(
-                                name, f"saves {', '.join(map(_site, read_sites(io.BytesIO(file.read()))))}"
-                            )
+                            self._say(name, f"saves {', '.join(map(_site, read_sites(file)))}")
                     self._feed(name, Done(effect, result))
                 case Send(peer, Envelope(packet=packet) as envelope):
                     self._wire[peer].append(envelope)

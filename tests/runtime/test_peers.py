@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.messages import (
+    Convoy,
     Envelope,
     Identity,
     Inventory,
@@ -39,11 +40,13 @@ def envelope(stamp: int, bond: int) -> Envelope:
     site = Site(
         3, BlockTensor.from_dense(rng.normal(size=(bond, 2, 2 * bond)).view(complex)), rng.random(bond)
     )
-    return Envelope("r1", 1, 1, "a-0", 1, "b-0", 1, Packet(stamp, stamp, Traveller(site), True, 0, (), 0))
+    return Envelope(
+        "r1", 1, 1, "a-0", 1, "b-0", 1, Packet(stamp, stamp, Convoy([Traveller(site)]), True, 0, (), 0)
+    )
 
 
 def contents(message: Envelope) -> tuple:
-    site = message.packet.parcel.site
+    site = message.packet.parcel.travellers[0].site
     return message.packet.stamp, site.tensor.shape, site.tensor.data.tobytes(), site.schmidt.tobytes()
 
 
@@ -152,7 +155,7 @@ def test_a_malformed_array_ends_only_its_stream(array, monkeypatch):
     monkeypatch.setattr(os, "_exit", crashes.append)
     message = msgspec.msgpack.decode(FrameWriter().pieces(envelope(1, 2))[0][8:])
     assert is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))])
-    site = message["packet"]["parcel"]["site"]
+    site = message["packet"]["parcel"][Convoy.__struct_fields__[0]][0]["site"]
     site["schmidt" if isinstance(site, dict) else 2] = array
     assert not is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))]) and not crashes
 

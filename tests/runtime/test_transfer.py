@@ -5,8 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from bondchain.protocol.files import Want
-from bondchain.protocol.keeper import FetchError
+from bondchain.protocol.files import FetchError, Want
 from bondchain.runtime import transfer
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.stream import Listener, Stream

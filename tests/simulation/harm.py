@@ -39,8 +39,9 @@ class Poison:
 
     def is_met_by(self, task, result):
         if self.clock is None:
-            return task.label == "reading" and task.spot.first_site <= self.site <= task.spot.last_site
-        return task.label == "gates" and any(s.index == self.site and s.clock >= self.clock for s in result)
+            return task.spot.work == "reading" and task.spot.first_site <= self.site <= task.spot.last_site
+        advanced = result.sites if task.spot.work == "gates" else []
+        return any(site.index == self.site and site.clock >= self.clock for site in advanced)
 
 
 def error_of(harm, node_bytes):

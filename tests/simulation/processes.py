@@ -7,13 +7,15 @@ from random import Random
 
 from bondchain.protocol.coordinator import Commit, Committed, Coordinator, Deposed, Elected
 from bondchain.protocol.crossing import LinkSpeed
-from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
+from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node import Node
 from bondchain.protocol.succession import POST_EVERY_S, Standings
+from bondchain.protocol.tasks import DeleteFolder, Done, Job, Task
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
+from bondchain.runtime.tasks import perform
 from tests.simulation.harm import DEATHS, KINDS_OF_DEATH, error_of
 from tests.simulation.trace import describe
 from tests.simulation.volume import Mount
@@ -120,7 +122,7 @@ class Process:
 
     def _perform(self, job):
         try:
-            return job.work(self.disk)
+            return perform(job, self.disk)
         except OSError as error:
             return error
 
@@ -211,7 +213,7 @@ class NodeProcess(Process):
         self._computing += trouble != "hangs"
         self.jobs_under_way[effect] = None
         if trouble in (None, "fails", "raises"):
-            typical_s = self.cluster.shape.gate_s if effect.label == "gates" else READING_S
+            typical_s = self.cluster.shape.gate_s if effect.spot.work == "gates" else READING_S
             took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
             self.after(took_s, self._finish_task, effect, took_s, trouble)
 
@@ -256,7 +258,7 @@ class CoordinatorProcess(Process):
         return self.alive and self.core.term is not None and not self.core.is_behind
 
     def _clear_uploads(self):
-        self._perform(Job("clear", lambda disk: disk.delete(self.uploads), print, print))
+        self._perform(DeleteFolder(self.uploads))
 
     def _tick_s(self):
         return self.cluster.shape.tick_s if self.core.term else 0.4

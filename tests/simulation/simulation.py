@@ -169,7 +169,7 @@ def substitutes(world, limits=None, moves_per_s=None):
         "SCRUB_EVERY_S": 5.0,
     }
     changes = {
-        "protocol.gates.advance": seeded_advance,
+        "runtime.tasks.advance": seeded_advance,
         "protocol.gates.TileLoop": SeededLoop,
         "mps.readout.kernel.cpu_s": lambda: 0.0,
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),

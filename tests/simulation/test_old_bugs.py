@@ -6,6 +6,7 @@ from bondchain.mps.ladder import Ladder
 from bondchain.mps.request import Request
 from bondchain.protocol.commands import Declare, Retune
 from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.tasks import JudgeLadder, OpenProgram
 from tests.simulation.people import insist
 from tests.simulation.scripted import scene
 from tests.simulation.workloads import LadderWorkload, brickwork
@@ -143,14 +144,14 @@ def test_a_leader_with_a_dead_disk_lets_another_lead():
         cluster.finish()
 
 
-@pytest.mark.parametrize("label", ["open", "judge"])
-def test_a_file_whose_first_read_never_returns_is_read_again(label):
+@pytest.mark.parametrize("kind", [OpenProgram, JudgeLadder])
+def test_a_file_whose_first_read_never_returns_is_read_again(kind):
     with scene() as cluster:
         leader, lost = cluster.until(cluster.leader), []
         do_job = leader._do_job
 
         def lose_the_first(job):
-            if job.label == label and not lost:
+            if isinstance(job, kind) and not lost:
                 lost.append(leader.machine.jobs.pop(job))
             else:
                 do_job(job)

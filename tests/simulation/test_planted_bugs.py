@@ -6,18 +6,18 @@ import textwrap
 
 import pytest
 
-from bondchain.protocol import retirement, status
+from bondchain.protocol import gates, retirement, status
 from bondchain.protocol.blame import Blame
 from bondchain.protocol.climbing import Judge
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.custody import Errands
 from bondchain.protocol.gates import Gates
-from bondchain.protocol.link import Link
+from bondchain.protocol.link import Link, Links
 from bondchain.protocol.node import Node
-from bondchain.protocol.part import Part
 from bondchain.protocol.retained import RetainedSites
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.segment import Segment
+from bondchain.protocol.snapshots import Saver
 from bondchain.protocol.succession import Succession
 from bondchain.runtime.disk import Disk
 from tests.simulation.scripted import scene
@@ -32,7 +32,7 @@ MOST_SEEDS = 400
 BUGS = {
     "a gate applied twice, with clocks and histories that count it once": (
         "exactly once",
-        Gates._out_of_loop,
+        gates._take_from,
         "traveller.site = site",
         "traveller.site = site if site.clock != 5 else "
         "__import__('msgspec').structs.replace(traveller.site, tensor=site.tensor, schmidt=site.schmidt)",
@@ -47,19 +47,20 @@ BUGS = {
         "one place",
         Segment.adopt,
         "sorted(resting,",
-        "sorted((each for each in resting if each.bond != self._owned.stop),",
+        "sorted((each for each in resting "
+        "if each.bond != plan.layout.by_node.get(self._node.name, range(0)).stop),",
     ),
     "a site doubled in a migration": (
         "one place",
         Segment.adopt,
-        "for layer, sites in",
-        "self._parked |= {each.site.index: each for each in resting}\n    for layer, sites in",
+        "self.saver.hand_on_if_leaving()",
+        "self._parked |= {each.site.index: each for each in resting}\n    self.saver.hand_on_if_leaving()",
     ),
     "the sites of a convoy are lost, but for the first": (
         "one place",
         Segment.receive,
-        "travellers_in(parcel)",
-        "travellers_in(parcel)[:1]",
+        "in travellers]",
+        "in travellers[:1]]",
     ),
     "a site that a swinging cut lends out also stays where it was": (
         "one place",
@@ -76,7 +77,7 @@ BUGS = {
     ),
     "a site that comes out of a tile keeps the value that it went in with": (
         "never stuck",
-        Gates._out_of_loop,
+        gates._take_from,
         "traveller.site = site",
         "traveller.site = site if site.index != 1 else traveller.site",
     ),
@@ -94,7 +95,7 @@ BUGS = {
     ),
     "a manifest with mixed gate indices": (
         "whole checkpoint",
-        Segment._give_to_snapshots,
+        Saver.offer,
         "snapshot.miss()",
         "snapshot.add(site)",
     ),
@@ -102,9 +103,9 @@ BUGS = {
     "no fsync of a folder": ("two copies", Disk.write, "self._system.sync_folder(folder)", "pass"),
     "a message from an old attempt accepted": (
         "one place",
-        Part.open,
-        "return  # From before a restart",
-        "return envelope.packet.parcel and self.segment.receive(envelope.packet.parcel)  #",
+        Links.open,
+        "return None  # From before a restart",
+        "return envelope.packet.parcel  #",
     ),
     "a deposed leader's write accepted": ("deposed leader", Store.accepts, "term == self.term and ", ""),
     "a deposed leader's orders obeyed": (

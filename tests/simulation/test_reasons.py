@@ -35,7 +35,7 @@ def delay_a_load(cluster, monkeypatch, seconds):
     ready_s, load = cluster.world.now_s + seconds, Part._try_to_load
 
     def load_late(part):
-        if part._name != name or cluster.world.now_s >= ready_s:
+        if part._node.name != name or cluster.world.now_s >= ready_s:
             load(part)
 
     monkeypatch.setattr(Part, "_try_to_load", load_late)

@@ -8,6 +8,7 @@ from bondchain.protocol.commands import Declare
 from bondchain.protocol.conductor import reports_on
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.retained import RetainedSites
+from bondchain.protocol.tasks import WriteShard
 from tests.simulation.observer import Observer
 from tests.simulation.people import insist
 from tests.simulation.scripted import scene
@@ -137,7 +138,7 @@ def test_one_slow_write_does_not_stop_the_checkpoints():
         cluster.until(lambda: cluster.run.plan.mark)
         machine = cluster.machines["m1"]
         machine.volume.slowness = 600
-        cluster.until(lambda: any(job.label == "write shard" for job in machine.jobs))
+        cluster.until(lambda: any(isinstance(job, WriteShard) for job in machine.jobs))
         machine.volume.slowness = 1
         cluster.until(lambda: cluster.run.checkpoint_count == 3)
         cluster.until(lambda: cluster.run.checkpoint_count == 5, within_s=30)
@@ -248,13 +249,13 @@ def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_his
         cluster.until(lambda: cluster.saved and cluster.saved.manifests and not cluster.run.plan.mark)
         machine, tally = cluster.machines["m1"], cluster.world.tally
         machine.volume.slowness = 100
-        cluster.until(lambda: any(job.label == "write shard" for job in machine.jobs))
+        cluster.until(lambda: any(isinstance(job, WriteShard) for job in machine.jobs))
         mark = cluster.run.plan.mark
-        cluster.processes["n2"].core.parts["r1"].segment.snapshot.miss()  # As if it had heard too late.
+        cluster.processes["n2"].core.parts["r1"].segment.saver.snapshot.miss()  # As if it heard too late.
         cluster.until(lambda: cluster.run.plan.mark != mark)
         assert not tally["history: checkpoint_failed"]
         machine.volume.full = True
-        cluster.until(lambda: cluster.processes["n1"].core._disk_errors)
+        cluster.until(lambda: cluster.processes["n1"].core._context.disk_errors)
         machine.volume.full, machine.volume.slowness = False, 1.0
         cluster.finish()
         assert tally["history: checkpoint_failed"] == 1

@@ -110,7 +110,7 @@ def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become(
         cluster.leader().core.term.conductors["r1"].watch._stalls = 3
         receiver = cluster.processes[cluster.run.plan.layout.ranges[0].node]
         for node in cluster.living(NodeProcess):  # As with large sites, whose silence is long excused.
-            for link in node.core.parts["r1"]._links.values() if node.core.parts else ():
+            for link in node.core.parts["r1"].links.by_peer.values() if node.core.parts else ():
                 link.unanswered_s = lambda _: 0.0
         del cluster.network.listeners[receiver.core.identity.files_address]
         cluster.until(lambda: cluster.status().state == "paused", within_s=GRACE_S)
@@ -125,7 +125,7 @@ def test_a_checkpoint_whose_retained_values_are_gone_is_given_up_at_once():
         cluster.until(lambda: cluster.run and cluster.run.started_at)
         cluster.machines["m0"].slowness = 2500
         mark = cluster.until(lambda: (mark := cluster.run.plan.mark) and mark.from_retained and mark)
-        retained = cluster.processes["n2"].core.parts["r1"].segment.retained
+        retained = cluster.processes["n2"].core.parts["r1"].segment.saver.retained
         assert retained.take(mark.layer)
         cluster.until(lambda: cluster.run.plan.mark != mark, within_s=4)
         conductor = cluster.leader().core.term.conductors["r1"]

@@ -2,9 +2,9 @@
 
 from bondchain.protocol.commands import Submit
 from bondchain.protocol.coordinator import Ask, Commit, Committed, Deposed, Elected
-from bondchain.protocol.effects import Done, Job, Send
+from bondchain.protocol.effects import Quit, Send
 from bondchain.protocol.messages import Envelope, OldValues, Orders, Probe, Report, travellers_in
-from bondchain.protocol.node import Quit
+from bondchain.protocol.tasks import Done, Job
 
 
 def describe(event, effects):
@@ -36,12 +36,12 @@ def _words(thing):
             ]
             files = [f"{len(thing.inventory.added)} more files"] if thing.inventory else []
             return f"report of {thing.identity.name} echo={thing.echo} {'; '.join(runs + files)}"
-        case Done():
-            return f"{thing.job.label} " + (
-                f"failed: {e}" if isinstance(e := thing.result, Exception) else "done"
-            )
+        case Done(job, Exception() as error):
+            return f"{type(job).__name__} failed: {error}"
+        case Done(job):
+            return f"{type(job).__name__} done"
         case Job():
-            return f"start {thing.label}"
+            return f"start {type(thing).__name__} {thing.spot or thing.run}".strip()
         case Elected() | Commit() | Committed():
             return f"{type(thing).__name__.lower()} term={thing.term}"
         case Ask():

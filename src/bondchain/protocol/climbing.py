@@ -7,7 +7,7 @@ had not touched. The policy sees only points that are saved, so a new leader com
 """
 
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache
 
 import msgspec
 from msgspec.structs import replace
@@ -18,11 +18,11 @@ from bondchain.mps.result import Result
 from bondchain.protocol.balancer import Worker
 from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.custody import Errands
-from bondchain.protocol.effects import Job
 from bondchain.protocol.failures import Suspicion
-from bondchain.protocol.files import Files, content_of, work_name
+from bondchain.protocol.files import content_of, work_name
 from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
 from bondchain.protocol.roster import Roster
+from bondchain.protocol.tasks import Job, JudgeLadder
 from bondchain.protocol.watch import Trouble
 
 RETRY_READ_S = 0.5
@@ -78,12 +78,13 @@ class Judge:
         self._trouble: Trouble | None = None  # Why there can be no verdict now.
         self._read: dict[str, Point] = {}  # By file. Only the job touches this and the climber.
         self._verdict: tuple[ByCap, Climb] | None = None  # And the points that it is about.
-        self._is_asking, self._not_before_s = False, 0.0
+        self._asking: tuple[JudgeLadder, ByCap] | None = None
+        self._not_before_s = 0.0
         self._error: Exception | None = None
 
     def or_successor(self) -> "Judge":
         """A read may never return. Its job owns our memory, so a new judge begins afresh, more patiently."""
-        if self._is_asking and self._clock.now_s - self._asked_s > self._patience_s:
+        if self._asking and self._clock.now_s - self._asked_s > self._patience_s:
             return Judge(self._policy, self._roster, self._machine, self._emit, 2 * self._patience_s)
         return self
 
@@ -105,7 +106,7 @@ class Judge:
         self.errands.begin()
         self._trouble = None
         is_due = saved.is_read or self._clock.now_s >= self._not_before_s
-        if is_due and not self._is_asking and (self._verdict is None or self._verdict[0] != points):
+        if is_due and not self._asking and (self._verdict is None or self._verdict[0] != points):
             self._ask(run, points)
         if self._verdict is None:
             return None
@@ -121,24 +122,22 @@ class Judge:
         if any(not self._roster.places(copy) for copy in lacking):
             self._trouble = Trouble("the next bond cap depends on readings whose machines are out of reach")
         if not lacking:
-            self._is_asking, self._asked_s = True, self._clock.now_s
-            done = partial(self._done, points, self._clock.now_s)
-            self._emit(Job("judge", partial(self._judge, points, copies), done, self._failed))
+            files_by_cap = {cap: [point.file for point in own] for cap, own in points.items()}
+            job = JudgeLadder(self._climber, files_by_cap, copies, self._read, run=run.id)
+            self._asking, self._asked_s = (job, points), self._clock.now_s
+            self._emit(job)
 
-    def _judge(self, points: ByCap, copies: dict[str, str], files: Files) -> Climb:
-        for name, copy in copies.items():
-            with files.open(copy) as file:
-                self._read[name] = msgspec.msgpack.decode(file.read(), type=Point)
-        return self._climber().climb({cap: [self._read[p.file] for p in own] for cap, own in points.items()})
-
-    def _done(self, points: ByCap, began_s: float, climb: Climb) -> None:
-        self._verdict, self._is_asking = (points, climb), False
-        self._not_before_s = began_s + (self._clock.now_s - began_s) / JUDGING_TIME_SHARE
-
-    def _failed(self, error: Exception) -> None:
-        self._is_asking, self._not_before_s = False, self._clock.now_s + RETRY_READ_S
-        if not isinstance(error, OSError | MemoryError):
-            self._error = error
+    def finish(self, job: JudgeLadder, result: Climb | Exception) -> None:
+        if self._asking is None or self._asking[0] is not job:
+            return  # An earlier judge asked.
+        (_, points), self._asking, now_s = self._asking, None, self._clock.now_s
+        if isinstance(result, Exception):
+            self._not_before_s = now_s + RETRY_READ_S
+            if not isinstance(result, OSError | MemoryError):
+                self._error = result
+        else:
+            self._verdict = points, result
+            self._not_before_s = self._asked_s + (now_s - self._asked_s) / JUDGING_TIME_SHARE
 
 
 def _follow(draft: Draft, climb: Climb) -> bool:

@@ -35,7 +35,7 @@ from bondchain.protocol.conductor import Conductor
 from bondchain.protocol.containment import Containment, check_readable
 from bondchain.protocol.custody import SLOWEST_COPY_BYTES_PER_S, Errands
 from bondchain.protocol.dispatch import Dispatcher
-from bondchain.protocol.effects import Clock, Done, Job, LogBug, Send, Tick
+from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.files import Want, content_of, size_of
 from bondchain.protocol.ledger import (
     OLD_AFTER_S,
@@ -50,11 +50,11 @@ from bondchain.protocol.ledger import (
     timeline_key,
 )
 from bondchain.protocol.messages import Message, Report
-from bondchain.protocol.part import open_program
 from bondchain.protocol.patrol import Patrol
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.scheduler import Scheduler
 from bondchain.protocol.succession import Standings, Succession
+from bondchain.protocol.tasks import Done, Job, JudgeLadder, OpenProgram
 from bondchain.protocol.timeline import decode_frames, encode_frames
 from bondchain.protocol.waiting import WaitingRuns, estimate_claim
 
@@ -112,6 +112,7 @@ class Opening:
     overdue_s: float  # From then on, no nodes are set aside for it.
     next_try_s: float = 0.0
     patience_s: float = 30.0  # For a read that does not return. It doubles, so that reads do not pile up.
+    reads: list[OpenProgram] = field(default_factory=list)  # Whichever returns first will do.
 
 
 @dataclass
@@ -202,8 +203,10 @@ class Coordinator:
                 self._effects += self.succession.tick()
                 if term and not self.is_behind:
                     self._lead(term)
-            case Done():
-                event.deliver()
+            case Done(OpenProgram() as job, result) if term:
+                self._opened(term, job, result)
+            case Done(JudgeLadder() as job, result) if term and job.run in term.judges:
+                term.judges[job.run].finish(job, result)
             case Elected():
                 self._step_down()
                 self._step_up(event)
@@ -466,32 +469,31 @@ class Coordinator:
             if not run.plan and not self._is_at_hand(term, run):
                 del term.opening[run.id]
             return
-
-        def done(opened: tuple[Program, Request]) -> None:
-            program, request = opened
-            if term.opening.get(run.id) is opening:
-                del term.opening[run.id]
-                term.waiting.remove(run.id)
-                frames = decode_frames(term.timelines.pop(timeline_key(run.id), None))
-                now, saved = term.ledger.runs[run.id], term.ledger.saved[run.id]
-                with term.containment.guard(run.id):
-                    readings = reading_layers(request, program.header)
-                    term.conductors[run.id] = Conductor(now, saved, program, readings, frames, self.roster)
-                    if ladder := now.spec.ladder:
-                        policy = partial(Climber, ladder, program.header, now.spec.inputs.truncation, request)
-                        term.judges[run.id] = Judge(policy, self.roster, self._machine, self._emit)
-
-        def failed(error: Exception) -> None:
-            opening.next_try_s = self.clock.now_s + RETRY_OPEN_S
-            if not isinstance(error, OSError | MemoryError):
-                term.containment.note(run.id, error)
-
         opening.next_try_s = self.clock.now_s + opening.patience_s
         opening.patience_s *= 2
-        work = partial(
-            open_program, program_name=names[0], request_name=names[1], probes=run.spec.inputs.probes
-        )
-        self._emit(Job("open", work, done, failed))
+        opening.reads.append(OpenProgram(names, run.spec.inputs.probes, run=run.id))
+        self._emit(opening.reads[-1])
+
+    def _opened(self, term: Term, job: OpenProgram, result: tuple[Program, Request] | Exception) -> None:
+        name, opening = job.run, term.opening.get(job.run)
+        if opening is None or job not in opening.reads:
+            return
+        if isinstance(result, Exception):
+            opening.next_try_s = self.clock.now_s + RETRY_OPEN_S
+            if not isinstance(result, OSError | MemoryError):
+                term.containment.note(name, result)
+            return
+        program, request = result
+        del term.opening[name]
+        term.waiting.remove(name)
+        frames = decode_frames(term.timelines.pop(timeline_key(name), None))
+        run, saved = term.ledger.runs[name], term.ledger.saved[name]
+        with term.containment.guard(name):
+            readings = reading_layers(request, program.header)
+            term.conductors[name] = Conductor(run, saved, program, readings, frames, self.roster)
+            if ladder := run.spec.ladder:
+                policy = partial(Climber, ladder, program.header, run.spec.inputs.truncation, request)
+                term.judges[name] = Judge(policy, self.roster, self._machine, self._emit)
 
     def _emit(self, effect: Effect) -> None:
         self._effects.append(effect)

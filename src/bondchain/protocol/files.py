@@ -1,4 +1,4 @@
-"""The files of a machine: how they are named, and what the protocol may ask of a disk.
+"""The files of a machine: how they are named.
 
     r7/input/<digest>-<size>.program         what was submitted; kept on two machines
     r7/work/<digest>-<size>.program          a working copy, on each machine that computes
@@ -14,12 +14,14 @@ programs, requests and start states, so the digest is BLAKE3, for which nobody c
 Release 0.1 used XXH3, for which anybody can. Such an *old name* is still read, but only for its own run.
 """
 
-from collections.abc import Callable, Collection
-from typing import IO, Protocol
-
 from msgspec import Struct
 
 OLD_DIGEST_LENGTH = 32  # Hexadecimal digits. BLAKE3 has 64.
+PARTIAL = ".part"  # The suffix of a file that is still being written.
+
+
+class FetchError(OSError):
+    """The other machine did not deliver. It says nothing about this machine's disk."""
 
 
 def content_of(name: str) -> str:
@@ -67,20 +69,3 @@ class Want(Struct, frozen=True):
     name: str
     origin: str
     address: str | None  # Of the file server that has `origin`; None for this machine.
-
-
-class Files(Protocol):
-    """One machine's folder. Calls block, raise OSError, and return only when their effect is durable."""
-
-    def open(self, name: str) -> IO[bytes]:
-        """Check a file against its name and open it. A damaged file is removed, and raises Corrupt."""
-
-    def write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object]) -> str:
-        """Make a file, and return its name."""
-
-    def obtain(self, want: Want) -> None: ...
-
-    def scan(self, known: Collection[str]) -> set[str]:
-        """List every file, and make sure that those not yet `known` are durable."""
-
-    def delete(self, folder: str) -> None: ...

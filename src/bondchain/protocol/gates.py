@@ -12,18 +12,19 @@ some of the sites back, and they go in again.
 """
 
 import heapq
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
-from bondchain.mps.gate import Truncation, advance
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.tiles import LAST_RANK, Pace, Spent, TileLoop
-from bondchain.protocol.effects import Task
+from bondchain.mps.tiles import LAST_RANK, Pace, TileLoop
+from bondchain.protocol.effects import Host
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.layout import NEVER, Cut, Layout
 from bondchain.protocol.ledger import Plan
 from bondchain.protocol.messages import Traveller
+from bondchain.protocol.tasks import Advanced, RunGate, RunTiles
 
 SITES_AT_ONCE = 1024  # In one event. Each may need a page of the program, which takes up to 0.1 ms.
 WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by blocks, and takes over 70 MB.
@@ -38,21 +39,11 @@ TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back
 
 
 class Gates:
-    def __init__(
-        self,
-        run: str,
-        name: str,
-        program: Program,
-        truncation: Truncation,
-        plan: Plan,
-        threads: int,
-        end_task: Callable[[list[Traveller], Spent], None],
-        fail: Callable[[Exception], None],
-    ) -> None:
-        self._run, self._name, self._program, self._truncation = run, name, program, truncation
-        self._threads, self._end_task, self._fail = threads, end_task, fail
+    def __init__(self, node: Host, run: str, plan: Plan, program: Program, truncation: Truncation) -> None:
+        self._name, self._threads = node.name, node.threads
+        self._run, self._program, self._truncation = run, program, truncation
         self._suspect_layers = range(*plan.suspect_layers)
-        self._loop = TileLoop(program, truncation, threads)
+        self._loop = TileLoop(program, truncation, node.threads)
         # By index, and each site in one of the three.
         self._in_loop: dict[int, Traveller] = {}
         self._in_pairs: dict[int, Traveller] = {}  # Both sites of a gate that waits for a task of its own.
@@ -89,8 +80,15 @@ class Gates:
         wanted = THREADS_PER_GATE * gate_count or min(1, counts.leaving)
         return len(self._pairs) + max(0, int(wanted) - self._threads_in_loop)
 
-    def add(self, travellers: list[Traveller], next_stop: Callable[[int], int]) -> None:
-        """Take sites whose next gates run here. `next_stop` gives, for a layer, the next at which to stop."""
+    def next_stop(self, layer: int) -> int:
+        """The next layer above this one at which the suspect layers begin or end."""
+        suspect = self._suspect_layers
+        if not suspect or layer >= suspect.stop:
+            return NEVER
+        return suspect.start if layer < suspect.start else suspect.stop
+
+    def add(self, travellers: list[Traveller], next_stops: dict[int, int]) -> None:
+        """Take sites whose next gates run here. For the layer of each, `next_stops` has that of its stop."""
         others = {traveller.site.index: traveller for traveller in travellers}
         alone = {index for index, traveller in others.items() if self._needs_own_task(traveller)}
         for bond in sorted({others[index].bond for index in alone}):
@@ -102,7 +100,7 @@ class Gates:
             return
         if not self._in_loop:
             self._lowest_layer, self._highest_stop = NEVER, 0
-        stops = {layer: next_stop(layer) for layer in {traveller.layer for traveller in others.values()}}
+        stops = {traveller.layer: next_stops[traveller.layer] for traveller in others.values()}
         self._lowest_layer = min(self._lowest_layer, *stops)
         self._highest_stop = max(self._highest_stop, *stops.values())
         bonds = [max(each.site.tensor.shape) for index, each in others.items() if index not in alone]
@@ -114,7 +112,7 @@ class Gates:
 
     def take(self) -> list[Traveller]:
         """The sites that have come out of the loop, and that no task has taken."""
-        return self._out_of_loop(self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
+        return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
 
     def adopt(self, layout: Layout) -> list[Traveller]:
         """Give up all sites, since their stops may be wrong now. Those that are not returned come later."""
@@ -139,11 +137,22 @@ class Gates:
         if self._threads_in_loop:
             self._loop.call_back(thread_count=min(count, self._threads_in_loop))
 
-    def next_task(self, may_wait: bool) -> Task | None:
+    def next_task(self, may_wait: bool) -> RunTiles | RunGate | None:
         """With `may_wait`, a thread that finds no gate ready stays for those that others will make ready."""
         if self._pairs:
             return self._pair_task(heapq.heappop(self._pairs)[-1])
         return self._loop_task(may_wait) if self.ready_count else None
+
+    def finish(self, task: RunTiles | RunGate, advanced: Advanced) -> list[Traveller]:
+        """Give up the sites that a task has brought back."""
+        sites, spent = advanced
+        if isinstance(task, RunGate):
+            return _take_from(self._in_tasks, sites)
+        self._threads_in_loop -= 1
+        self._is_loop_moving = spent.gate_count > 0
+        if spent.gate_count:
+            self._gate_s += (spent.cpu_s / spent.gate_count - self._gate_s) / 8
+        return _take_from(self._in_loop, sites)
 
     def _follow(self, layout: Layout) -> None:
         self._layout = layout
@@ -177,12 +186,6 @@ class Gates:
             )
         self._loop.put(site, left_stop, right_stop, widest, self._rank(index))
 
-    def _out_of_loop(self, sites: list[Site]) -> list[Traveller]:
-        travellers = [self._in_loop.pop(site.index) for site in sites]
-        for traveller, site in zip(travellers, sites, strict=True):
-            traveller.site = site
-        return travellers
-
     def _pace(self, may_wait: bool) -> Pace:
         """A neighbour gets a site only after its tile and the gathering, so both are short at a cut."""
         if not self._cuts:
@@ -192,49 +195,46 @@ class Gates:
         gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
         return Pace(STAY_S, SHORTEST_TILE_S, gather_s / 2, gather_s, STAY_S * may_wait)
 
-    def _loop_task(self, may_wait: bool) -> Task:
-        loop, pace, spent = self._loop, self._pace(may_wait), Spent()
-
-        def done(sites: list[Site]) -> None:
-            self._threads_in_loop -= 1
-            self._is_loop_moving = spent.gate_count > 0
-            if spent.gate_count:
-                self._gate_s += (spent.cpu_s / spent.gate_count - self._gate_s) / 8
-            self._end_task(self._out_of_loop(sites), spent)
-
+    def _loop_task(self, may_wait: bool) -> RunTiles:
         self._threads_in_loop += 1
         widest, last_layer = min(self._widest, self._truncation.max_bond), max(0, self._highest_stop - 1)
         layers = min(self._lowest_layer, last_layer), last_layer
-        return Task(
-            "gates",
-            lambda _: loop.advance(pace, spent, SITES_AT_ONCE),
-            done,
-            self._fail,
-            STAY_S,
-            memory_bytes=workspace_bytes(widest, widest, self._truncation.cutoff),
+        return RunTiles(
+            self._loop,
+            self._pace(may_wait),
+            SITES_AT_ONCE,
+            run=self._run,
             spot=Spot(self._run, "gates", self._sites.start, self._sites.stop - 1, *layers),
+            memory_bytes=workspace_bytes(widest, widest, self._truncation.cutoff),
+            cost_s=STAY_S,
         )
 
-    def _pair_task(self, bond: int) -> Task:
-        pair = [self._in_pairs.pop(index) for index in (bond, bond + 1)]
-        self._in_tasks |= {bond: pair[0], bond + 1: pair[1]}
-        program, truncation, threads, layer = self._program, self._truncation, self._threads, pair[0].layer
-        left, right = (traveller.site for traveller in pair)
-        cost_s = pair_cost_s(left.tensor, right.tensor)
-
-        def done(advanced: tuple[Site, Site]) -> None:
-            for traveller, site in zip(pair, advanced, strict=True):
-                del self._in_tasks[site.index]
-                traveller.site = site
-            modelled_s = pair_cost_s(advanced[0].tensor, advanced[1].tensor)
-            self._end_task(pair, Spent(modelled_s, max(0.0, advanced[1].cpu_s - right.cpu_s), gate_count=1))
-
-        return Task(
-            "gates",
-            lambda _: advance(program, left, right, truncation, threads),
-            done,
-            self._fail,
-            cost_s,
-            memory_bytes=workspace_bytes(left.tensor.shape[0], right.tensor.shape[2], truncation.cutoff),
+    def _pair_task(self, bond: int) -> RunGate:
+        for index in bond, bond + 1:
+            self._in_tasks[index] = self._in_pairs.pop(index)
+        left, right, layer = (
+            self._in_tasks[bond].site,
+            self._in_tasks[bond + 1].site,
+            self._in_tasks[bond].layer,
+        )
+        return RunGate(
+            self._program,
+            left,
+            right,
+            self._truncation,
+            self._threads,
+            run=self._run,
             spot=Spot(self._run, "gates", bond, bond + 1, layer, layer),
+            memory_bytes=workspace_bytes(
+                left.tensor.shape[0], right.tensor.shape[2], self._truncation.cutoff
+            ),
+            cost_s=pair_cost_s(left.tensor, right.tensor),
         )
+
+
+def _take_from(held: dict[int, Traveller], sites: list[Site]) -> list[Traveller]:
+    """Remove these sites from where they were held, and give them their new values."""
+    travellers = [held.pop(site.index) for site in sites]
+    for traveller, site in zip(travellers, sites, strict=True):
+        traveller.site = site
+    return travellers

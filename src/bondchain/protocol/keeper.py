@@ -11,12 +11,11 @@ from collections import OrderedDict
 from itertools import islice
 from typing import NamedTuple
 
-from xxhash import xxh3_64_intdigest
-
-from bondchain.protocol.effects import Host, Job
-from bondchain.protocol.files import Files, Want, run_of, size_of
+from bondchain.protocol.effects import Host
+from bondchain.protocol.files import PARTIAL, FetchError, Want, run_of, size_of
 from bondchain.protocol.listing import Listing
 from bondchain.protocol.messages import Chores, Inventory
+from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, Job, ScanFiles, Scanned
 
 PARALLEL_CHORES = 4
 RETRY_S = 0.5
@@ -31,19 +30,12 @@ SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
 PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come before the files of old runs.
-PARTIAL = ".part"
 
 
-class FetchError(OSError):
-    """The other machine did not deliver. It says nothing about this machine's disk."""
-
-
-class _Changes(NamedTuple):
-    """What a scan found."""
-
-    new: list[str]
-    gone: list[str]
-    first_listing: Listing | None  # Built on the scan's thread, or the node would fall silent over it.
+class _UnderWay(NamedTuple):
+    key: str  # What it is about: "scan", "scrub", a file or a folder. No two under way share a key.
+    began_s: float
+    rest_s: float  # After it has succeeded, until the next with its key.
 
 
 def _source(want: Want) -> str:
@@ -51,8 +43,8 @@ def _source(want: Want) -> str:
 
 
 class Keeper:
-    def __init__(self, chores: Chores, host: Host) -> None:
-        self.chores, self._host, self._clock = chores, host, host.clock
+    def __init__(self, node: Host, chores: Chores) -> None:
+        self.chores, self._node, self._clock = chores, node, node.clock
         self._files = Listing()
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._serial = 0
@@ -61,7 +53,7 @@ class Keeper:
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began under this appointment, so it saw all that other keepers did.
         self._scan_began_s = self._scan_overdue_s = 0.0
-        self._under_way: set[str] = set()
+        self._under_way: dict[Job, _UnderWay] = {}
         self._not_before_s: dict[str, float] = {}
         self._changed: set[str] = set()  # Since the scan under way began, so it may be wrong about them.
         self._is_dismissed = False
@@ -105,51 +97,67 @@ class Keeper:
             self._not_before_s.pop("scan", None)
         if self._may("scan"):
             self._scan()
-        elif "scan" in self._under_way and now_s > self._scan_overdue_s:
+        elif "scan" in self._busy_keys() and now_s > self._scan_overdue_s:
             self._scan_overdue_s = now_s + SCAN_EVERY_S
             self._scan_failed(TimeoutError("the disk does not answer"))
         if not self._is_readable:
             return
         for folder in self.chores.dead_folders:
             if self._has_room_for(folder):
-                self._delete(folder)
+                self._start(DeleteFolder(folder), folder, RETRY_S)
         for want in self.chores.wants:
             if want.name not in self._files and self._has_room_for(want.name) and self._may(_source(want)):
-                self._obtain(want)
+                self._start(FetchFile(want), want.name, 0.0)
         if self._may("scrub"):
             self._scrub()
 
+    def finish(self, job: Job, result: object) -> None:
+        key, began_s, rest_s = self._under_way.pop(job)
+        now_s, has_failed = self._clock.now_s, isinstance(result, Exception)
+        if not has_failed:
+            latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
+            self._scan_overdue_s = max(self._scan_overdue_s, min(now_s + HUNG_AFTER_S, latest_s))
+        match job, result:
+            case ScanFiles(appointment=appointment), Scanned() as scanned:
+                self._take_scan(scanned, appointment)
+            case ScanFiles(), Exception() as error:
+                self._scan_failed(error)
+            case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
+                self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
+            case FetchFile(want), FetchError():
+                self._not_before_s[_source(want)] = now_s + min(now_s - began_s, LONGEST_SHUN_S)
+            case _, Exception() as error:
+                self._node.note_disk_error(error)
+            case FetchFile(want), _:
+                self._add(want.name, now_s)
+                self._note_change(want.name)
+                self._announce()
+            case DeleteFolder(folder), _:
+                for name in sorted(self._files.of_run(run_of(folder))):
+                    if name.startswith(folder + "/"):
+                        self._remove(name)
+                self._announce()
+        self._not_before_s[key] = now_s + (RETRY_S if has_failed else rest_s)
+        self.work()
+
+    def _busy_keys(self) -> set[str]:
+        return {each.key for each in self._under_way.values()}
+
     def _may(self, key: str) -> bool:
-        return key not in self._under_way and key not in self._not_before_s
+        return key not in self._not_before_s and key not in self._busy_keys()
 
     def _has_room_for(self, key: str) -> bool:
         """The scan and the scrub take no room, or on a slow disk they would hold up half of the copies."""
-        return self._may(key) and len(self._under_way - {"scan", "scrub"}) < PARALLEL_CHORES
+        return len(self._busy_keys() - {"scan", "scrub"}) < PARALLEL_CHORES and self._may(key)
 
-    def _do(self, key: str, job: Job, rest_s: float) -> None:
-        def finish(pause_s: float) -> None:
-            self._under_way.discard(key)
-            self._not_before_s[key] = self._clock.now_s + pause_s
-            self.work()
-
-        def done(result: object) -> None:
-            latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
-            extended_s = min(self._clock.now_s + HUNG_AFTER_S, latest_s)
-            self._scan_overdue_s = max(self._scan_overdue_s, extended_s)
-            job.done(result)
-            finish(rest_s)
-
-        def failed(error: Exception) -> None:
-            job.failed(error)
-            finish(RETRY_S)
-
-        self._under_way.add(key)
-        self._host.emit(Job(job.label, job.work, done, failed))
+    def _start(self, job: Job, key: str, rest_s: float) -> None:
+        self._under_way[job] = _UnderWay(key, self._clock.now_s, rest_s)
+        self._node.emit(job)
 
     def _announce(self) -> None:
         """Issue a new inventory."""
         self._serial += 1
-        self._host.on_news()
+        self._node.has_news = True
 
     def _list_afresh(self) -> None:
         self._runs_to_list = sorted(self._files.runs(), key=lambda run: (len(run), run))
@@ -178,72 +186,36 @@ class Keeper:
         self._unheard[name] = self._serial + 1
 
     def _scan(self) -> None:
-        known, appointment, self._changed = frozenset(self._checked_s), self.chores.appointment, set()
+        known, self._changed = frozenset(self._checked_s), set()
         self._scan_began_s = self._clock.now_s
         self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self.chores.scan_allowance_s
+        self._start(ScanFiles(known, self.chores.appointment), "scan", SCAN_EVERY_S + len(known) / 1000)
 
-        def scan(files: Files) -> _Changes:
-            """Each keeper shuffles new files, or frequent restarts would leave the last ones unscrubbed."""
-            found, salt = files.scan(known), str(appointment)
-            new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
-            return _Changes(new, sorted(known - found), None if known else Listing(new))
-
-        def done(changes: _Changes) -> None:
-            new, gone = ([name for name in names if name not in self._changed] for names in changes[:2])
-            was_vouched_for = self._is_readable and self._is_current
-            self._is_readable, self._is_current = True, appointment == self.chores.appointment
-            for name in gone:
-                self._remove(name)
-            if changes.first_listing and not self._changed:
-                self._files, self._checked_s = (
-                    changes.first_listing,
-                    OrderedDict.fromkeys(new, -SCRUB_EVERY_S),
-                )
-            else:
-                for name in new:
-                    self._add(name, None)
-            if len(new) > PAGE_FILES:
-                self._list_afresh()
-            elif new or gone or not was_vouched_for:
-                self._unheard |= dict.fromkeys(new, self._serial + 1)
-                self._announce()
-
-        self._do("scan", Job("scan", scan, done, self._scan_failed), SCAN_EVERY_S + len(known) / 1000)
+    def _take_scan(self, scanned: Scanned, appointment: tuple[int, int]) -> None:
+        new = [name for name in scanned.new if name not in self._changed]
+        gone = [name for name in scanned.gone if name not in self._changed]
+        was_vouched_for = self._is_readable and self._is_current
+        self._is_readable, self._is_current = True, appointment == self.chores.appointment
+        for name in gone:
+            self._remove(name)
+        if scanned.first_listing and not self._changed:
+            self._files = scanned.first_listing
+            self._checked_s = OrderedDict.fromkeys(new, -SCRUB_EVERY_S)
+        else:
+            for name in new:
+                self._add(name, None)
+        if len(new) > PAGE_FILES:
+            self._list_afresh()
+        elif new or gone or not was_vouched_for:
+            self._unheard |= dict.fromkeys(new, self._serial + 1)
+            self._announce()
 
     def _scan_failed(self, error: Exception) -> None:
         """What we last saw must not go on counting as a copy."""
         if self._is_readable or not self._serial:
             self._is_readable = False
             self._announce()
-        self._host.on_disk_error(error)
-
-    def _obtain(self, want: Want) -> None:
-        began_s = self._clock.now_s
-
-        def done(_: None) -> None:
-            self._add(want.name, self._clock.now_s)
-            self._note_change(want.name)
-            self._announce()
-
-        def failed(error: Exception) -> None:
-            if isinstance(error, FetchError):
-                now_s = self._clock.now_s
-                self._not_before_s[_source(want)] = now_s + min(now_s - began_s, LONGEST_SHUN_S)
-            else:
-                self._host.on_disk_error(error)
-
-        self._do(want.name, Job("obtain", lambda files: files.obtain(want), done, failed), 0.0)
-
-    def _delete(self, folder: str) -> None:
-        def done(_: None) -> None:
-            for name in sorted(self._files.of_run(run_of(folder))):
-                if name.startswith(folder + "/"):
-                    self._remove(name)
-            self._announce()
-
-        self._do(
-            folder, Job("delete", lambda files: files.delete(folder), done, self._host.on_disk_error), RETRY_S
-        )
+        self._node.note_disk_error(error)
 
     def _scrub(self) -> None:
         """Read the files that have gone unchecked for longest. A damaged one vanishes, and is repaired."""
@@ -256,24 +228,8 @@ class Keeper:
             if not name.endswith(PARTIAL):
                 batch.append(name)
                 size_bytes += size_of(name)
-        if not batch:
+        if batch:
+            rest_s = 0.02 + len(self._checked_s) / 10_000 + size_bytes / SCRUB_BYTES_PER_S
+            self._start(CheckFiles(batch), "scrub", rest_s)
+        else:
             self._not_before_s["scrub"] = now_s + SCAN_EVERY_S
-            return
-
-        def check(files: Files) -> None:
-            errors = []
-            for name in batch:
-                try:
-                    files.open(name).close()
-                except FileNotFoundError:
-                    pass  # Uploads come and go. The next scan will tell.
-                except OSError as error:
-                    errors.append(str(error))
-            if errors:
-                raise OSError("; ".join(errors))  # For the log.
-
-        def scan_soon(_: Exception) -> None:
-            self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), now_s + SCAN_EVERY_S)
-
-        job = Job("scrub", check, lambda _: None, scan_soon)
-        self._do("scrub", job, 0.02 + len(self._checked_s) / 10_000 + size_bytes / SCRUB_BYTES_PER_S)

@@ -3,36 +3,33 @@
 A piece goes to the owner of its site. mps/board.py decides all the rest, as it does for the reference.
 """
 
-from collections.abc import Callable
+import math
+from bisect import bisect_right
 
+from bondchain.mps import readout
 from bondchain.mps.board import Board
-from bondchain.mps.readout import Done, Reader
-from bondchain.mps.site import Site
-from bondchain.mps.steps import Piece, Purpose
-from bondchain.protocol.effects import Task
+from bondchain.mps.program import Program
+from bondchain.mps.steps import Piece, Purpose, Step
+from bondchain.protocol.effects import Host
 from bondchain.protocol.failures import Spot
-from bondchain.protocol.layout import Layout
+from bondchain.protocol.layout import NEVER, Layout
 from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Carried, Parcel
-from bondchain.protocol.snapshots import Points
+from bondchain.protocol.link import Links
+from bondchain.protocol.messages import Carried, Traveller
+from bondchain.protocol.tasks import RunReadingStep
+
+READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpreter.
 
 
 class Readings:
     def __init__(
-        self,
-        run: str,
-        name: str,
-        reader: Reader,
-        plan: Plan,
-        points: Points,
-        send: Callable[[str, Parcel], None],
-        fail: Callable[[Exception], None],
-        end_task: Callable[[], None],
+        self, node: Host, links: Links, run: str, plan: Plan, program: Program, reader: readout.Reader
     ) -> None:
-        self._run, self._name, self._reader, self._points = run, name, reader, points
-        self._send, self._fail, self._end_task = send, fail, end_task
+        self._node, self._links, self._run, self._program, self._reader = node, links, run, program, reader
+        self._layers = [layer for layer in reader.layers if layer > plan.read_after]  # Still to be read.
         self._suspect_layers = range(*plan.suspect_layers)
         self._layout, self._board = plan.layout, Board(reader, range(0))
+        self._running_tasks = 0
         self.done_share = 0.0  # Of the last reading.
 
     @property
@@ -43,53 +40,67 @@ class Readings:
     def ready_count(self) -> int:
         return self._board.ready_count
 
+    @property
+    def free_threads(self) -> int:
+        """While gates are ready. If readings fall behind, the horizon stops the gates, and they get all."""
+        return max(0, math.ceil(READINGS_SHARE * self._node.threads) - self._running_tasks)
+
     def held_bytes(self) -> int:
         return self._board.held_bytes()
 
+    def next_stop(self, layer: int) -> int:
+        """The next layer above this one that is read."""
+        at = bisect_right(self._layers, layer)
+        return self._layers[at] if at < len(self._layers) else NEVER
+
     def adopt(self, layout: Layout) -> None:
         self._layout = layout
-        self._board.adopt(layout.by_node.get(self._name, range(0)))
+        self._board.adopt(layout.by_node.get(self._node.name, range(0)))
         self._send_off()
 
-    def begin(self, layer: int, site: Site) -> None:
-        """Take a site that has had exactly its gates below `layer`, whichever node owns it."""
-        self._board.add(self._reader.begin(layer, site))
-        self._send_off()
+    def offer(self, traveller: Traveller, horizon: int) -> None:
+        """Give the site's present value to each reading that it stands at, whichever node owns the site."""
+        site = traveller.site
+        while traveller.read_count < len(self._layers):
+            layer = self._layers[traveller.read_count]
+            if layer > traveller.layer or layer > horizon:
+                break
+            traveller.read_count += 1
+            assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
+            self._board.add(self._reader.begin(layer, site))
+            self._send_off()
 
     def receive(self, piece: Piece) -> None:
         self._board.add([piece])
         self._send_off()
 
-    def next_task(self, threads: int) -> Task | None:
-        if not self._board.ready_count:
-            return None
-        reader, layer = self._reader, self._board.next_layer
+    def next_task(self) -> RunReadingStep:
+        layer = self._board.next_layer
         step = self._board.take(one_site_only=layer in self._suspect_layers)  # So that a failure names it.
         self._send_off()
-        reading, first_site = reader.readings[step.piece.purpose], step.piece.site
-        ends = sorted([first_site, step.sites[-1].site.index if step.sites else first_site])
-
-        def finish(done: Done) -> None:
-            self._end_task()
-            self._board.finish(step, done)
-            self._send_off()
-            if reading.purpose == Purpose.FINAL:
-                self.done_share += reading.progress(step, done.outcome)
-            if done.point:
-                self._points.add(done.point)
-
-        return Task(
-            "reading",
-            lambda _: reader.run(step, threads),
-            finish,
-            self._fail,
-            reading.cost_s(step),
+        self._running_tasks += 1
+        reading, first_site = self._reader.readings[step.piece.purpose], step.piece.site
+        last_site = step.sites[-1].site.index if step.sites else first_site
+        lowest, highest = sorted([first_site, last_site])
+        return RunReadingStep(
+            self._reader,
+            step,
+            self._node.threads,
+            run=self._run,
+            spot=Spot(self._run, "reading", lowest, highest, layer, layer),
             memory_bytes=reading.workspace_bytes(step),
-            spot=Spot(self._run, "reading", ends[0], ends[1], layer, layer),
+            cost_s=reading.cost_s(step),
         )
+
+    def finish(self, step: Step, done: readout.Done) -> None:
+        self._running_tasks -= 1
+        self._board.finish(step, done)
+        self._send_off()
+        if step.piece.purpose == Purpose.FINAL:
+            self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done.outcome)
 
     def _send_off(self) -> None:
         if leaving := self._board.leaving:
             self._board.leaving = []
             for piece in leaving:
-                self._send(self._layout.owner(piece.site), Carried(piece))
+                self._links.send(self._layout.owner(piece.site), Carried(piece))

@@ -27,11 +27,12 @@ from bondchain.protocol.coordinator import (
     Event,
     Term,
 )
-from bondchain.protocol.effects import Done, Job, LogBug, Send, Tick
+from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.status import CoordinatorStatus, Process
 from bondchain.protocol.succession import POST_EVERY_S, Standing, Standings
+from bondchain.protocol.tasks import Done, Job
 from bondchain.runtime import etcd_guard_port
 from bondchain.runtime.config import Config
 from bondchain.runtime.disk import Disk, FileSystem
@@ -41,6 +42,7 @@ from bondchain.runtime.standby import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store import StoreError, open_store
 from bondchain.runtime.stream import Listener, Stream, Trust
 from bondchain.runtime.supervisor import Notice, crash_on_error
+from bondchain.runtime.tasks import perform
 from bondchain.runtime.transfer import fetch_file
 
 if TYPE_CHECKING:
@@ -230,9 +232,9 @@ class CoordinatorProcess:
 
     def _do_job(self, job: Job) -> None:
         try:
-            result = job.work(self.disk)
+            result = perform(job, self.disk)
         except Exception as error:
-            log.warning("%s failed: %s", job.label, error)
+            log.warning("%s failed: %s", type(job).__name__, error)
             result = error
         self._feed(Done(job, result))
 

@@ -19,8 +19,7 @@ from blake3 import blake3
 
 from bondchain.errors import Corrupt
 from bondchain.files import sync
-from bondchain.protocol.files import Want, content_of, folder_of, is_old_name
-from bondchain.protocol.keeper import PARTIAL, FetchError
+from bondchain.protocol.files import PARTIAL, FetchError, Want, content_of, folder_of, is_old_name
 from bondchain.protocol.slowness import SLOW_SYNC_S
 
 NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
@@ -149,10 +148,13 @@ def fits_name(file: IO[bytes], name: str) -> bool:
 
 
 class Disk:
+    """Calls block, raise OSError, and return only when their effect is durable."""
+
     def __init__(self, system: FileSystem, fetch: Fetch | None = None) -> None:
         self._system, self._fetch = system, fetch
 
     def open(self, name: str) -> IO[bytes]:
+        """Check a file against its name and open it. A damaged file is removed, and raises Corrupt."""
         file = self._system.open(name)
         try:
             if not fits_name(file, name):
@@ -164,6 +166,7 @@ class Disk:
         return file
 
     def write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str = "") -> str:
+        """Make a file, and return its name. If that is not the `expected` one, the file is not kept."""
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:
@@ -203,6 +206,7 @@ class Disk:
         raise FetchError(f"no machine that holds {sources[0].name} can be reached")
 
     def scan(self, known: Collection[str]) -> set[str]:
+        """List every file, and make sure that those not yet `known` are durable."""
         found = {name for name in self._system.walk() if NAME.fullmatch(name)}
         folders = sorted({folder_of(name) for name in found if name not in known})
         if len(folders) >= SYNC_ALL_FROM_FOLDERS:

@@ -19,10 +19,11 @@ from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.gate import single_threaded
 from bondchain.mps.memory import Budget, limit_heaps
 from bondchain.mps.native import kernel
-from bondchain.protocol.effects import Done, Job, LogBug, Send, Task, Tick
+from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node import Node
+from bondchain.protocol.tasks import Done, Job, LoadSites, Task
 from bondchain.runtime import link_meter, peers, transfer
 from bondchain.runtime.config import Config, Machine, host_port
 from bondchain.runtime.disk import Disk, FileSystem
@@ -31,6 +32,7 @@ from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.slow_link import slowed_if_wanted
 from bondchain.runtime.stream import Listener, Service, Trust
 from bondchain.runtime.supervisor import Notice, crash_on_error, inheritance
+from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
 
 TICK_S = 0.04
@@ -82,6 +84,7 @@ class NodeProcess:
         )
         self._syncs = system.syncs
         self._budget, self._measured_s = Budget(memory_bytes), 0.0
+        self._memory_bytes, self._is_crowded = memory_bytes, False  # As last measured.
         self._recorder = Recorder(inheritance(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
@@ -132,14 +135,19 @@ class NodeProcess:
         return part is not None and part.joined == message.sender_joined
 
     def _tick(self, now_s: float) -> Tick:
-        tick = Tick(now_s, task_cpu_s=self._task_cpu_s(), slow_sync_s=self._syncs.slow_sync_s())
         self._link_meter.tick(self._node.link_partners, is_busy=bool(self._node.parts))
-        tick.link = self._link_meter.link
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
-            tick.memory_bytes, tick.is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()
+            self._memory_bytes, self._is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()
             self._recorder.note_oom_kills()
-        return tick
+        return Tick(
+            now_s,
+            task_cpu_s=self._task_cpu_s(),
+            memory_bytes=self._memory_bytes,
+            is_crowded=self._is_crowded,
+            slow_sync_s=self._syncs.slow_sync_s(),
+            link=self._link_meter.link,
+        )
 
     def _feed(self, event: Message | Done | Tick, as_worker: bool = False) -> Task | None:
         """Hand over an event and carry out its effects. A worker keeps one new task for itself."""
@@ -189,11 +197,11 @@ class NodeProcess:
     def _perform(self, job: Job) -> Done:
         began_s, since = time.perf_counter(), self._tracer and self._tracer.now()
         try:
-            result = self._within_budget(job, job.spot) if job.spot else job.work(self._disk)
+            result = self._within_budget(job, job.spot) if job.spot else perform(job, self._disk)
         except Exception as error:
-            if not (job.label == "load" and isinstance(error, FileNotFoundError)):
+            if not (isinstance(job, LoadSites) and isinstance(error, FileNotFoundError)):
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput)
-                log.warning("%s failed: %s", job.label, error, exc_info=is_bug)
+                log.warning("%s failed: %s", type(job).__name__, error, exc_info=is_bug)
             result = error
             if isinstance(error, OutOfMemory):
                 self._measured_s = 0.0  # The leader should soon hear if this node is crowded.
@@ -206,7 +214,7 @@ class NodeProcess:
         self._reserve(job)
         slot = self._recorder.begin(spot)
         try:
-            return job.work(self._disk)
+            return perform(job, self._disk)
         except MemoryError:  # It needed more than it declared, or another program was quicker.
             raise self._budget.refusal(job.memory_bytes) from None
         finally:

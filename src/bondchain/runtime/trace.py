@@ -14,10 +14,10 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from bondchain.protocol.effects import Job
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.link import size_bytes
 from bondchain.protocol.messages import Envelope, Identity, travellers_in
+from bondchain.protocol.tasks import Job
 
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
@@ -90,9 +90,11 @@ class Tracer:
 
     def worked(self, since: tuple[float, float], job: Job | None = None) -> None:
         (began_s, cpu_before_s), (now_s, cpu_s) = since, self.now()
-        what = (job.label, job.spot) if job else ("deciding", None)
+        label, spot = "deciding", None
+        if job:
+            label, spot = job.spot.work if job.spot else type(job).__name__, job.spot
         thread = threading.current_thread().name
-        self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, *what))
+        self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, label, spot))
 
     def waiting(self, cores: int, reason: str) -> None:
         if (cores, reason) != self._waiting:

@@ -35,6 +35,7 @@ from re import search
 FOLDER = Path(os.environ["FAULT_TRAPS"])
 ONLY = os.environ.get("FAULT_TRAPS_ONLY")
 WRAPPERS = defaultdict(list)
+MAKERS = {}  # Of each task that will run gates.
 
 
 def setting(name):
@@ -123,37 +124,37 @@ def oom_kills(count):
 
 
 @wrap("bondchain.protocol.gates", "Gates.next_task")
-def gate(next_task, gates, *args):
+def gate_task_is_made(next_task, gates, *args):
+    if task := next_task(gates, *args):
+        MAKERS[task] = gates
+    return task
+
+
+@wrap("bondchain.runtime.tasks", "perform")
+def gate(perform, task, disk):
     """The gates are computed, and their sites not yet handed on."""
 
     def has_moved(site):
         return site.clock > (gates._in_loop.get(site.index) or gates._in_tasks[site.index]).site.clock
 
-    def work(original, files):
-        advanced = original(files)
-        if moved := list(filter(has_moved, advanced)):
-            reach("gate", " ".join(f"site={site.index}," for site in moved))
-        return advanced
-
-    if task := next_task(gates, *args):
-        task.work = partial(work, task.work)
-    return task
+    gates = MAKERS.pop(task, None)
+    result = perform(task, disk)
+    if gates is not None and (moved := list(filter(has_moved, result.sites))):
+        reach("gate", " ".join(f"site={site.index}," for site in moved))
+    return result
 
 
-@wrap("bondchain.protocol.gates", "Gates.next_task")
-def harm(next_task, gates, *args):
-    """Any task at all; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
-
-    def work(original, files):
-        reach("task")
-        advanced = original(files)
-        if gates._program.site_count == 13 and any(site.index == 6 and site.clock >= 30 for site in advanced):
-            reach("harmful gate")
-        return advanced
-
-    if task := next_task(gates, *args):
-        task.work = partial(work, task.work)
-    return task
+@wrap("bondchain.runtime.tasks", "perform")
+def harm(perform, task, disk):
+    """Any task that runs gates; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
+    if not (task.spot and task.spot.work == "gates"):
+        return perform(task, disk)
+    reach("task")
+    advanced = perform(task, disk)
+    program = task.loop._program if hasattr(task, "loop") else task.program
+    if program.site_count == 13 and any(site.index == 6 and site.clock >= 30 for site in advanced.sites):
+        reach("harmful gate")
+    return advanced
 
 
 @wrap("bondchain.protocol.gates", "TileLoop.advance")
@@ -181,7 +182,7 @@ def migration(adopt, segment, plan):
         reach("migration")
 
 
-@wrap("bondchain.protocol.part", "read_sites")
+@wrap("bondchain.runtime.tasks", "read_sites")
 def restart(read_sites, *args, **kwargs):
     reach("load")
     return read_sites(*args, **kwargs)

@@ -1,0 +1,157 @@
+"""Everything slow that a node or a leader can ask for, as plain data.
+
+A state machine never waits. It returns one of these among its effects, runtime/tasks.py carries it out on
+another thread, and the event `Done` brings back what that returned or raised. Each docstring says what.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from msgspec import Struct
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.ladder import Climber
+from bondchain.mps.point import Point
+from bondchain.mps.program import Program
+from bondchain.mps.readout import Reader
+from bondchain.mps.site import Site
+from bondchain.mps.steps import Step
+from bondchain.mps.tiles import Pace, Spent, TileLoop
+from bondchain.protocol.failures import Spot
+from bondchain.protocol.files import Want
+from bondchain.protocol.ledger import Inputs, Shard
+from bondchain.protocol.listing import Listing
+
+
+class Job(Struct, eq=False, kw_only=True):
+    """Two are equal only if they are the same object, so an answer always finds the very one that asked."""
+
+    run: str = ""  # That it works for. Empty for those that look after a machine's files.
+    spot: Spot | None = None  # Where in the run it works, should it fail or take the process down.
+    memory_bytes: int = 0  # The most that it allocates. Its result is OutOfMemory if that cannot be had.
+
+
+class Done(Struct):
+    job: Job
+    result: Any  # An exception, if it failed.
+    took_s: float = 0.0
+
+
+# Computing.
+
+
+class Task(Job, kw_only=True):
+    """A job that needs a core. A node never has more tasks under way than it has threads."""
+
+    cost_s: float  # By the model.
+
+
+class RunTiles(Task):
+    """Stay in the native loop for a while, and run whichever gates are ready there. Gives `Advanced`."""
+
+    loop: TileLoop  # Shared by all threads of the node: the one thing here that is not an immutable value.
+    pace: Pace
+    most_sites: int  # To take out of the loop afterwards.
+
+
+class RunGate(Task):
+    """Apply the next gate of two neighbouring sites. Gives `Advanced`."""
+
+    program: Program
+    left: Site
+    right: Site
+    truncation: Truncation
+    threads: int  # That may come to help.
+
+
+class Advanced(NamedTuple):
+    sites: list[Site]
+    spent: Spent
+
+
+class RunReadingStep(Task):
+    """Gives what `Reader.run` returns."""
+
+    reader: Reader
+    step: Step
+    threads: int
+
+
+# Loading and saving a run's state.
+
+
+class LoadSites(Job):
+    """Open the run's program, and read these sites from the shards, or make them anew. Gives `Loaded`."""
+
+    inputs: Inputs
+    shards: tuple[Shard, ...]  # With none, the sites are those of the start.
+    wanted: range
+    layer: int
+
+
+class Loaded(NamedTuple):
+    program: Program
+    reader: Reader
+    sites: list[Site]
+
+
+class WriteShard(Job):
+    """Save sites for the checkpoint with this serial. Gives the file's name."""
+
+    serial: int
+    sites: list[Site]
+
+
+class WritePoint(Job):
+    """Gives the file's name."""
+
+    point: Point
+
+
+# Looking after a machine's files.
+
+
+class ScanFiles(Job):
+    """Compare the disk with the files that are known. Gives `Scanned`."""
+
+    known: frozenset[str]
+    appointment: tuple[int, int]  # Of the keeper that asks.
+
+
+class Scanned(NamedTuple):
+    new: list[str]  # Shuffled in each appointment, or frequent restarts would leave the last ones unscrubbed.
+    gone: list[str]
+    first_listing: Listing | None  # If none were known. The node would fall silent while it built this.
+
+
+class FetchFile(Job):
+    want: Want
+
+
+class DeleteFolder(Job):
+    folder: str
+
+
+class CheckFiles(Job):
+    """Read these files, and remove the damaged ones. Fails if there were any."""
+
+    names: list[str]
+
+
+# For the leader.
+
+
+class OpenProgram(Job):
+    """Gives the `Program` and the `Request` in these two files."""
+
+    names: list[str]
+    probes: bool
+
+
+class JudgeLadder(Job):
+    """Read a ladder's new points, and ask its policy what comes next. Gives a `Climb`."""
+
+    climber: Callable[[], Climber]  # Making it parses the request, which is no work for the leader's loop.
+    files_by_cap: dict[int, list[str]]
+    copies: dict[str, str]  # For each file that has not been read yet, its copy on this machine.
+    read: dict[str, Point]  # By file. The job adds to it, and nothing else may touch it meanwhile.

@@ -1,0 +1,94 @@
+"""Carrying out what protocol/tasks.py describes. Nodes, coordinators and the fault simulator all use this."""
+
+from collections.abc import Sequence
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from bondchain.mps.cost import pair_cost_s
+from bondchain.mps.gate import advance
+from bondchain.mps.point import Point
+from bondchain.mps.program import Program
+from bondchain.mps.readout import Reader, Request
+from bondchain.mps.site import read_sites, write_sites, zero_site
+from bondchain.mps.tiles import Spent
+from bondchain.protocol import tasks
+from bondchain.protocol.files import checkpoint_folder, work_name
+from bondchain.protocol.listing import Listing
+from bondchain.runtime.disk import Disk
+
+
+def perform(job: tasks.Job, disk: Disk) -> object:
+    """Do the job on this thread, and return its result."""
+    match job:
+        case tasks.RunTiles(loop, pace, most_sites):
+            spent = Spent()
+            return tasks.Advanced(loop.advance(pace, spent, most_sites), spent)
+        case tasks.RunGate(program, left, right, truncation, threads):
+            new_left, new_right = advance(program, left, right, truncation, threads)
+            modelled_s = pair_cost_s(new_left.tensor, new_right.tensor)
+            cpu_s = max(0.0, new_right.cpu_s - right.cpu_s)
+            return tasks.Advanced([new_left, new_right], Spent(modelled_s, cpu_s, gate_count=1))
+        case tasks.RunReadingStep(reader, step, threads):
+            return reader.run(step, threads)
+        case tasks.LoadSites():
+            return _load_sites(job, disk)
+        case tasks.WriteShard(serial, sites):
+            return disk.write(checkpoint_folder(job.run, serial), ".npz", partial(write_sites, sites=sites))
+        case tasks.WritePoint(point):
+            data = msgspec.msgpack.encode(point)
+            return disk.write(f"{job.run}/points", ".point", lambda file: file.write(data))
+        case tasks.ScanFiles(known, appointment):
+            found, salt = disk.scan(known), str(appointment)
+            new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
+            return tasks.Scanned(new, sorted(known - found), None if known else Listing(new))
+        case tasks.FetchFile(want):
+            disk.obtain(want)
+        case tasks.DeleteFolder(folder):
+            disk.delete(folder)
+        case tasks.CheckFiles(names):
+            _check_files(names, disk)
+        case tasks.OpenProgram([program_name, request_name], probes):
+            return _open_program(program_name, request_name, probes, disk)
+        case tasks.JudgeLadder(climber, files_by_cap, copies, read):
+            for name, copy in copies.items():
+                with disk.open(copy) as file:
+                    read[name] = msgspec.msgpack.decode(file.read(), type=Point)
+            return climber().climb({cap: [read[name] for name in own] for cap, own in files_by_cap.items()})
+        case _:
+            raise NotImplementedError(type(job).__name__)
+    return None
+
+
+def _open_program(program_name: str, request_name: str, probes: bool, disk: Disk) -> tuple[Program, Request]:
+    with disk.open(request_name) as file:
+        request = msgspec.msgpack.decode(file.read(), type=Request)
+    return Program(disk.open(program_name)), replace(request, probes=request.probes or probes)
+
+
+def _load_sites(job: tasks.LoadSites, disk: Disk) -> tasks.Loaded:
+    names = work_name(job.run, job.inputs.program), work_name(job.run, job.inputs.request)
+    program, request = _open_program(*names, job.inputs.probes, disk)
+    reader = Reader(program, request)
+    sites = [] if job.shards else [zero_site(index, reader.request.start_bits) for index in job.wanted]
+    for shard in job.shards:
+        with disk.open(shard.file) as file:
+            sites += read_sites(file, job.wanted)
+    assert sorted(site.index for site in sites) == list(job.wanted), "the shards do not hold each site once"
+    assert all(program.is_at(site, job.layer) for site in sites), f"a loaded site is not at layer {job.layer}"
+    return tasks.Loaded(program, reader, sites)
+
+
+def _check_files(names: Sequence[str], disk: Disk) -> None:
+    errors = []
+    for name in names:
+        try:
+            disk.open(name).close()
+        except FileNotFoundError:
+            pass  # Uploads come and go. The next scan will tell.
+        except OSError as error:
+            errors.append(str(error))
+    if errors:
+        raise OSError("; ".join(errors))  # For the log.
