@@ -17,7 +17,6 @@ import shutil
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
@@ -34,7 +33,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, Unreachable
 from bondchain.runtime import keys, local
 from bondchain.runtime.config import Config
-from bondchain.runtime.supervisor import Notice, supervise
+from bondchain.runtime.supervisor import Notice, start_thread, supervise
 
 ASK_EVERY_S = 2.0  # Slurm's controller is shared by everybody.
 NOTICE_USED = (
@@ -174,7 +173,7 @@ def run_task(config_file: Path, most_threads: int, notice_s: int, guest_certific
 
     def be_node(node: str) -> None:
         config = Config.load(config_file)  # Afresh at each start, since the coordinator may have moved.
-        threading.Thread(target=_end_on_move, args=[config_file, config], name="config", daemon=True).start()
+        start_thread("config", _end_on_move, config_file, config)
         nodes = node_children(config, machine, names, len(names), notice=notice, host_bytes=_own_bytes(cores))
         nodes[node]()
 

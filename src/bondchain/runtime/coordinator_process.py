@@ -41,7 +41,7 @@ from bondchain.runtime.peers import SERVICE, Inbox, Peers
 from bondchain.runtime.standby import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store import StoreError, open_store
 from bondchain.runtime.stream import Listener, Stream, Trust
-from bondchain.runtime.supervisor import Notice, crash_on_error
+from bondchain.runtime.supervisor import Notice, crash_on_error, start_thread
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.transfer import fetch_file
 
@@ -144,19 +144,15 @@ class CoordinatorProcess:
 
     def run(self, notice: Notice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
-        threading.Thread(target=self._keep_lease, name="lease", daemon=True).start()
+        start_thread("lease", self._keep_lease)
         if len(self.config.coordinators) > 1:
-            for chore in (self._compare_standings, self._keep_standing_by):
-                threading.Thread(target=crash_on_error(chore), name="succession", daemon=True).start()
+            start_thread("succession", self._compare_standings)
+            start_thread("succession", self._keep_standing_by)
         for other in self.config.coordinators:
             if other != self.settings:
-                threading.Thread(
-                    target=self._keep_surveying, args=[other.name], name="survey", daemon=True
-                ).start()
+                start_thread("survey", self._keep_surveying, other.name)
         if self.member:
-            threading.Thread(
-                target=self.member.run, args=[threading.Event()], name="etcd", daemon=True
-            ).start()
+            start_thread("etcd", self.member.run, threading.Event())
         while True:
             began_s, self._has_news = time.monotonic(), False
             self._trust.revoked = frozenset(self._standby.ledger.cluster.revoked)

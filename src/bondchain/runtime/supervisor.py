@@ -146,6 +146,11 @@ def crash_on_error(function: Callable[P, object]) -> Callable[P, None]:
     return guarded
 
 
+def start_thread(name: str, function: Callable[..., object], *arguments: object) -> None:
+    """Start a thread that lives as long as its process. Under a supervisor, an error in it ends both."""
+    threading.Thread(target=function, args=arguments, name=name, daemon=True).start()
+
+
 def _log_as_json() -> None:
     """One JSON object a line, on stderr. A record may add to it with `extra={"fields": ...}`."""
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import threading
 from typing import NoReturn
 
 import uvicorn
@@ -11,7 +10,7 @@ from bondchain.runtime.config import Config
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.keys import load_tls
 from bondchain.runtime.stream import listen
-from bondchain.runtime.supervisor import Notice
+from bondchain.runtime.supervisor import Notice, start_thread
 from bondchain.service.api import make_app
 from bondchain.service.connections import Listener
 
@@ -32,7 +31,5 @@ def run_coordinator(config: Config, name: str, notice: Notice | None = None) -> 
         log_level=logging.ERROR,  # It warns of each malformed request, so a stranger could fill the log.
         access_log=False,
     )
-    threading.Thread(
-        target=lambda: asyncio.run(Listener(settings).serve(listening)), name="api", daemon=True
-    ).start()
+    start_thread("api", lambda: asyncio.run(Listener(settings).serve(listening)))
     process.run(notice)

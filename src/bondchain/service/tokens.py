@@ -2,7 +2,6 @@
 
 import hashlib
 import secrets
-import threading
 import time
 from contextlib import suppress
 
@@ -13,6 +12,7 @@ from bondchain.protocol.ledger import note_key
 from bondchain.runtime.coordinator_process import CoordinatorProcess
 from bondchain.runtime.keys import load_operator_token
 from bondchain.runtime.store import StoreError
+from bondchain.runtime.supervisor import start_thread
 from bondchain.service.refusals import NotFound, Unauthorised
 from bondchain.service.schemas import Caller, Token
 
@@ -32,7 +32,7 @@ class Tokens:
         self._process = process
         self._operator_digest = digest_of(load_operator_token(process.config))
         self._confirmed_s = time.monotonic()  # When our copy of the tokens was last known to be up to date.
-        threading.Thread(target=self._keep_confirming, name="tokens", daemon=True).start()
+        start_thread("tokens", self._keep_confirming)
 
     def confirm_copy(self) -> None:
         """Compare our own copy of the tokens with what a quorum of the store says."""
