@@ -31,14 +31,14 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
 
 from bondchain.api.execution import Execution
-from bondchain.api.front import Place, bond_caps
+from bondchain.api.front import Destination
 from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.operators import observable_texts
+from bondchain.api.options import AccuracyOptions, Caps
 from bondchain.api.progress import Display
 from bondchain.errors import BadInput, RunFailed
-from bondchain.mps.gate import Truncation
-from bondchain.mps.ladder import Ladder, choose_ladder
+from bondchain.mps.ladder import Ladder
 from bondchain.mps.request import SEED_BYTES, Request, check_truncation
 from bondchain.mps.result import Result
 from bondchain.mps.site import Array
@@ -52,30 +52,27 @@ Task = tuple[list[Job], Callable[[list[Result]], PubResult]]  # A pub's runs, an
 class _Primitive:
     def __init__(
         self,
-        max_bond: int | Iterable[int],
+        max_bond: Caps,
         *,
-        cutoff: float = 1e-14,
-        precision: str = "auto",
-        update: str = "auto",
-        error_bars: bool = False,
-        tolerance: float | None = None,
-        exact_readout: bool = False,
         nodes: int | None = None,
         threads: int | None = None,
         server: str | None = None,
         token: str | None = None,
         progress: bool = False,
+        **options: Any,
     ) -> None:
-        """The arguments are those of `bondchain.run`."""
-        caps = bond_caps(max_bond)
-        self._ladder = choose_ladder(caps, error_bars, None if tolerance is None else float(tolerance))
-        self._truncation = Truncation(max(caps, default=0), float(cutoff), str(precision), str(update))
+        """The arguments are those of `bondchain.run`.
+
+        The options are `cutoff`, `precision`, `update`, `error_bars`, `tolerance` and `exact_readout`.
+        """
+        self._options = AccuracyOptions(**options)
+        self._truncation, self._ladder = self._options.truncation_and_ladder(max_bond)
         check_truncation(self._truncation)
-        self._exact_readout = bool(exact_readout)
-        self._place, self._progress = Place.choose(Host(nodes, threads), server, token), progress
+        self._destination = Destination.choose(Host(nodes, threads), server, token)
+        self._progress = progress
 
     def _job(self, circuit: Any, request: Request, tolerance: float | None = None) -> Job:
-        request = replace(request, exact_readout=self._exact_readout)
+        request = replace(request, exact_readout=bool(self._options.exact_readout))
         ladder = Ladder((self._truncation.max_bond,), float(tolerance)) if tolerance else self._ladder
         return Job(circuit, self._truncation, request, warn_of_layout=False, ladder=ladder)
 
@@ -85,7 +82,7 @@ class _Primitive:
 
         def work() -> PrimitiveResult:
             with display:
-                results = self._place.run(execution, keep=False)  # A search would fill the quota.
+                results = self._destination.run(execution, keep=False)  # A search would fill the quota.
             if doubtful := [result for result in results if result.warnings]:
                 worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)

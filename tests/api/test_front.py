@@ -1,5 +1,6 @@
 """`bondchain.run`, in this process, on a cluster of its own and on a shared one."""
 
+import inspect
 import subprocess
 import sys
 
@@ -286,3 +287,14 @@ def test_what_is_asked_for_twice_is_given_twice():
     result = bondchain.run(ghz(3), 2, every_layers=1, **wanted)
     assert np.array_equal(result.series.values[-1], result.values) and result.values.shape == (3,)
     assert np.array_equal(result.series.amplitudes[-1], result.amplitudes) and result.amplitudes.shape == (3,)
+
+
+@pytest.mark.parametrize("bits", [[0, 1, 1], np.array([0, 1, 1]), np.array([False, True, True]), "011"])
+def test_bits_may_be_given_as_an_array(bits):
+    result = bondchain.run(QuantumCircuit(3), 2, start_bits=bits, amplitudes=[bits])
+    assert result.values.tolist() == [1, -1, -1] and result.amplitudes.tolist() == [1]
+
+
+def test_help_lists_every_option():
+    assert inspect.signature(bondchain.run).parameters["cutoff"].default == 1e-14
+    assert "at_barriers: Read a time series" in bondchain.run.__doc__

@@ -1,6 +1,6 @@
 from typer.testing import CliRunner
 
-from bondchain.cli import queue
+from bondchain.api import remote
 from bondchain.cli.app import app_for
 from tests.command import result_of, workload
 from tests.service.clusters import one_host
@@ -9,9 +9,9 @@ from tests.service.clusters import one_host
 def test_a_large_file_is_compiled_before_it_is_sent_and_gives_the_same_bits(tmp_path, monkeypatch):
     circuit, settings = workload("lab", tmp_path, 12, 20), ["--max-bond", "8", "--shots", "4", "--seed", "1"]
     expected = result_of("reference", circuit, tmp_path, *settings)
-    compiled, compile_jobs = [], queue.compile_jobs
-    monkeypatch.setattr(queue, "COMPILED_HERE_FROM_BYTES", 1)
-    monkeypatch.setattr(queue, "compile_jobs", lambda *given: compiled.append(given) or compile_jobs(*given))
+    compiled, compile_jobs = [], remote.compile_jobs
+    monkeypatch.setattr(remote, "COMPILED_HERE_FROM_BYTES", 1)
+    monkeypatch.setattr(remote, "compile_jobs", lambda *given: compiled.append(given) or compile_jobs(*given))
     with one_host(folder := tmp_path / "cluster") as cluster:
         done = CliRunner().invoke(
             app_for("submit"), ["submit", str(circuit), *settings, "--dir", str(folder)]

@@ -1,10 +1,13 @@
 """`bondchain run`, on real processes, against `bondchain reference`."""
 
 import json
+import os
+import pty
 import random
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -134,3 +137,16 @@ def is_alive(process: psutil.Process) -> bool:
         return process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
+
+
+@pytest.mark.parametrize("settings", [[], ["--error-bars"]])
+def test_a_terminal_shows_a_series_once(settings, tmp_path):
+    circuit, screen = workload("ising", tmp_path, 6, 4), bytearray()
+    reader, terminal = pty.openpty()
+    command = [BONDCHAIN, "reference", circuit, "--max-bond", "4", "--every-layers", "2", *settings]
+    with subprocess.Popen(command, stdout=terminal, stderr=terminal), suppress(OSError):
+        os.close(terminal)
+        while chunk := os.read(reader, 4096):
+            screen += chunk
+    os.close(reader)
+    assert screen.count(b"  layer  ") == 1 and b"state digest" in screen

@@ -37,7 +37,7 @@ def test_the_page_stands_alone_and_its_command_repeats_the_run(tmp_path):
 
     text = (tmp_path / "report.html").read_text()
     assert re.findall(r'(?:src|href)="(.{5})', text) == ["data:"] * len(FIGURES) and "<script" not in text
-    assert first["state_digest"] in text and f"{first['observables']['m']:.10f}" in text
+    assert first["state_digest"] in text and "cap 8</th>" in text
     command, observables = map(html.unescape, re.findall("<pre>(.*?)</pre>", text, re.DOTALL))
     (tmp_path / "observables.txt").write_text(observables)
     bondchain(*shlex.split(command.replace("\\\n", ""))[1:], "--out", "again.json", cwd=tmp_path, check=True)

@@ -2,7 +2,6 @@
 
 import math
 import time
-from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
@@ -19,6 +18,7 @@ from bondchain.mps.fidelity import is_doubtful
 from bondchain.mps.ladder import Climb, Ladder
 from bondchain.mps.tables import describe_climb
 from bondchain.protocol.status import Status
+from bondchain.rate import MovingRate
 
 DRAW_EVERY_S = 0.1
 LINE_EVERY_S = 5.0
@@ -34,7 +34,7 @@ class Display:
         self._console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True, quiet=quiet)
         self._live = Live(console=self._console, auto_refresh=False)
         self._cell: Any = None  # The notebook's output that is being redrawn.
-        self._samples: deque[tuple[float, int]] = deque()
+        self._gate_rate = MovingRate(RATE_WINDOW_S)
         self._drawn_s = -math.inf
         self._said: set[str] = set()
         self._restarts: dict[str, int] = {}
@@ -118,17 +118,12 @@ class Display:
         outlook: str | None = None,
     ) -> None:
         """Without an `outlook` from a leader, the time left is guessed from the rate of gates."""
-        now_s, samples = time.monotonic(), self._samples
-        if samples and done < samples[-1][1]:
-            samples.clear()
-        samples.append((now_s, done))
-        while now_s - samples[0][0] > RATE_WINDOW_S and len(samples) > 2:
-            samples.popleft()
-        rate = (done - samples[0][1]) / max(now_s - samples[0][0], 1e-9)
+        now_s = time.monotonic()
+        self._gate_rate.add(now_s, done)
         line = f"{done:,}/{total:,} gates"
-        if rate and done < total:
-            line += f", {rate:,.0f}/s"
-            outlook = f"about {_duration((total - done) / rate)} left" if outlook is None else outlook
+        if left_s := self._gate_rate.time_for_s(total - done):
+            line += f", {self._gate_rate.per_s:,.0f}/s"
+            outlook = f"about {_duration(left_s)} left" if outlook is None else outlook
         line += f", {outlook}" if outlook else ""
         line += f", bond {bond}, truncation error {error:.2e}" + (f", {note}" if note else "")
         is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._quiet

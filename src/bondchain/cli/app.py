@@ -8,6 +8,8 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
+from bondchain.cli.groups import with_groups_expanded
+
 # By panel of the help, and by module. A command is what has its name there, or else the module's whole `app`.
 _COMMANDS = {
     "On this host": {"run": "run reference", "example": "example"},
@@ -73,7 +75,9 @@ def app_for(first_word: str) -> typer.Typer:
         loaded = import_module(f"bondchain.cli.{module}")
         command = getattr(loaded, "app", None) or getattr(loaded, name)
         if isinstance(command, typer.Typer):
+            for each in command.registered_commands:
+                each.callback = each.callback and with_groups_expanded(each.callback)
             app.add_typer(command, name=name, rich_help_panel=panel)
         else:
-            app.command(rich_help_panel=panel)(command)
+            app.command(rich_help_panel=panel)(with_groups_expanded(command))
     return app

@@ -9,7 +9,7 @@ from typer import Argument, Option, Typer
 
 from bondchain.api.host import Host, start_in_background
 from bondchain.cli import machines
-from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
+from bondchain.cli.reach import ConfigFile, Connected, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput
 from bondchain.protocol.status import MachineStatus
 from bondchain.runtime import local
@@ -60,18 +60,17 @@ def down(folder: OwnFolder) -> None:
 @token.command()
 def create(
     user: str,
+    client: Connected,
     operator: Annotated[bool, Option("--operator", help="It may read and change everything.")] = False,
-    folder: Folder = None,
-    config_file: ConfigFile = None,
 ) -> None:
     """Print a new token for a researcher. The cluster keeps only its digest, so it is shown this once."""
-    print(connect(folder, config_file).create_token(user, operator))
+    print(client.create_token(user, operator))
 
 
 @token.command("list")
-def list_tokens(folder: Folder = None, config_file: ConfigFile = None, as_json: Json = False) -> None:
+def list_tokens(client: Connected, as_json: Json = False) -> None:
     """List the tokens that are in force."""
-    tokens = connect(folder, config_file).tokens()
+    tokens = client.tokens()
     if as_json:
         return print_json(tokens)
     rows = (
@@ -82,15 +81,15 @@ def list_tokens(folder: Folder = None, config_file: ConfigFile = None, as_json: 
 
 
 @token.command()
-def revoke(user_or_id: str, folder: Folder = None, config_file: ConfigFile = None) -> None:
+def revoke(user_or_id: str, client: Connected) -> None:
     """Revoke one token by its id, or all those of a user. Their runs go on."""
-    connect(folder, config_file).revoke(user_or_id)
+    client.revoke(user_or_id)
 
 
 @machine.command("list")
-def list_machines(folder: Folder = None, config_file: ConfigFile = None, as_json: Json = False) -> None:
+def list_machines(client: Connected, as_json: Json = False) -> None:
     """List the machines and what they are doing."""
-    found = connect(folder, config_file).machines()
+    found = client.machines()
     if as_json:
         return print_json(found)
     rows = map(_machine_row, found)
@@ -102,12 +101,11 @@ def list_machines(folder: Folder = None, config_file: ConfigFile = None, as_json
 @machine.command()
 def drain(
     name: MachineName,
+    client: Connected,
     wait: Annotated[bool, Option("--wait", help="Return once it can be switched off.")] = False,
-    folder: Folder = None,
-    config_file: ConfigFile = None,
 ) -> None:
     """Move all work and saved files off a machine, losing nothing."""
-    client, said = connect(folder, config_file), ""
+    said = ""
     client.declare(name, "draining")
     while wait and not (found := next(each for each in client.machines() if each.name == name)).drained:
         if found.state != "draining" and found.copy_count is not None:
@@ -119,15 +117,15 @@ def drain(
 
 
 @machine.command()
-def serve(name: MachineName, folder: Folder = None, config_file: ConfigFile = None) -> None:
+def serve(name: MachineName, client: Connected) -> None:
     """Put a drained or revoked machine back into service."""
-    connect(folder, config_file).declare(name, "serving")
+    client.declare(name, "serving")
 
 
 @machine.command()
-def gone(name: MachineName, folder: Folder = None, config_file: ConfigFile = None) -> None:
+def gone(name: MachineName, client: Connected) -> None:
     """Say that a machine and its disk are lost for good, so that no run waits for its files."""
-    connect(folder, config_file).declare(name, "gone")
+    client.declare(name, "gone")
 
 
 @machine.command("revoke")

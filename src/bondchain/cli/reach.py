@@ -8,8 +8,10 @@ from typing import Annotated
 import msgspec
 from typer import Option
 
+from bondchain.cli.groups import MadeBy
 from bondchain.client import Client
 from bondchain.errors import BadInput, Unreachable
+from bondchain.mps.tables import TextTable
 from bondchain.runtime import local
 from bondchain.runtime.config import Config
 
@@ -33,13 +35,16 @@ def connect(folder: Path | None, config_file: Path | None, patience_s: float = 3
     return Client.from_environment(patience_s)
 
 
+def _connect_by_options(folder: Folder = None, config_file: ConfigFile = None) -> Client:
+    return connect(folder, config_file)
+
+
+Connected = Annotated[Client, MadeBy(_connect_by_options)]
+
+
 def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
 
 
-def print_table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    """Plain columns that are never wrapped or cut, so that they can be piped."""
-    table = [list(heads), *([str(cell) for cell in row] for row in rows)]
-    widths = [max(map(len, column)) for column in zip(*table, strict=True)]
-    for row in table:
-        print("  ".join(cell.ljust(width) for cell, width in zip(row, widths, strict=True)).rstrip())
+def print_table(heading: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
+    print(*TextTable([list(map(str, row)) for row in rows], heading).lines(), sep="\n")

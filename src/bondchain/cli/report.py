@@ -5,8 +5,9 @@ from typing import Annotated, Literal
 
 from typer import Argument, Option
 
-from bondchain.api.front import as_ladder, load, with_history
+from bondchain.api.front import as_ladder, load
 from bondchain.api.host import RESULT_FILE
+from bondchain.api.remote import with_history
 from bondchain.cli.options import check_writable
 from bondchain.cli.reach import ConfigFile, connect
 from bondchain.errors import BadInput

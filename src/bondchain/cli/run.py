@@ -9,16 +9,13 @@ from typer import Option
 
 from bondchain.api.execution import Execution
 from bondchain.api.host import Host
-from bondchain.api.job import Job
 from bondchain.api.progress import Display
 from bondchain.cli import options
-from bondchain.protocol.ledger import Tuning
 
 
-@options.shared
 def run(
-    job: Job,
-    tuning: Tuning,
+    job: options.GivenJob,
+    tuning: options.GivenTuning,
     out: options.Out = None,
     save_state: options.SaveState = None,
     folder: Annotated[
@@ -48,22 +45,22 @@ def run(
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it."""
     with Display() as display:
-        execution = _prepare(job, out, save_state, display, tuning)
+        printer = options.ResultPrinter(display, out)
+        execution = Execution([replace(job, save_state=save_state)], display, tuning, printer.print_points)
         try:
             (result,) = execution.on_this_host(Host(nodes, threads, machines, grace, folder, racks))
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             display.say(f"Interrupted. {advice} from its last checkpoint.")
             raise
-    options.show_result(result, out)
+    printer.print_result(result)
     if folder and machines == 1 and result.counts.checkpoints:
         note = "note: checkpoints on one host guard against crashes, not against losing its disk"
         print(note, file=sys.stderr)
 
 
-@options.shared
 def reference(
-    job: Job,
+    job: options.GivenJob,
     out: options.Out = None,
     save_state: options.SaveState = None,
     until: Annotated[
@@ -72,13 +69,7 @@ def reference(
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
     with Display() as display:
-        (result,) = _prepare(job, out, save_state, display).in_this_process(until)
-    options.show_result(result, out)
-
-
-def _prepare(
-    job: Job, out: Path | None, save_state: Path | None, display: Display, tuning: Tuning | None = None
-) -> Execution:
-    if out:
-        options.check_writable(out)
-    return Execution([replace(job, save_state=save_state)], display, tuning, options.point_printer(display))
+        printer = options.ResultPrinter(display, out)
+        execution = Execution([replace(job, save_state=save_state)], display, on_points=printer.print_points)
+        (result,) = execution.in_this_process(until)
+    printer.print_result(result)

@@ -33,6 +33,8 @@ from bondchain.mps.request import Request, observable_name
 from bondchain.mps.travel import travelled
 from bondchain.mps.wiring import count_outcomes, sample_bits, wiring_warnings
 
+SHOWN_ROWS = 12  # Of each table, when Python prints a result.
+
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
 Floats = NDArray[np.float64]
 T = TypeVar("T")
@@ -330,7 +332,13 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     def __repr__(self) -> str:
         from bondchain.mps.tables import describe  # That module imports this one.
 
-        return describe(self, most_rows=12)
+        return describe(self, SHOWN_ROWS)
+
+    def _repr_html_(self) -> str:
+        """What a notebook shows."""
+        from bondchain.mps.tables import describe_in_html
+
+        return describe_in_html(self, SHOWN_ROWS)
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         names = _observable_names(self.settings.request, self.observables)

@@ -3,25 +3,22 @@
 import base64
 import io
 import shlex
-from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from datetime import timedelta
 from html import escape
 from importlib.resources import files
 
-from bondchain.mps.fidelity import format_fidelity
+from msgspec.structs import asdict
+
+from bondchain.api.options import JOB_OPTIONS
+from bondchain.mps import tables
 from bondchain.mps.result import Result
-from bondchain.mps.tables import (
-    bar_text,
-    first_layer_not_converged,
-    ladder_note,
-    not_converged,
-    tolerance_verdict,
-)
+from bondchain.mps.tables import TextTable
 from bondchain.report.figures import Plate, families
 
 OPEN_ROWS = 16  # A longer table is folded away.
 MOST_ROWS = 5000
+COMMONEST_SAMPLES = 8
 OBSERVABLES_FILE = "observables.txt"
 
 
@@ -58,37 +55,23 @@ def page(result: Result, plates: Sequence[Plate]) -> str:
 
 def command(result: Result) -> list[str]:
     """The words of a command that repeats the run. Many observables are left to OBSERVABLES_FILE."""
-    request, origin = result.settings.request, result.origin
-    caps = ",".join(str(rung.settings.max_bond) for rung in result.ladder or [result])
-    options: dict[str, Iterable[object]] = {
-        "max-bond": [caps],
-        "cutoff": [result.settings.cutoff],
-        "precision": [result.settings.precision],
-        "update": [result.settings.update],
-        **({"observables": [OBSERVABLES_FILE]} if _needs_file(result) else {"observe": request.observables}),
-        "correlations": request.correlations,
-        "spectrum": request.spectra,
-        "amplitude": request.amplitudes,
-    }
-    single = {
-        "shots": request.shots,
-        "seed": None if request.seed is None else str(request.seed),  # A seed of 0 must be given too.
-        "every-layers": request.every_layers,
-        "stop-below-fidelity": request.stop_below_fidelity,
-        "start-bits": request.start_bits,
-        "start-state": origin.start_state,
-    }
-    options |= {name: [value] for name, value in single.items() if value}
-    words = ["bondchain", "run", origin.circuit or "CIRCUIT"]
-    words += [
-        word for name, values in options.items() for value in values for word in (f"--{name}", str(value))
-    ]
-    flags = {
-        "--entropies": request.entropies,
-        "--at-barriers": request.at_barriers,
-        "--exact-readout": request.exact_readout,
-    }
-    return words + [flag for flag, is_given in flags.items() if is_given]
+    caps = ",".join(str(rung.max_bond) for rung in result.ladder or [result])
+    words = ["bondchain", "run", result.origin.circuit or "CIRCUIT", "--max-bond", caps]
+    if _needs_file(result):
+        words += ["--observables", OBSERVABLES_FILE]
+    else:
+        words += [word for text in result.settings.request.observables for word in ("--observe", text)]
+    given = asdict(result.settings) | asdict(result.settings.request)
+    given["start_state"] = result.origin.start_state or None
+    for option in JOB_OPTIONS:
+        value = given.get(option.name, option.default)
+        if value is True:
+            words.append(option.flag)
+        elif isinstance(value, tuple):
+            words += [word for each in value for word in (option.flag, str(each))]
+        elif value != option.default or option.default:  # A later release may have other defaults.
+            words += [option.flag, str(value)]
+    return words
 
 
 def _needs_file(result: Result) -> bool:
@@ -96,23 +79,16 @@ def _needs_file(result: Result) -> bool:
 
 
 def _headline(result: Result) -> str:
-    facts = {
-        "largest bond": f"{max(result.plain_bond_dimensions, default=1):,} of {result.settings.max_bond:,}",
-        "truncation error": f"{result.truncation_error:.2e}",
-        "fidelity estimate": f"{result.fidelity_estimate:.6g}",
-        "pessimistic fidelity": format_fidelity(result.log_fidelity_pessimistic),
-        "wall time": _duration(result.timing.wall_s),
-    }
-    facts["widest error bar"] = _widest_bar(result)
+    facts = tables.truncation_facts(result)
+    facts |= {"wall time": _duration(result.timing.wall_s), "widest error bar": _widest_bar(result)}
     if result.tolerance is not None:
-        facts[f"tolerance of {result.tolerance:g}"] = tolerance_verdict(result)
-    cards = "".join(f"<div><dt>{name}</dt><dd>{value}</dd></div>" for name, value in facts.items())
-    return f'<dl class="headline">{cards}</dl>'
+        facts[f"tolerance of {result.tolerance:g}"] = tables.tolerance_outcome(result)
+    return _facts(facts, "headline")
 
 
 def _widest_bar(result: Result) -> str:
     """Of the final values, with those in tables."""
-    if (layer := first_layer_not_converged(result)) is not None:
+    if (layer := tables.first_layer_not_converged(result)) is not None:
         return f"not converged from layer {layer:,}"
     bars = list(result.error_bars.values())
     bars += [bar for table in result.plain_correlation_error_bars.values() for row in table for bar in row]
@@ -128,41 +104,17 @@ def _figure(plate: Plate) -> str:
 
 
 def _values(result: Result) -> str:
-    rungs, has_bars = result.ladder or [result], bool(result.error_bars)
-    head = ["observable", *(f"cap {rung.settings.max_bond}" for rung in rungs), *["error bar"] * has_bars]
-
-    def table(keys: list[str]) -> str:
-        rows = [
-            [
-                key,
-                *(f"{rung.observables[key]:.10f}" for rung in rungs),
-                *[bar_text(result, key)] * has_bars,
-            ]
-            for key in keys
-        ]
-        return _table(head, rows, "observables")
-
     shapes, others = families(result)
-    body = table(others) + table([key for members in shapes.values() for key in members.values()])
-    amplitudes = [
-        [bits, f"{complex(value):.8g}", "−∞" if value.log_magnitude is None else f"{value.log_magnitude:.8g}"]
-        for bits, value in result.plain_amplitudes.items()
-    ]
-    body += _table(["bit string, qubit 0 first", "amplitude", "ln |amplitude|"], amplitudes, "amplitudes")
-    notes = [ladder_note(result)] if result.ladder else []
-    notes += [f"Not converged: {each}." for each in not_converged(result)]
-    return _section("Final values", " ".join(notes), body)
+    along_the_chain = [name for family in shapes.values() for name in family.values()]
+    body = _table(tables.value_table(result, others), "observables")
+    body += _table(tables.value_table(result, along_the_chain), "observables")
+    body += _table(tables.amplitude_table(result), "amplitudes")
+    return _section("Final values", " ".join(tables.notes(result)), body)
 
 
 def _samples(result: Result) -> str:
-    def table(counts: Counter[str], heading: str, name: str) -> str:
-        rows = [[bits, f"{count:,}"] for bits, count in counts.most_common(OPEN_ROWS // 2)]
-        return _table([heading, "count"], rows, name)
-
-    counts = Counter(result.plain_samples)
-    body = table(Counter(result.outcomes), "classical bits, bit 0 last as in Qiskit", "outcomes")
-    caption = f"The commonest of {len(counts):,} different strings in {len(result.plain_samples):,} shots."
-    return _section("Samples", caption, body + table(counts, "bit string, qubit 0 first", "samples"))
+    body = "".join(table.html(COMMONEST_SAMPLES) for table in tables.sample_tables(result) if table.rows)
+    return _section("Samples", f"The commonest of {len(result.plain_samples):,} shots.", body)
 
 
 def _speed(result: Result) -> str:
@@ -171,15 +123,10 @@ def _speed(result: Result) -> str:
         "compiling": _duration(timing.compile_s),
         "gates, first to last": _duration(timing.gates_s),
         "last reading": _duration(timing.readout_s),
-        "worst mismatch at a seam": f"{result.readout_mismatch:.1e}",
         "CPU time in gates": _duration(timing.kernel_cpu_s),
         "CPU time in readings": _duration(timing.reading_cpu_s),
         "critical path": _duration(timing.critical_path_s),
-        "symmetry": result.symmetry.describe(),
-        "gates by blocks": f"{result.counts.block_gates:,}",
-        "gates in single precision": f"{result.counts.single_precision_gates:,}",
-        "warm gates": f"{result.counts.warm_gates:,}",
-        "swaps for routing": f"{result.swap_count:,}",
+        **tables.gate_facts(result),
         "checkpoints": f"{counts.checkpoints:,}",
         "restarts": f"{counts.restarts:,}",
         "layouts": f"{counts.layout_epochs:,}",
@@ -222,15 +169,10 @@ def _facts(facts: dict[str, str], kind: str) -> str:
     return f'<dl class="{kind}">{items}</dl>'
 
 
-def _table(head: list[str], rows: list[list[str]], what: str) -> str:
-    def line(tag: str, cells: list[str]) -> str:
-        return "<tr>" + "".join(f"<{tag}>{escape(cell)}</{tag}>" for cell in cells) + "</tr>"
-
-    table = f"<table>{line('th', head)}{''.join(line('td', row) for row in rows[:MOST_ROWS])}</table>"
-    if len(rows) <= OPEN_ROWS:
-        return table if rows else ""
-    summary = f"{len(rows):,} {what}" + f", of which the first {MOST_ROWS:,}" * (len(rows) > MOST_ROWS)
-    return f"<details><summary>{summary}</summary>{table}</details>"
+def _table(table: TextTable, what: str) -> str:
+    if len(table.rows) > OPEN_ROWS:
+        return f"<details><summary>{len(table.rows):,} {what}</summary>{table.html(MOST_ROWS)}</details>"
+    return table.html() if table.rows else ""
 
 
 def _duration(seconds: float) -> str:
