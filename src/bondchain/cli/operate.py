@@ -7,8 +7,9 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from bondchain.api.host import Host, start_in_background
+from bondchain.api.host import start_in_background
 from bondchain.cli import machines
+from bondchain.cli.options import GivenHost
 from bondchain.cli.reach import ConfigFile, Connected, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput
 from bondchain.protocol.status import MachineStatus
@@ -25,28 +26,11 @@ MachineName = Annotated[str, Argument(help="As `machine list` shows it.", show_d
 
 
 @cluster.command()
-def up(
-    folder: OwnFolder,
-    nodes: Annotated[int | None, Option(min=1, max=1024, help="Default: one for each machine.")] = None,
-    threads: Annotated[
-        int | None, Option(min=1, max=1024, help="In each node. Default: 1 with --nodes, or else all cores.")
-    ] = None,
-    machines: Annotated[
-        int, Option(min=1, max=1024, help="Deal the nodes into so many pretend machines.")
-    ] = 1,
-    racks: Annotated[
-        int, Option(min=0, help="Put those machines into so many pretend racks, neighbours together.")
-    ] = 0,
-    grace: Annotated[float, Option(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
-) -> None:
+def up(folder: OwnFolder, host: GivenHost) -> None:
     """Start a cluster in the background, and print its URL. Runs that the folder holds go on."""
-    config = start_in_background(folder, Host(nodes, threads, machines, grace, racks=racks))
+    config = start_in_background(folder, host)
     node_count = sum(each.nodes for each in config.machines)
-    print(
-        f"Nodes up: {node_count}. Next: bondchain token create USER --dir {folder}",
-        file=sys.stderr,
-        flush=True,
-    )
+    print(f"Nodes up: {node_count}. Next: bondchain token create USER --dir {folder}", file=sys.stderr)
     print(config.api_url(config.coordinators[0]))
 
 

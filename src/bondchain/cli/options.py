@@ -11,6 +11,7 @@ from typing import Annotated, get_args
 from msgspec.structs import replace
 from typer import Argument, Option
 
+from bondchain.api.host import Host
 from bondchain.api.job import Job
 from bondchain.api.options import ACCURACY, JOB_OPTIONS, WHAT, Declared, JobOptions
 from bondchain.api.progress import Display
@@ -25,7 +26,7 @@ SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 Out = Annotated[Path | None, Option(help="Write the whole result here, as JSON.")]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 
-speed = functools.partial(Option, rich_help_panel="What changes only the speed")
+_speed = functools.partial(Option, rich_help_panel="What changes only the speed")
 
 
 def _as_parameter(declared: Declared) -> Parameter:
@@ -80,14 +81,14 @@ def _make_job(
 
 def _make_tuning(
     checkpoint_every: Annotated[
-        float | None, speed(min=0, metavar="SECONDS", help="Default: as often as costs 3% of the time.")
+        float | None, _speed(min=0, metavar="SECONDS", help="Default: as often as costs 3% of the time.")
     ] = None,
-    balance: Annotated[bool, speed(help="Move the cuts as the load shifts.")] = True,
+    balance: Annotated[bool, _speed(help="Move the cuts as the load shifts.")] = True,
     run_ahead: Annotated[
-        int | None, speed(min=1, help="Layers that a site may be ahead of the slowest. Default: 128 to 512.")
+        int | None, _speed(min=1, help="Layers that a site may be ahead of the slowest. Default: 128 to 512.")
     ] = None,
     max_unsaved: Annotated[
-        float, speed(min=1, max=1e9, metavar="SECONDS", help="The most computing that a crash should cost.")
+        float, _speed(min=1, max=1e9, metavar="SECONDS", help="The most computing that a crash should cost.")
     ] = MAX_UNSAVED_S,
 ) -> Tuning:
     if not math.isfinite((checkpoint_every or 0) + max_unsaved):
@@ -95,6 +96,23 @@ def _make_tuning(
     return Tuning(0, checkpoint_every, balance, run_ahead, max_unsaved)
 
 
+def _make_host(
+    nodes: Annotated[
+        int | None, _speed(min=1, max=1024, help="Node processes. Default: one for each machine.")
+    ] = None,
+    threads: Annotated[
+        int | None, _speed(min=1, max=1024, help="In each node. Default: 1 with --nodes, or else all cores.")
+    ] = None,
+    machines: Annotated[
+        int, _speed(min=1, max=1024, help="Deal the nodes into so many pretend machines.")
+    ] = 1,
+    racks: Annotated[int, _speed(min=0, help="Put neighbouring machines into so many pretend racks.")] = 0,
+    grace: Annotated[float, _speed(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
+) -> Host:
+    return Host(nodes, threads, machines, grace, racks=racks)
+
+
+GivenHost = Annotated[Host, MadeBy(_make_host)]
 GivenJob = Annotated[Job, MadeBy(_make_job)]
 GivenTuning = Annotated[Tuning, MadeBy(_make_tuning)]
 

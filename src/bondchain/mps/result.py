@@ -18,7 +18,7 @@ from typing import Any, Generic, Self, TypeVar
 import msgspec
 import numpy as np
 from msgspec import UNSET, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
 
 from bondchain.mps.charges import Symmetry, symmetry_warnings
@@ -38,6 +38,8 @@ SHOWN_ROWS = 12  # Of each table, when Python prints a result.
 Bar = float | None  # An error bar. None means not converged: no honest one can be given.
 Floats = NDArray[np.float64]
 T = TypeVar("T")
+
+_NOTHING_READ = Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
 
 
 class _ReadAs(Generic[T]):
@@ -356,66 +358,41 @@ def assemble(
 ) -> Result:
     """The result as of the first final point, or else of the newest point that has observables.
 
-    Points may come in any order. The times that the kernel measures are filled in from them.
+    Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` is filled in
+    from it, so a new kind of reading needs nothing here.
     """
-    read: list[Point] = []
     points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
-    for point in points:
-        if point.observables or point.final:
-            read.append(point)
-        if point.final:
-            break
-    last = read[-1] if read else Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
+    first_final = next((at for at, point in enumerate(points) if point.final), len(points))
+    with_values = [point for point in points[: first_final + 1] if point.observables or point.final]
+    last = with_values[-1] if with_values else _NOTHING_READ
+    up_to_last = [point for point in points if point.layer <= last.layer]
     timing = timing or Timing()
-    reading_cpu_s = sum(point.reading_cpu_s for point in points if point.layer <= last.layer)
+
+    from_last = {field: getattr(last, name) for field, name in _namesakes_in_point(Result)}
+    from_last["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     return Result(
-        observables=last.observables,
-        truncation_error=last.truncation_error,
-        log_fidelity_estimate=last.log_fidelity_estimate,
-        warnings=_warnings(header, request, last) + wiring_warnings(header.wiring, request.shots),
-        log_fidelity_pessimistic=last.log_fidelity_pessimistic,
-        wiped_out=last.wiped_out,
-        readout_mismatch=max((point.readout_mismatch for point in read), default=0.0),
+        **from_last,
+        warnings=_warnings(header, request, last),
         qubit_count=header.qubit_count,
         gate_count=header.gate_count,
         swap_count=header.swap_count,
         depth=header.depth,
-        gate_index=last.gate_index,
-        plain_bond_dimensions=last.bond_dimensions,
-        discarded_weights=last.discarded_weights,
-        discarded_amplitudes=last.discarded_amplitudes,
         symmetry=header.symmetry,
         final_axes=header.final_axes,
-        block_gates=last.block_gates,
-        last_block_layers=last.last_block_layers,
-        plain_correlations=last.correlations,
-        plain_entropies=last.entropies,
-        plain_spectra=last.spectra,
-        plain_amplitudes=last.amplitudes,
-        plain_samples=last.samples,
         outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
         measured_qubits=header.wiring.measured_qubits,
-        plain_series=_series([point for point in read if point.observables])
-        if request.wants_series
-        else None,
-        probes=[
-            _probes(header, truncation, point)
-            for point in points
-            if request.probes and point.layer <= last.layer
-        ],
-        state_digest=last.state_digest,
+        plain_series=_series(with_values) if request.wants_series else None,
+        probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
         arithmetic=arithmetic,
         program_digest=header.digest,
-        settings=Settings(
-            truncation.max_bond, truncation.cutoff, request, truncation.precision, truncation.update
-        ),
+        settings=Settings(request=request, **asdict(truncation)),
         timing=replace(
             timing,
             kernel_cpu_s=last.kernel_cpu_s,
             critical_path_s=last.critical_path_s,
             # A cluster's reports may come too seldom to time a very short run at all.
             gates_s=timing.gates_s or last.critical_path_s,
-            reading_cpu_s=reading_cpu_s,
+            reading_cpu_s=sum(point.reading_cpu_s for point in up_to_last),
         ),
         counts=replace(
             counts or Counts(),
@@ -424,6 +401,12 @@ def assemble(
             warm_gates=last.warm_gates,
         ),
     )
+
+
+def _namesakes_in_point(kind: type[Struct]) -> list[tuple[str, str]]:
+    """Each field that `Point` has too, with its name there."""
+    names = ((field, _json_key(field)) for field in kind.__struct_fields__)
+    return [(field, name) for field, name in names if name in Point.__struct_fields__]
 
 
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
@@ -446,6 +429,7 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
             "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
         )
+    warnings += wiring_warnings(header.wiring, request.shots)
     return [warning for warning in warnings if warning]
 
 
@@ -467,19 +451,17 @@ def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
 
 
 def _series(points: Sequence[Point]) -> Series:
-    last = points[-1] if points else Point(layer=0, final=False)
-    return Series(
-        plain_layers=[point.layer for point in points],
-        gate_indices=[point.gate_index for point in points],
-        plain_truncation_error=[point.truncation_error for point in points],
-        log_fidelity_estimate=[point.log_fidelity_estimate for point in points],
-        log_fidelity_pessimistic=[point.log_fidelity_pessimistic for point in points],
-        plain_bond_dimensions=[point.bond_dimensions for point in points],
-        plain_observables={key: [point.observables[key] for point in points] for key in last.observables},
-        plain_correlations={
-            key: [point.correlations[key].values for point in points] for key in last.correlations
-        },
-        plain_entropies=[point.entropies for point in points],
-        plain_spectra={bond: [point.spectra[bond] for point in points] for bond in last.spectra},
-        plain_amplitudes={bits: [point.amplitudes[bits] for point in points] for bits in last.amplitudes},
-    )
+    points = [point for point in points if point.observables]
+
+    def over_time(name: str) -> Any:
+        """A list with an entry for each point. If each point has a dictionary, a dictionary of such lists."""
+        entries = [getattr(point, name) for point in points]
+        if not isinstance(getattr(_NOTHING_READ, name), dict):
+            return entries
+        return {key: [entry[key] for entry in entries] for key in (entries[-1] if entries else ())}
+
+    columns = {field: over_time(name) for field, name in _namesakes_in_point(Series)}
+    columns["plain_correlations"] = {
+        key: [table.values for table in tables] for key, tables in over_time("correlations").items()
+    }
+    return Series(plain_layers=over_time("layer"), gate_indices=over_time("gate_index"), **columns)
