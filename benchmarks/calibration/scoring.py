@@ -8,7 +8,8 @@ from typing import Any, Self
 import numpy as np
 
 from benchmarks.calibration.collect import Ladder
-from bondchain.mps.error_bars import Comparison, Evidence, with_error_bars
+from bondchain.mps.error_bars import bars_over_time, with_error_bars
+from bondchain.mps.evidence import Comparison, Evidence
 from bondchain.mps.result import Result
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
@@ -47,11 +48,6 @@ def errors_of(ladder: Ladder, rung: Result) -> np.ndarray:
     return columns(rung.series.observables, rung.series.correlations) - exact
 
 
-def bars_of(smaller: Result, larger: Result) -> np.ndarray:
-    series = with_error_bars(smaller, larger).series
-    return columns(series.error_bars, series.correlation_error_bars)
-
-
 def kinds_of(ladder: Ladder) -> tuple[np.ndarray, np.ndarray]:
     """The kind of each column, and whether it counts: the lower half of a ZZ table repeats the upper."""
     kinds = [name.split()[0] for name in ladder.exact_observables]
@@ -74,14 +70,12 @@ def pairs_of(ladder: Ladder, most_ratio: float | None = None) -> Iterator[tuple[
 def cases_of(ladder: Ladder, most_ratio: float | None = None) -> Cases:
     (kinds, counts), parts = kinds_of(ladder), []
     for smaller, larger in pairs_of(ladder, most_ratio):
-        comparison, bars = Comparison(smaller, larger), bars_of(smaller, larger)
+        comparison = Comparison(smaller, larger)
+        bars = bars_over_time(comparison)
         caps = [np.full(len(kinds), rung.settings.max_bond) for rung in (larger, smaller)]
         for at, errors in enumerate(np.abs(errors_of(ladder, larger))):
-            of_observables, of_tables = comparison.evidence(at)
-            seen = of_observables, *of_tables.values()
-            evidence = (
-                np.concatenate([getattr(part, each.name) for part in seen]) for each in fields(Evidence)
-            )
+            seen = comparison.evidence(at)
+            evidence = (getattr(seen, each.name) for each in fields(Evidence))
             truncation_error = np.full(len(kinds), larger.series.truncation_error[at])
             cases = Cases(*evidence, errors, bars[at], kinds, *caps, truncation_error)
             parts.append(cases.where(counts & (errors > NEGLIGIBLE)))
@@ -138,7 +132,9 @@ def tolerance_misses(ladder: Ladder) -> list[float]:
     names = [*ladder.exact_observables]
     patterns = [name if name.startswith("sum") else name.rstrip().translate(_NO_DIGITS) for name in names]
     jobs = np.array(patterns + ["table"] * (len(kinds_of(ladder)[0]) - len(names)))
-    rungs = [(bars_of(*pair), np.abs(errors_of(ladder, pair[1]))) for pair in pairs_of(ladder)]
+    rungs = [
+        (bars_over_time(Comparison(*pair)), np.abs(errors_of(ladder, pair[1]))) for pair in pairs_of(ladder)
+    ]
     misses = []
     for job in np.unique(jobs):
         bars, errors = (

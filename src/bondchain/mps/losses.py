@@ -4,7 +4,11 @@
       |                   . . . . . x x * x x . . . . .      x  qubits to which that loss is carried
       v                   . . . x x x x * x x x x . . .
 
-Where a weak link stops a flow of particles, nothing is discarded downstream, and yet all is wrong there.
+Each bond sums the shares ε that its gates discard, which is its *weight*, and their roots √ε, which is its
+*amplitude*. A string feels the bonds inside it in full, and others less the further away they are (`Nearby`).
+
+That is not enough. Where a weak link stops a flow of particles, nothing is discarded downstream, and yet all
+is wrong there. So each loss is also `Carried` along the chain, as fast as the gates can carry anything.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -49,7 +53,7 @@ class Carried:
 
 @dataclass(frozen=True)
 class Losses:
-    """Of one cap, up to one point in time. A bond's *amplitude* is the sum of its discarded shares' roots."""
+    """Of one cap, up to one point in time."""
 
     weight: Carried
     squared_amplitude: Nearby
@@ -63,7 +67,7 @@ class Losses:
 def losses_over_time(history: Sequence[Probes]) -> list[Losses]:
     amplitudes = [unpack(probes.discarded_amplitudes) for probes in history]
     weights = _carry(history, (unpack(probes.discarded_weights) for probes in history), WEIGHT_REACH)
-    # The amplitude, as their fourth root, then has the same reach as the weight.
+    # With a quarter of the reach, the fourth root of their sum fades with distance just as the weight does.
     fourth_powers = _carry(history, (each**4 for each in amplitudes), WEIGHT_REACH / 4)
     return list(map(Losses, weights, (Nearby(each**2) for each in amplitudes), fourth_powers))
 
@@ -84,8 +88,9 @@ def _carry(history: Sequence[Probes], totals: Iterable[Array], reach: float) -> 
 
 def spread(by_qubit: Array, distance: int) -> Array:
     """For each qubit, the largest entry within this distance of it."""
-    widest, reached = by_qubit, 0
-    while (shift := min(reached + 1, min(distance, len(by_qubit) - 1) - reached)) > 0:
+    widest, reached, distance = by_qubit, 0, min(distance, len(by_qubit) - 1)
+    while reached < distance:
+        shift = min(reached + 1, distance - reached)  # Each round doubles the distance that is covered.
         padded = np.pad(widest, shift)
         widest = np.maximum(widest, np.maximum(padded[: -2 * shift], padded[2 * shift :]))
         reached += shift
