@@ -10,7 +10,7 @@ A profile blamed the scan of the disk and the building of reports. Reading the c
 | Cause | Now |
 |---|---|
 | The next tick was due 40 ms after the last one *began*. Once a tick took that long, the node never read an order again | It is due 40 ms after the last one ended |
-| Every report described every site, and each page of a keeper's listing made a report | Above 256 sites, a page of 2,048, four times a second (`protocol/site_table.py`) |
+| Every report described every site, and each page of a keeper's listing made a report | Above 256 sites, a page of 2,048, four times a second (`protocol/part.py`) |
 | A load, a new plan, a new horizon or a retained checkpoint went through all sites under the node's lock | 1,024 at once, and the rest from a backlog at the following ticks (`protocol/segment.py`) |
 | A row that threads share could be the whole chain | At most 2,048 sites |
 | The leader allowed a load time only for its bytes, and restarted the wide run | Also a millisecond for each site |

@@ -5,7 +5,7 @@ import pytest
 
 from bondchain.mps.program import Program
 from bondchain.mps.request import Request
-from bondchain.protocol import gates, segment, site_table, snapshots
+from bondchain.protocol import gates, part, segment, snapshots
 from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Inputs, Member, Plan
@@ -22,8 +22,8 @@ SITES, FEW = 60, 8
 
 def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monkeypatch):
     monkeypatch.setattr(segment, "SITES_AT_ONCE", FEW)
-    monkeypatch.setattr(site_table, "NARROW_SITES", FEW)
-    monkeypatch.setattr(site_table, "PAGE_SITES", FEW)
+    monkeypatch.setattr(part, "NARROW_SITES", FEW)
+    monkeypatch.setattr(part, "PAGE_SITES", FEW)
     disk, work = Disk(FileSystem(tmp_path)), Workload(SITES, [(0, 0)], Request())
     program = disk.write("r1/work", ".program", lambda file: file.write(work.program_bytes))
     request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
@@ -56,6 +56,6 @@ def test_faults_change_only_the_speed_when_sites_wait_in_a_backlog(seed, monkeyp
     monkeypatch.setattr(gates, "SITES_AT_ONCE", 2)
     monkeypatch.setattr(snapshots, "SITES_AT_ONCE", 2)
     monkeypatch.setattr(segment, "SITES_AT_ONCE", 2)  # Simulated chains are short.
-    monkeypatch.setattr(site_table, "NARROW_SITES", 2)
-    monkeypatch.setattr(site_table, "PAGE_SITES", 4)
+    monkeypatch.setattr(part, "NARROW_SITES", 2)
+    monkeypatch.setattr(part, "PAGE_SITES", 4)
     simulate(seed)

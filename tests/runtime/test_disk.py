@@ -4,8 +4,7 @@ import pytest
 import xxhash
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import FetchError, Want, content_of, size_of
-from bondchain.protocol.listing import Listing
+from bondchain.protocol.files import FetchError, Listing, Want, content_of, size_of
 from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
 
 

@@ -12,8 +12,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from bondchain.protocol.effects import Host
-from bondchain.protocol.files import PARTIAL, FetchError, Want, run_of, size_of
-from bondchain.protocol.listing import Listing
+from bondchain.protocol.files import PARTIAL, FetchError, Listing, Want, run_of, size_of
 from bondchain.protocol.messages import Chores, Inventory
 from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, Job, ScanFiles, Scanned
 

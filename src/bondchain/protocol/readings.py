@@ -28,25 +28,14 @@ class Readings:
         self._node, self._links, self._run, self._program, self._reader = node, links, run, program, reader
         self._layers = [layer for layer in reader.layers if layer > plan.read_after]  # Still to be read.
         self._suspect_layers = range(*plan.suspect_layers)
-        self._layout, self._board = plan.layout, Board(reader, range(0))
+        self._layout, self.board = plan.layout, Board(reader, range(0))
         self._running_tasks = 0
         self.done_share = 0.0  # Of the last reading.
-
-    @property
-    def is_empty(self) -> bool:
-        return self._board.is_empty
-
-    @property
-    def ready_count(self) -> int:
-        return self._board.ready_count
 
     @property
     def free_threads(self) -> int:
         """While gates are ready. If readings fall behind, the horizon stops the gates, and they get all."""
         return max(0, math.ceil(READINGS_SHARE * self._node.threads) - self._running_tasks)
-
-    def held_bytes(self) -> int:
-        return self._board.held_bytes()
 
     def next_stop(self, layer: int) -> int:
         """The next layer above this one that is read."""
@@ -55,7 +44,7 @@ class Readings:
 
     def adopt(self, layout: Layout) -> None:
         self._layout = layout
-        self._board.adopt(layout.by_node.get(self._node.name, range(0)))
+        self.board.adopt(layout.by_node.get(self._node.name, range(0)))
         self._send_off()
 
     def offer(self, traveller: Traveller, horizon: int) -> None:
@@ -67,16 +56,16 @@ class Readings:
                 break
             traveller.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-            self._board.add(self._reader.begin(layer, site))
+            self.board.add(self._reader.begin(layer, site))
             self._send_off()
 
     def receive(self, piece: Piece) -> None:
-        self._board.add([piece])
+        self.board.add([piece])
         self._send_off()
 
     def next_task(self) -> RunReadingStep:
-        layer = self._board.next_layer
-        step = self._board.take(one_site_only=layer in self._suspect_layers)  # So that a failure names it.
+        layer = self.board.next_layer
+        step = self.board.take(one_site_only=layer in self._suspect_layers)  # So that a failure names it.
         self._send_off()
         self._running_tasks += 1
         reading, first_site = self._reader.readings[step.piece.purpose], step.piece.site
@@ -94,13 +83,13 @@ class Readings:
 
     def finish(self, step: Step, done: readout.Done) -> None:
         self._running_tasks -= 1
-        self._board.finish(step, done)
+        self.board.finish(step, done)
         self._send_off()
         if step.piece.purpose == Purpose.FINAL:
             self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done.outcome)
 
     def _send_off(self) -> None:
-        if leaving := self._board.leaving:
-            self._board.leaving = []
+        if leaving := self.board.leaving:
+            self.board.leaving = []
             for piece in leaving:
                 self._links.send(self._layout.owner(piece.site), Carried(piece))

@@ -7,9 +7,8 @@ from bondchain.protocol.backoff import Backoff, Why
 from bondchain.protocol.balancer import Worker
 from bondchain.protocol.broken_links import BrokenLinks
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import Want, run_of
+from bondchain.protocol.files import Listing, Want, run_of
 from bondchain.protocol.ledger import MachineState
-from bondchain.protocol.listing import Listing
 from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, Stamp
 from bondchain.protocol.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
 

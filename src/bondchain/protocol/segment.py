@@ -65,7 +65,7 @@ class Segment:
     @property
     def ready_count(self) -> int:
         """How many more tasks could start now."""
-        return self.gates.ready_count + self.readings.ready_count
+        return self.gates.ready_count + self.readings.board.ready_count
 
     @property
     def is_busy(self) -> bool:
@@ -73,7 +73,7 @@ class Segment:
 
     @property
     def is_empty(self) -> bool:
-        holds_results = not (self.readings.is_empty and self.points.is_empty and self.saver.is_empty)
+        holds_results = not (self.readings.board.is_empty and self.points.is_empty and self.saver.is_empty)
         return not (self.site_count or self.is_busy or holds_results)
 
     @property
@@ -81,13 +81,13 @@ class Segment:
         """Why no task is ready, when none is under way."""
         if self._parked and self.horizon < self._program.depth:
             return "horizon"
-        is_waiting = len(self.gates) or not self.readings.is_empty
+        is_waiting = len(self.gates) or not self.readings.board.is_empty
         return "neighbour" if is_waiting else "no work"
 
     def held_bytes(self) -> int:
         """The sites, their retained values and the pieces of readings that are here."""
         site_bytes = sum(traveller.site.tensor.nbytes for traveller in self.travellers())
-        return site_bytes + self.saver.retained.size_bytes + self.readings.held_bytes()
+        return site_bytes + self.saver.retained.size_bytes + self.readings.board.held_bytes()
 
     def adopt(self, plan: Plan) -> None:
         """Look again at all sites. One whose gate is under way moves when that is done."""
@@ -128,7 +128,7 @@ class Segment:
     def next_task(self, may_wait: bool) -> Task | None:
         """Take the most urgent work that is ready."""
         task: Task | None
-        if self.readings.ready_count and (self.readings.free_threads or not self.gates.ready_count):
+        if self.readings.board.ready_count and (self.readings.free_threads or not self.gates.ready_count):
             task = self.readings.next_task()
         else:
             task = self.gates.next_task(may_wait)
@@ -137,7 +137,7 @@ class Segment:
 
     def call_back_threads(self) -> None:
         """All threads are taken. Small gates can use any number at any time, so they give way to the rest."""
-        reading_count = min(self.readings.ready_count, self.readings.free_threads)
+        reading_count = min(self.readings.board.ready_count, self.readings.free_threads)
         if waiting_count := reading_count + self.gates.pair_count:
             self.gates.free_threads(waiting_count)
 

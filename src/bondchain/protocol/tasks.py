@@ -18,9 +18,8 @@ from bondchain.mps.site import Site
 from bondchain.mps.steps import Step
 from bondchain.mps.tiles import Pace, Spent, TileLoop
 from bondchain.protocol.failures import Spot
-from bondchain.protocol.files import Want
+from bondchain.protocol.files import Listing, Want
 from bondchain.protocol.ledger import Inputs, Shard
-from bondchain.protocol.listing import Listing
 
 
 class Job(Struct, eq=False, kw_only=True):

@@ -15,8 +15,7 @@ from bondchain.mps.readout import Reader, Request
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
-from bondchain.protocol.files import checkpoint_folder, work_name
-from bondchain.protocol.listing import Listing
+from bondchain.protocol.files import Listing, checkpoint_folder, work_name
 from bondchain.runtime.disk import Disk
 
 
