@@ -163,6 +163,13 @@ The scene "one is reported and the run saves elsewhere" failed once on crowded c
 leader only about the present checkpoint, so the failure of a write for a dropped one was lost, and no later one was written there. Nodes now report their last
 failed write whatever has become of its checkpoint. The scene is unchanged, and `test_saving.py` scripts the race.
 
+## A hung disk that moves kept hidden
+
+Seed 10¹⁸ + 393, among the first with [small limits](simulator.md#small-limits), was stuck for good. A node had a finished reading on a disk that hung, so
+the attempt should have been given up once nobody had computed for a while. But a node that has more sites to send than fit in one event reports that it is
+busy, and each such report began the wait afresh. The seed forced a move every second. A real run would need over 1,024 sites on a node, and a balancer that
+keeps moving them. Being busy now only holds the wait; it begins afresh when a task has ended. `test_stalls.py` scripts it.
+
 ## Still open
 
 **`tests/service/test_desk.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did

@@ -1,10 +1,14 @@
 """Stalls end, and status gives their true reason."""
 
+from unittest.mock import patch
+
 import pytest
 
 from bondchain.mps.request import Request
 from bondchain.protocol.commands import Retune
 from bondchain.protocol.ledger import Tuning
+from bondchain.runtime.disk import Disk
+from tests.simulation.limits import constants_set_to
 from tests.simulation.people import Researcher, insist
 from tests.simulation.processes import NodeProcess
 from tests.simulation.scripted import scene
@@ -101,6 +105,25 @@ def test_a_reading_that_waits_for_a_disk_says_so():
         cluster.machine_of[name].volume.lasting = "hung"
         cluster.until(lambda: cluster.status().state == "paused")
         assert cluster.status().reason == f"a reading waits for the disk of {cluster.machine_of[name].name}"
+
+
+def test_moving_sites_does_not_hide_a_reading_that_waits_for_a_hung_disk():
+    def hang_the_disk_under_a_point(disk, folder, *arguments):
+        if folder == "r1/points" and not cluster.crippled:
+            [machine] = {process.machine for process in cluster.living() if process.disk is disk}
+            machine.volume.lasting, cluster.crippled = "hung", {machine}
+            raise OSError("it hangs from now on")
+        return write(disk, folder, *arguments)
+
+    write = Disk.write
+    with (
+        scene(machine_count=4, moves_per_s=3) as cluster,
+        constants_set_to({"SITES_AT_ONCE": 2}),  # So a node that sends many sites reports that it is busy.
+        patch.object(Disk, "write", hang_the_disk_under_a_point),
+    ):
+        cluster.submit(qubit_count=24, depth=4, checkpoint_every_s=1000)
+        cluster.until(lambda: cluster.crippled)
+        cluster.finish()
 
 
 def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become():

@@ -39,7 +39,8 @@ class Watch:
         self._stalls = 0
         self._signs_of_life: object = None
         self._steps: dict[str, tuple[int, int]] = {}  # The last life of each member that got anything done.
-        self._alive_s = 0.0
+        self._alive_s = self._checked_s = 0.0
+        self._busy_s = 0.0  # How much of the time since the last sign of life some node was busy.
         self._cut_since_s: dict[tuple[str, str], float] = {}
         self._loaded_s: dict[tuple[str, int, int], float] = {}  # By name, attempt and when it joined.
 
@@ -69,9 +70,14 @@ class Watch:
         now_s = self._roster.clock.now_s
         late = tuple(name for name in plan.members if name not in reports or not reports[name].loaded)
         excused &= not late  # Sites that were sent to a member that cannot load wait for it for ever.
-        if trouble or excused or signs != self._signs_of_life or any(r.busy for r in reports.values()):
-            self._signs_of_life, self._alive_s = signs, now_s
+        step_s, self._checked_s = now_s - self._checked_s, now_s
+        if trouble or excused or signs != self._signs_of_life:
+            self._signs_of_life, self._alive_s, self._busy_s = signs, now_s, 0.0
             return trouble
+        if any(report.busy for report in reports.values()):
+            # This is not idle time, but nor does it undo any: a node is also busy when it merely moves sites.
+            self._busy_s += step_s
+            return None
 
         return self._check_idleness(plan, reports, progress, late)
 
@@ -86,7 +92,7 @@ class Watch:
         self, plan: Plan, reports: dict[str, RunReport], progress: Progress, late: tuple[str, ...]
     ) -> Trouble | None:
         """No node computes. People soon hear what is awaited, however long it is then waited for."""
-        idle_s = self._roster.clock.waited_s(self._alive_s)
+        idle_s = self._roster.clock.waited_s(self._alive_s) - self._busy_s
         if idle_s <= TELL_OF_IDLENESS_S:
             return None
         moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / len(plan.members)
