@@ -95,69 +95,31 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 		$(BIN)/python -m tests.fuzz --processes $$(nproc) $(FUZZ)
 
 accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. About two hours of one core.
-	$(BIN)/python benchmarks/shortcuts.py $(ACCURACY)
+	$(BIN)/python -m benchmarks.shortcuts $(ACCURACY)
 
 calibration: dev  ## Score the error bars against exact answers. About an hour of one core, shared among all.
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect held-out out/calibration
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
 
-ROWS ?= large steps shapes gates lab small hotspot peers whole uneven compile readout series bars transport recovery leader nodes queue
-BENCH := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
-CORES = $(shell nproc)
-bench: dev etcd $(ROWS:%=bench-%)  ## Every one-host figure of docs/performance.md: hours. Or choose: ROWS="gates lab".
-bench-large: dev
-	for job in "hopping --layers 33" "parity --layers 35" "lab --layers 16"; do for precision in auto double; do \
-		$(BENCH) benchmarks/job.py $$job --qubits 84 --cores $(CORES) --default-shape -- --max-bond 1024 --precision $$precision; \
-	done; done
-	$(BENCH) benchmarks/job.py lab --layers 100 --cores $(CORES) --default-shape -- --max-bond 256
-bench-shapes: dev
-	for threads in 1 8 $(CORES); do \
-		for job in "hotspot --layers 80 -- --max-bond 256 --cutoff 1e-10" "windows --layers 120 -- --max-bond 256 --cutoff 1e-10" \
-			"front --layers 800 -- --max-bond 128 --cutoff 1e-10" "lab --layers 1500 -- --max-bond 8" \
-			"lab --qubits 512 --layers 400 -- --max-bond 64" \
-			"lab --qubits 1000 --layers 1000 -- --max-bond 24" "lab --qubits 128 --layers 60 -- --max-bond 256"; do \
-			$(BENCH) benchmarks/job.py --cores $(CORES) $$job --threads $$threads; \
-	done; done
-bench-steps: dev
-	for job in "steps --qubits 256 --layers 2000 -- --max-bond 64" "steps --qubits 64 --layers 1400 -- --max-bond 256" \
-		"wide_steps --qubits 40 --layers 60 -- --max-bond 1024" "steps_z2 --qubits 256 -- --max-bond 64" \
-		"steps_u1 --qubits 256 -- --max-bond 64" "steps_u1 --qubits 128 --layers 2000 -- --max-bond 256"; do \
-		for update in auto full; do $(BENCH) benchmarks/job.py --cores $(CORES) --default-shape $$job --update $$update; \
-	done; done
+# The groups of benchmarks/cases.py that need only this host, and then the benchmarks that have scripts of their own.
+ROWS ?= small large steps shapes hot readings peers tenpy whole balancing gates recovery leader queue
+BENCH_PYTHON := PATH=$(CURDIR)/$(BIN):$$PATH $(BIN)/python
+bench: $(ROWS:%=bench-%)  ## Every benchmark on this host: hours. Or choose: ROWS="small peers". Try BENCH=--help.
+bench-%: dev
+	$(BENCH_PYTHON) -m benchmarks $* $(BENCH)
+bench-balancing: dev
+	$(BENCH_PYTHON) -m benchmarks balancing $(filter-out --publish,$(BENCH)) -- --nodes $$(nproc)
 bench-gates: dev
-	$(BENCH) benchmarks/kernel.py gates --bonds 64 256 1024 --threads 1 8
-bench-lab: dev
-	$(BENCH) benchmarks/job.py lab --cores $(CORES) --qubits $$((16 * $(CORES))) --layers 2000 --check -- --max-bond 64
-	$(BENCH) benchmarks/job.py lab --cores $(CORES) --qubits $$((16 * $(CORES))) --layers 2000 -- --max-bond 64 \
-		--nodes $$((($(CORES) + 7) / 8)) --threads 8
-bench-small: dev
-	for bond in 2 4 16; do $(BENCH) benchmarks/job.py lab --cores 1 --qubits 200 --layers 2000 -- --max-bond $$bond; done
-bench-hotspot: dev
-	$(BENCH) benchmarks/balance.py hotspot
-bench-uneven: dev
-	$(BENCH) benchmarks/balance.py uneven even slow ahead jump
-bench-peers: dev
-	$(BENCH) benchmarks/kernel.py peers
-bench-whole: dev
-	$(BENCH) benchmarks/whole_job.py --layers 100
-bench-nodes: dev
-	$(BENCH) benchmarks/many_nodes.py
-bench-queue: dev etcd
-	$(BENCH) -m benchmarks.busy_queue
-	$(BENCH) -m benchmarks.busy_queue --steady
+	$(BENCH_PYTHON) -m benchmarks.gate --bonds 64 256 1024 --threads 1 8
 bench-recovery: dev etcd
-	$(BENCH) -m benchmarks.recovery
+	$(BENCH_PYTHON) -m benchmarks.cluster.recovery
 bench-leader: dev etcd
-	$(BENCH) -m benchmarks.leader kept
-	$(BENCH) -m benchmarks.leader cut
-bench-bars: dev
-	$(BENCH) benchmarks/error_bar_cost.py lab --qubits 40 --layers 60 --bond 256
-	$(BENCH) benchmarks/error_bar_cost.py lab --qubits 28 --layers 40 --bond 512
-	$(BENCH) benchmarks/error_bar_cost.py heisenberg --qubits 64 --layers 100 --bond 256
-	$(BENCH) benchmarks/error_bar_cost.py heisenberg --qubits 40 --layers 50 --bond 1024
-bench-compile bench-readout bench-series bench-transport: dev
-	$(BENCH) benchmarks/$(@:bench-%=%).py
+	$(BENCH_PYTHON) -m benchmarks.cluster.leader kept
+	$(BENCH_PYTHON) -m benchmarks.cluster.leader cut
+bench-queue: dev etcd
+	$(BENCH_PYTHON) -m benchmarks.cluster.busy_queue
+	$(BENCH_PYTHON) -m benchmarks.cluster.busy_queue --steady
 
 pin: $(BIN)/uv  ## Refresh requirements.txt after changing the dependencies.
 	$(BIN)/uv pip compile --quiet pyproject.toml --extra dev --no-header --no-annotate --python-version 3.11 -o requirements.txt

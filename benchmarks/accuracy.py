@@ -1,7 +1,7 @@
 """The truncation error and the two fidelity figures beside the true errors, on chains that we can solve.
 
-    python benchmarks/accuracy.py observables
-    python benchmarks/accuracy.py fidelity [--seed N] [--qubits N]
+    python -m benchmarks.accuracy observables
+    python -m benchmarks.accuracy fidelity [--seed N] [--qubits N]
 
 Prints the tables of docs/accuracy.md. A seed draws new couplings, fields, gates and start states.
 """
@@ -13,12 +13,12 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
-import workloads
 from qiskit import QuantumCircuit
 from scipy.linalg import expm
 from scipy.stats import unitary_group
 
 import bondchain
+from benchmarks import workloads
 from bondchain.mps.state import load_state
 
 QUBITS = 18

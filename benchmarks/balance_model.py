@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """The real balancer in modelled time, on more machines than one has.
 
-    balance_model.py [CASE ...] [--machines 8 24] [--threads 8] [--link 1,2] [--seeds 0 1] [--fixed]
+    python -m benchmarks.balance_model [CASE ...] [--machines 8 24] [--threads 8] [--link 1,2] [--fixed]
 
 The leader's side is real: `Progress` and `Balancer`, fed with reports that are as old as real ones. The nodes
 are imagined, in small steps of time. A gate does no arithmetic but takes the time of mps/cost.py, cores help
@@ -22,9 +21,9 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
 
 import numpy as np
-import workloads
 from msgspec.structs import force_setattr
 
+from benchmarks import workloads
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.gate import Truncation

@@ -1,7 +1,5 @@
 """The exact answer of the workloads of free fermions, such as `hopping`, `echo` and `steps`, at any size.
 
-    free_fermions.py NAME RESULT.json [--qubits 1500] [--layers N] [--seed 0]    prints the errors of <Z>
-
 Read a qubit in |1> as a fermion. These gates move each fermion independently of the others, so it is enough
 to follow one orbital for each: a column of amplitudes over the sites. The squares in a row add up to that
 site's occupation.
@@ -11,15 +9,13 @@ qubit has two of those. In a row of them, Z is the product of a qubit's own two,
 face each other across a bond. One more at the start of the row turns X on qubit 0 into such a product too.
 """
 
-import argparse
-import json
 import random
 from collections.abc import Iterator
-from pathlib import Path
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
-from workloads import DEFAULT_LAYERS, EDGE_FIELD, FREE_FERMIONS, Hop
+
+from benchmarks.workloads import EDGE_FIELD, FREE_FERMIONS, Hop
 
 
 def exact_z(name: str, qubits: int, layers: int, seed: int) -> np.ndarray:
@@ -59,28 +55,3 @@ def after_hops(qubits: int, gates: Iterator[list[Hop]]) -> np.ndarray:
         pairs = orbitals[layer % 2 : layer % 2 + 2 * len(hops)].reshape(len(hops), 2, -1)
         pairs[:] = matrices @ pairs
     return 1 - 2 * np.sum(np.abs(orbitals) ** 2, axis=1)
-
-
-def errors(observables: dict[str, float], exact: np.ndarray) -> dict[str, float]:
-    found = np.array([observables[f"Z{qubit}"] for qubit in range(len(exact))])
-    return {
-        "worst_error": float(np.abs(found - exact).max()),
-        "mean_error": float(np.abs(found - exact).mean()),
-        "mean_size": float(np.abs(exact).mean()),
-    }
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("name", choices=FREE_FERMIONS)
-    parser.add_argument("result", type=Path)
-    parser.add_argument("--qubits", type=int, default=1500)
-    parser.add_argument("--layers", type=int)
-    parser.add_argument("--seed", type=int, default=0)
-    args = parser.parse_args()
-    exact = exact_z(args.name, args.qubits, args.layers or DEFAULT_LAYERS[args.name], args.seed)
-    print(json.dumps(errors(json.loads(args.result.read_text())["observables"], exact)))
-
-
-if __name__ == "__main__":
-    main()

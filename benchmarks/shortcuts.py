@@ -1,6 +1,6 @@
 """Does a shortcut cost accuracy, at the depth and width of real runs? This is `make accuracy`.
 
-    shortcuts.py [--only steps echo] [--seed N] [--quick]
+    python -m benchmarks.shortcuts [--only steps echo] [--seed N] [--quick]
 
 Each case has an exact answer. It runs with error bars: with no shortcut, with each one alone, and with all.
 A run fails if its root-mean-square error is more than 1.5 times that of the run with none, or if its bars
@@ -18,11 +18,11 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-import workloads
-from free_fermions import exact_z
 from scipy.linalg import expm
 from scipy.stats import unitary_group
 
+from benchmarks import workloads
+from benchmarks.free_fermions import exact_z
 from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
 from bondchain.mps.gate import Truncation, single_threaded

@@ -56,6 +56,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [time-left.md](time-left.md) | The time left is work left over work done lately |
 | [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
 | [measured-links.md](measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
+| [fewer-rules-for-cuts.md](fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |
 | [short-runs.md](short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
 | [hot-regions.md](hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
 | [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
@@ -81,6 +82,8 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [fault-campaign.md](fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [bugs-found.md](bugs-found.md) | Each bug that the checks found, and its test |
+| [benchmark-driver.md](benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
+| [earlier-figures.md](earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
 
 | Sharing a cluster | |
 |---|---|

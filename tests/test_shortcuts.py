@@ -6,11 +6,12 @@ from pathlib import Path
 
 import pytest
 
-SCRIPT = Path(__file__).parents[1] / "benchmarks" / "shortcuts.py"
+TOP = Path(__file__).parents[1]
 
 
 @pytest.mark.parametrize("name", ["held", "steps", "steps_z2", "echo"])
 def test_no_shortcut_adds_to_the_true_error(name):
     options = "--quick", "--seed=1", "--processes=2", f"--only={name}"
-    done = subprocess.run([sys.executable, SCRIPT, *options], capture_output=True, text=True)
+    command = [sys.executable, "-m", "benchmarks.shortcuts", *options]
+    done = subprocess.run(command, cwd=TOP, capture_output=True, text=True)
     assert done.returncode == 0 and f"| {name} |" in done.stdout, done.stdout + done.stderr

@@ -1,8 +1,7 @@
-#!/usr/bin/env python3
 """A busy hour in a few minutes: 40 researchers and 500 runs of heavy-tailed size, beside one large run.
 
-    python -m benchmarks.busy_queue [--nodes 28] [--runs 500] [--seconds 90] [--load 0.9] [--no-faults]
-    python -m benchmarks.busy_queue --steady [--seconds 90] [--no-faults | --only KIND ...]
+    python -m benchmarks.cluster.busy_queue [--nodes 28] [--runs 500] [--load 0.9] [--no-faults]
+    python -m benchmarks.cluster.busy_queue --steady [--seconds 90] [--no-faults | --only KIND ...]
 
 The cluster is real: three coordinators with etcd, and four machines of nodes, all on loopback. A few
 researchers submit most of the work, arrivals peak half way, and there a node and the leader are killed.
@@ -404,7 +403,7 @@ def main() -> None:
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
     if args.steady and not args.inside:
-        command = [sys.executable, "-m", "benchmarks.busy_queue", "--inside", *sys.argv[1:]]
+        command = [sys.executable, "-m", "benchmarks.cluster.busy_queue", "--inside", *sys.argv[1:]]
         sys.exit(subprocess.run([*namespaces.PRIVATE, *command], check=False).returncode)
     with (
         tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch,

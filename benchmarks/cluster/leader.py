@@ -1,7 +1,7 @@
 """What a leader costs after long use, and how soon a cluster gets over the loss of one. Real processes, etcd.
 
-    python -m benchmarks.leader kept [--kept 40000] [--queued 1000] [--failovers 3]
-    python -m benchmarks.leader cut [--cuts 6]
+    python -m benchmarks.cluster.leader kept [--kept 40000] [--queued 1000] [--failovers 3]
+    python -m benchmarks.cluster.leader cut [--cuts 6]
 
 `kept` fills a cluster with finished and waiting runs (tests/faults/kept_runs.py), and then kills the leader's
 machine a few times while a client keeps submitting. `cut` drops the packets between the leader and the nodes,
@@ -210,7 +210,7 @@ def main() -> None:
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     options = parser.parse_args()
     if options.trial == "cut" and not options.inside:
-        command = [sys.executable, "-m", "benchmarks.leader", "--inside", *sys.argv[1:]]
+        command = [sys.executable, "-m", "benchmarks.cluster.leader", "--inside", *sys.argv[1:]]
         sys.exit(subprocess.run([*namespaces.PRIVATE, *command], check=False).returncode)
     with tempfile.TemporaryDirectory(prefix="leader-") as folder:
         {"kept": kept, "cut": cut}[options.trial](Path(folder), options)

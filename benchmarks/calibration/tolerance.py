@@ -1,7 +1,9 @@
 """Do runs with a tolerance keep their word, and what do they cost? Circuits are drawn afresh from a seed.
 
-    python -m benchmarks.tolerance run --seed 1 --minutes 10 > trials.jsonl     (one core; start several)
-    python -m benchmarks.tolerance score trials.jsonl
+    python -m benchmarks.calibration.tolerance run --seed 1 --minutes 10 > trials.jsonl
+    python -m benchmarks.calibration.tolerance score trials.jsonl
+
+A `run` uses one core, so start several.
 
 Each trial draws a tolerance and what to read. Its answer is held against a state vector or free fermions. Its
 CPU time is compared with that of one plain run at the smallest cap that would have been enough, which only

@@ -1,6 +1,6 @@
 """How long gates stand still after a node dies, a node goes silent, and the leader dies. From the top folder:
 
-    python -m benchmarks.recovery [--nodes 96] [--max-bond 64] [--grace 10] [--repeats 3]
+    python -m benchmarks.cluster.recovery [--nodes 96] [--max-bond 64] [--grace 10] [--repeats 3]
 
 The lab's circuit runs on one host, with etcd, three coordinators and eight nodes to a pretend machine. Gates
 "flow" once every range of the attempt could have run one: the count of gates has risen by half the number of

@@ -1,0 +1,157 @@
+"""The file of measured figures, and the tables and plots that are made from it.
+
+    python -m benchmarks.figures      make them again, after an edit of figures.jsonl
+
+In docs/performance.md, what lies between `<!-- figures GROUP MEASURE... -->` and `<!-- end -->` is written
+here: a row for each case, and a column for each way of running it. With `by machines` the columns are the
+sizes of the cluster instead. tests/test_benchmarks.py fails if the docs and the file disagree.
+"""
+
+import re
+from collections.abc import Iterable
+from pathlib import Path
+from statistics import median
+
+import msgspec
+
+from benchmarks.cases import CASES, matching
+
+PUBLISHED = Path(__file__).with_name("figures.jsonl")
+DOCUMENT = Path(__file__).parents[1] / "docs" / "performance.md"
+TABLE = re.compile(r"(<!-- figures (\S+) (.+?)( by machines)? -->\n).*?(<!-- end -->)", re.DOTALL)
+MEASURES = {  # Those that tables may show. The file also has the rest of a result's `timing`.
+    "wall_s": "seconds from the file to the answer",
+    "gates_s": "seconds of gates",
+    "bound_s": "the bound in seconds",
+    "times_bound": "that time divided by the bound",
+    "times_first": "the time of the gates divided by ours",
+    "z_error": "the worst error of a ⟨Z⟩",
+    "z_difference": "the largest difference from the first run's ⟨Z⟩",
+}
+
+
+class Series(msgspec.Struct, omit_defaults=True):
+    """A line of the file: the runs of one case in one way."""
+
+    case: str
+    variant: str
+    commit: str  # With a ~ before it if it was not noted: then the figure was written down just after it.
+    host: str
+    machines: int | None = None
+    is_older: bool = False  # It is there to be compared with.
+    seeds: list[int] = msgspec.field(default_factory=list)
+    measures: dict[str, list[float]] = msgspec.field(default_factory=dict)  # A value for each run.
+    note: str = ""
+
+    def add(self, seed: int, measures: dict[str, float]) -> None:
+        self.seeds.append(seed)
+        for name, value in measures.items():
+            self.measures.setdefault(name, []).append(float(f"{value:.3g}"))
+
+    @property
+    def label(self) -> str:
+        return f"{self.commit if self.is_older else ''} {self.variant}".strip() or "default"
+
+
+def read(path: Path = PUBLISHED) -> list[Series]:
+    return msgspec.json.Decoder(Series).decode_lines(path.read_bytes()) if path.exists() else []
+
+
+def write(path: Path, all_series: list[Series]) -> None:
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(msgspec.json.Encoder().encode_lines(all_series))
+
+
+def publish(new: list[Series]) -> None:
+    """Older runs of a case go too, since only runs that took turns on one host can be compared."""
+    replaced = {(series.case, series.machines) for series in new}
+    write(PUBLISHED, [old for old in read() if (old.case, old.machines) not in replaced] + new)
+    DOCUMENT.write_text(with_tables(DOCUMENT.read_text()))
+    plot_peers()
+    plot_machines()
+
+
+def with_tables(text: str) -> str:
+    def filled(match: re.Match[str]) -> str:
+        opening, group, measures, by_machines, closing = match.groups()
+        return opening + table(_published(group), measures.split(), bool(by_machines)) + closing
+
+    return TABLE.sub(filled, text)
+
+
+def table(all_series: list[Series], measures: list[str], by_machines: bool) -> str:
+    """In Markdown, with a caption. A cell has the first measure's values, and the others' in brackets."""
+    rows: dict[str, dict[str, str]] = {}  # The cells, by row and column.
+    for series in all_series:
+        row, column = str(CASES[series.case]), f"`{series.label}`"
+        if by_machines:
+            row, column = f"{row}, {column}", str(series.machines)
+        first, *others = (", ".join(f"{x:g}" for x in series.measures.get(each, ())) for each in measures)
+        rows.setdefault(row, {})[column] = first + "".join(f" ({other})" for other in others if other)
+    columns = list(dict.fromkeys(column for cells in rows.values() for column in cells))
+    if by_machines:
+        columns.sort(key=int)
+    corner = "Machines" if by_machines else "Circuit, qubits × layers"
+    lines = [[corner, *columns], ["---"] * (len(columns) + 1)]
+    lines += [[row, *(cells.get(column, "") for column in columns)] for row, cells in rows.items()]
+    return "".join(f"| {' | '.join(line)} |\n" for line in lines) + f"\n{_caption(all_series, measures)}\n"
+
+
+def _caption(all_series: list[Series], measures: list[str]) -> str:
+    def each_once(texts: Iterable[str], between: str) -> str:
+        return between.join(dict.fromkeys(filter(None, texts)))
+
+    shown = ", and in brackets ".join(MEASURES[each] for each in measures)
+    commits = each_once((series.commit for series in all_series if not series.is_older), " and ")
+    hosts = each_once((series.host for series in all_series), "; ")
+    notes = each_once((series.note for series in all_series), " ")
+    return f"{shown[0].upper()}{shown[1:]}. Measured at {commits}, on {hosts}. {notes}".strip()
+
+
+def _published(group: str) -> list[Series]:
+    all_series = read()
+    return [series for name in matching(group) for series in all_series if series.case == name]
+
+
+def _new_axes(**settings: object):
+    from matplotlib.figure import Figure  # It is slow to load, and only needed here.
+
+    return Figure(figsize=(6.4, 3.4), layout="constrained").add_subplot(**settings)
+
+
+def plot_peers() -> None:
+    axes = _new_axes(title="One core, and no symmetry", ylabel="time of the gates, relative to bondchain")
+    seconds: dict[str, dict[str, float]] = {}  # By simulator and case.
+    for series in _published("peers"):
+        seconds.setdefault(series.variant, {})[series.case] = median(series.measures["gates_s"])
+    names, width = matching("peers"), 0.8 / len(seconds)
+    for offset, (simulator, by_case) in enumerate(seconds.items()):
+        places = [names.index(name) - 0.4 + (offset + 0.5) * width for name in by_case]
+        ratios = [each / seconds["bondchain"][name] for name, each in by_case.items()]
+        axes.bar_label(axes.bar(places, ratios, 0.95 * width, label=simulator), fmt="%.1f")
+    axes.set_xticks(range(len(names)), [f"bond {CASES[name].max_bond}" for name in names])
+    axes.margins(y=0.25)
+    axes.legend(ncols=len(seconds), frameon=False, loc="upper center")
+    axes.figure.savefig(DOCUMENT.parent / "images" / "performance.png", dpi=110)
+
+
+def plot_machines() -> None:
+    title = "3 million gates on 1,500 qubits, cap 96"
+    axes = _new_axes(title=title, xlabel="machines of 8 cores", ylabel="seconds of gates")
+    curves: dict[str, dict[int, float]] = {"bondchain": {}, "the bound": {}}  # Seconds, by machines.
+    for series in sorted(_published("machines/disordered"), key=lambda series: series.machines):
+        name = f"at {series.commit}" if series.is_older else "bondchain"
+        curves.setdefault(name, {})[series.machines] = median(series.measures["gates_s"])
+        if not series.is_older:
+            curves["the bound"][series.machines] = median(series.measures["bound_s"])
+    for name, seconds in curves.items():
+        axes.loglog(seconds.keys(), seconds.values(), "k--" if name == "the bound" else "o-", label=name)
+    axes.set_xticks(counts := list(curves["bondchain"]), map(str, counts))
+    axes.set_yticks(ticks := [2, 4, 8, 16, 32], map(str, ticks))
+    axes.minorticks_off()
+    axes.legend(frameon=False, loc="lower left")
+    axes.figure.savefig(DOCUMENT.parent / "images" / "machines.png", dpi=110)
+
+
+if __name__ == "__main__":
+    publish([])

@@ -1,0 +1,37 @@
+"""The benchmark driver, and the docs that are made from its figures."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks import figures
+from benchmarks.cases import CASES, Case
+from benchmarks.timing import Checkout, Place, Round
+
+TOP = Path(__file__).parents[1]
+
+
+def test_the_docs_show_the_published_figures():
+    text = figures.DOCUMENT.read_text()
+    assert text == figures.with_tables(text), "run `python -m benchmarks.figures`"
+    shown_groups = {match[2] for match in figures.TABLE.finditer(text)}
+    for series in figures.read():
+        assert series.case in CASES and series.case.partition("/")[0] in shown_groups
+
+
+def test_a_case_is_timed_in_turn_with_another_checkout(tmp_path):
+    options = "--qubits=8", "--layers=6", "--rounds=1", "--reference", f"--out={tmp_path / 'out'}"
+    command = [sys.executable, "-m", "benchmarks", "steps/64", "--against", f"env {sys.executable}", *options]
+    subprocess.run(command, cwd=TOP, check=True)
+    found = figures.read(tmp_path / "out")
+    assert [series.is_older for series in found] == [False, True, False, True]
+    assert all(series.measures["z_error"][0] < 1e-5 and series.measures["wall_s"] for series in found)
+
+
+@pytest.mark.parametrize("tolerance", [None, 1e-4])
+def test_a_wrong_answer_stops_the_benchmark(tolerance, tmp_path):
+    case = Case("hopping", 8, 8, 16, variants=("--max-bond 2",), tolerance=tolerance)
+    with pytest.raises(SystemExit, match="WRONG ANSWER"):
+        list(Round(case, 0, Place.of(None, None, False), tmp_path).run([Checkout.of([sys.executable])]))
