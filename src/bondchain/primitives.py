@@ -12,7 +12,7 @@ import warnings
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -46,7 +46,12 @@ from bondchain.mps.wiring import classical_bits
 
 __all__ = ["Estimator", "Sampler"]
 
-Task = tuple[list[Job], Callable[[list[Result]], PubResult]]  # A pub's runs, and what makes its result.
+
+class _PubWork(NamedTuple):
+    """A *pub* is Qiskit's unit of work: a circuit, sets of parameter values, and what to read."""
+
+    jobs: list[Job]  # One for each set of values.
+    finish: Callable[[list[Result]], PubResult]
 
 
 class _Primitive:
@@ -76,19 +81,20 @@ class _Primitive:
         ladder = Ladder((self._truncation.max_bond,), float(tolerance)) if tolerance else self._ladder
         return Job(circuit, self._truncation, request, warn_of_layout=False, ladder=ladder)
 
-    def _start(self, tasks: Sequence[Task]) -> "PrimitiveJob":
+    def _start(self, pubs: Sequence[_PubWork]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)
-        execution = Execution([job for jobs, _ in tasks for job in jobs], display)
+        execution = Execution([job for pub in pubs for job in pub.jobs], display)
 
         def work() -> PrimitiveResult:
             with display:
-                results = self._destination.run(execution, keep=False)  # A search would fill the quota.
+                # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
+                results = self._destination.run(execution, keep=False)
             if doubtful := [result for result in results if result.warnings]:
                 worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
-            each = iter(results)
-            results = [finish(list(islice(each, len(jobs)))) for jobs, finish in tasks]
-            return PrimitiveResult(results, metadata={"version": 2})
+            in_order = iter(results)
+            pub_results = [pub.finish(list(islice(in_order, len(pub.jobs)))) for pub in pubs]
+            return PrimitiveResult(pub_results, metadata={"version": 2})
 
         return PrimitiveJob(work, execution.cancel)
 
@@ -107,37 +113,29 @@ class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
     """
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> "PrimitiveJob":
-        return self._start([self._task(EstimatorPub.coerce(pub, precision or 0.0)) for pub in pubs])
+        return self._start([self._work_for(EstimatorPub.coerce(pub, precision or 0.0)) for pub in pubs])
 
-    def _task(self, pub: EstimatorPub) -> Task:
+    def _work_for(self, pub: EstimatorPub) -> _PubWork:
         circuits = pub.parameter_values.bind_all(pub.circuit)
         operators = pub.observables.sparse_observables_array()
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
-        run_of, operator_of = (
-            np.broadcast_to(np.arange(array.size).reshape(array.shape), pub.shape).ravel().tolist()
-            for array in (circuits, operators)
-        )
-        wanted: list[dict[str, None]] = [{} for _ in range(circuits.size)]  # Each run reads only its own.
-        for run, operator in zip(run_of, operator_of, strict=True):
+        # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
+        pairs = list(np.broadcast(_numbered(circuits), _numbered(operators)))
+        wanted: list[dict[str, None]] = [{} for _ in range(circuits.size)]  # Sets that keep their order.
+        for run, operator in pairs:
             wanted[run][texts[operator]] = None
 
         def finish(results: list[Result]) -> PubResult:
-            pairs = [(results[run], str(operator)) for run, operator in zip(run_of, operator_of, strict=True)]
-            values = np.reshape([result.observables[name] for result, name in pairs], pub.shape)
-            bars = np.array([result.error_bars.get(name, 0.0) for result, name in pairs], float)
-            data = DataBin(evs=values, stds=bars.reshape(pub.shape), shape=pub.shape)
-            metadata = _metadata(pub, results) | {"target_precision": pub.precision}
-            if any(result.tolerance for result in results):
-                metadata["tolerance_met"] = np.reshape(
-                    [each.tolerance_met for each in results], circuits.shape
-                )
-                metadata["max_bond"] = np.reshape(
-                    [each.settings.max_bond for each in results], circuits.shape
-                )
+            values = [results[run].observables[str(operator)] for run, operator in pairs]
+            bars = np.array([results[run].error_bars.get(str(operator), 0) for run, operator in pairs], float)
+            data = DataBin(evs=np.reshape(values, pub.shape), stds=bars.reshape(pub.shape), shape=pub.shape)
+            of_a_tolerance = ("tolerance_met", "max_bond") if any(each.tolerance for each in results) else ()
+            metadata = _metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
             return PubResult(data, metadata)
 
-        requests = (Request(observables=tuple(own)) for own in wanted)
-        return [self._job(each, next(requests), pub.precision) for each in circuits.flat], finish
+        requests = [Request(observables=tuple(own)) for own in wanted]
+        jobs = [self._job(circuit, requests[run], pub.precision) for run, circuit in enumerate(circuits.flat)]
+        return _PubWork(jobs, finish)
 
 
 class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
@@ -158,9 +156,9 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
     def run(self, pubs: Iterable[Any], *, shots: int | None = None) -> "PrimitiveJob":
         seed = secrets.randbits(8 * SEED_BYTES) if self.seed is None else self.seed
         shots, rng = self.default_shots if shots is None else shots, np.random.default_rng(seed)
-        return self._start([self._task(SamplerPub.coerce(pub, shots), seed, rng) for pub in pubs])
+        return self._start([self._work_for(SamplerPub.coerce(pub, shots), seed, rng) for pub in pubs])
 
-    def _task(self, pub: SamplerPub, seed: int, rng: np.random.Generator) -> Task:
+    def _work_for(self, pub: SamplerPub, seed: int, rng: np.random.Generator) -> _PubWork:
         circuit = pub.circuit
         registers = {each.name: [circuit.find_bit(bit).index for bit in each] for each in circuit.cregs}
         if not (any(registers.values()) and any(item.clbits for item in circuit.data)):
@@ -170,19 +168,18 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
             )
 
         def finish(results: list[Result]) -> PubResult:
-            runs = [
-                classical_bits(each.plain_samples, each.qubit_count, each.measured_qubits) for each in results
-            ]
+            runs = [classical_bits(r.plain_samples, r.qubit_count, r.measured_qubits) for r in results]
             bits = np.reshape(runs, (*pub.shape, pub.shots, circuit.num_clbits))
             arrays = {name: _packed(bits[..., columns]) for name, columns in registers.items()}
             data = DataBin(**arrays, shape=pub.shape)
             return SamplerPubResult(data, _metadata(pub, results) | {"shots": pub.shots, "seed": seed})
 
+        # The identity is the cheapest observable. With none, Z would be read on every qubit.
         jobs = [
             self._job(each, Request(("I",), shots=int(pub.shots), seed=int(rng.integers(2**63))))
             for each in pub.parameter_values.bind_all(pub.circuit).flat
         ]
-        return jobs, finish
+        return _PubWork(jobs, finish)
 
 
 class PrimitiveJob(BasePrimitiveJob):  # type: ignore[misc]
@@ -231,11 +228,13 @@ def _packed(bits: Array) -> BitArray:
     return BitArray(np.packbits(bits, axis=-1, bitorder="little")[..., ::-1].copy(), bits.shape[-1])
 
 
-def _metadata(pub: EstimatorPub | SamplerPub, results: list[Result]) -> dict[str, Any]:
-    shape = pub.parameter_values.shape
-    return {
-        "circuit_metadata": pub.circuit.metadata,
-        "truncation_error": np.reshape([result.truncation_error for result in results], shape),
-        "fidelity_estimate": np.reshape([result.fidelity_estimate for result in results], shape),
-        "fidelity_pessimistic": np.reshape([result.fidelity_pessimistic for result in results], shape),
-    }
+def _numbered(array: Array) -> Array:
+    return np.arange(array.size).reshape(array.shape)
+
+
+def _metadata(pub: EstimatorPub | SamplerPub, results: list[Result], *more_names: str) -> dict[str, Any]:
+    """Attributes of the runs' results, each shaped like the parameter values."""
+    metadata = {"circuit_metadata": pub.circuit.metadata}
+    for name in ("truncation_error", "fidelity_estimate", "fidelity_pessimistic", *more_names):
+        metadata[name] = np.reshape([getattr(result, name) for result in results], pub.parameter_values.shape)
+    return metadata

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import timedelta
 from importlib import import_module
+from itertools import pairwise
 from typing import Any, Self
 
 from rich.console import Console, RenderableType
@@ -23,6 +24,7 @@ from bondchain.rate import MovingRate
 DRAW_EVERY_S = 0.1
 LINE_EVERY_S = 5.0
 RATE_WINDOW_S = 30.0
+QUIET_START_S = 3.0  # A new run that waits no longer than this is not worth a line.
 BARS = "▁▂▃▄▅▆▇█"
 
 
@@ -60,11 +62,27 @@ class Display:
 
     def show(self, *statuses: Status, others: tuple[int, int] = (0, 0)) -> None:
         """One bar for all. `others` is the gates done, and the gates in all, of runs that are not listed."""
+        self._tell_news(statuses)
+        done_by_others, total_of_others = others
+        done = done_by_others + sum(status.gates_done for status in statuses)
+        total = total_of_others + sum(status.gate_count for status in statuses)
+        main = max(statuses, key=lambda status: status.max_bond)
+        is_alone = len(statuses) == 1 and not total_of_others  # The leader's time left is that of one run.
+        outlook = describe_phase(main) if is_alone else None
+        note, picture = _describe_placement(main, statuses), _draw_bonds(main, self._width)
+        self.update(done, total, main.largest_bond, main.truncation_error, note, picture, outlook)
+        if done < total and not main.ladder:
+            self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
+
+    def _tell_news(self, statuses: Sequence[Status]) -> None:
+        """Each restart, and each warning or reason to wait when it first appears."""
         news = {f"warning: {warning}" for status in statuses for warning in status.warnings}
-        is_moving = any(status.state == "running" for status in statuses)
+        is_any_running = any(status.state == "running" for status in statuses)
         for status in statuses:
-            is_held = status.state == "paused" or (status.state == "queued" and not is_moving)
-            if is_held and ((status.attempt and not status.ladder) or time.time() - status.submitted_at > 3):
+            is_held = status.state == "paused" or (status.state == "queued" and not is_any_running)
+            # Every run waits for a moment at its start, and a ladder does so before each rung.
+            was_interrupted = status.attempt and not status.ladder
+            if is_held and (was_interrupted or time.time() - status.submitted_at > QUIET_START_S):
                 news.add(f"{status.state}: {status.reason}")
             self.tell_of_climb(status.run, status.ladder, status.climb)
             if status.restart_count > self._restarts.get(status.run, 0):
@@ -73,24 +91,6 @@ class Display:
         for line in sorted(news - self._said):
             self.say(line, "yellow")
         self._said = news
-
-        main = max(statuses, key=lambda status: status.max_bond)
-        node_count = len({node for status in statuses for node in status.nodes})
-        note = f"{node_count} node{'s' * (node_count != 1)}" if node_count else main.state
-        note += f", cap {main.max_bond}" if main.ladder else ""
-        if len(statuses) > 1:
-            note += f", {len(statuses)} runs"
-        elif main.saved_gate_index is not None:
-            where = "two machines" if main.saved_on_machines > 1 else "one disk only"
-            note += f", gate {main.saved_gate_index:,} saved on {where}"
-        done = others[0] + sum(status.gates_done for status in statuses)
-        total = others[1] + sum(status.gate_count for status in statuses)
-        picture = draw_bonds(main.bonds, main.cuts, main.site_count, main.max_bond, self._width)
-        is_alone = len(statuses) == 1 and not others[1]  # The leader's time left is that of one run.
-        outlook = describe_phase(main) if is_alone else None
-        self.update(done, total, main.largest_bond, main.truncation_error, note, picture, outlook)
-        if done < total and not main.ladder:
-            self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
 
     def tell_of_climb(self, run: str, ladder: Ladder | None, climb: Climb | None) -> None:
         """The answer so far and the likely cost of going on, whenever a rung has ended."""
@@ -120,12 +120,12 @@ class Display:
         """Without an `outlook` from a leader, the time left is guessed from the rate of gates."""
         now_s = time.monotonic()
         self._gate_rate.add(now_s, done)
-        line = f"{done:,}/{total:,} gates"
+        parts = [f"{done:,}/{total:,} gates"]
         if left_s := self._gate_rate.time_for_s(total - done):
-            line += f", {self._gate_rate.per_s:,.0f}/s"
+            parts.append(f"{self._gate_rate.per_s:,.0f}/s")
             outlook = f"about {_duration(left_s)} left" if outlook is None else outlook
-        line += f", {outlook}" if outlook else ""
-        line += f", bond {bond}, truncation error {error:.2e}" + (f", {note}" if note else "")
+        parts += [outlook or "", f"bond {bond}", f"truncation error {error:.2e}", note]
+        line = ", ".join(filter(None, parts))
         is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._quiet
         if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:
             self._drawn_s = now_s
@@ -159,6 +159,23 @@ class Display:
             self._cell = import_module("IPython.display").display(grid, display_id=True)
 
 
+def _describe_placement(main: Status, statuses: Sequence[Status]) -> str:
+    """Such as "4 nodes, gate 8,000 saved on two machines"."""
+    node_count = len({node for status in statuses for node in status.nodes})
+    parts = [{0: main.state, 1: "1 node"}.get(node_count, f"{node_count} nodes")]
+    if main.ladder:
+        parts.append(f"cap {main.max_bond}")
+    if len(statuses) > 1:
+        parts.append(f"{len(statuses)} runs")
+    elif main.saved_gate_index is not None:
+        parts.append(f"gate {main.saved_gate_index:,} saved on {where_saved(main)}")
+    return ", ".join(parts)
+
+
+def where_saved(status: Status) -> str:
+    return "two machines" if status.saved_on_machines > 1 else "one disk only"
+
+
 def describe_phase(status: Status) -> str:
     """Such as "reading 40%, about 0:00:12 left". Gates are counted elsewhere, so their phase is not named."""
     words = [] if status.phase in (None, "gates") else [f"{status.phase} {status.phase_done:.0%}"]
@@ -171,13 +188,15 @@ def _duration(seconds: float) -> timedelta:
     return timedelta(seconds=round(min(seconds, 1e9)))
 
 
-def draw_bonds(bonds: Sequence[int], cuts: Sequence[int], site_count: int, max_bond: int, width: int) -> str:
+def _draw_bonds(status: Status, width: int) -> str:
     """The bond profile on a logarithmic scale, with a mark under each cut."""
+    if not (bonds := status.bonds):
+        return "\n"
     columns = min(width, len(bonds))
-    heights = [
-        max(bonds[k * len(bonds) // columns : (k + 1) * len(bonds) // columns]) for k in range(columns)
-    ]
-    top = math.log(max(2, min(max_bond, 2 * max(heights, default=1))))
-    marked = {min(columns - 1, (cut - 1) * columns // (site_count - 1)) for cut in cuts}
-    bars = "".join(BARS[min(7, round(7 * math.log(height) / top))] for height in heights)
-    return bars + "\n" + "".join("╵" if column in marked else " " for column in range(columns))
+    edges = [column * len(bonds) // columns for column in range(columns + 1)]
+    heights = [max(bonds[start:stop]) for start, stop in pairwise(edges)]
+    full_height, top = max(2, min(status.max_bond, 2 * max(heights))), len(BARS) - 1
+    bars = [BARS[min(top, round(top * math.log(height, full_height)))] for height in heights]
+    marked = {min(columns - 1, (cut - 1) * columns // (status.site_count - 1)) for cut in status.cuts}
+    marks = ["╵" if column in marked else " " for column in range(columns)]
+    return "".join([*bars, "\n", *marks])

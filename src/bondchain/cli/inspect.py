@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 from typer import Argument, Exit, Option
 
-from bondchain.api.progress import describe_phase
+from bondchain.api.progress import describe_phase, where_saved
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.fidelity import format_fidelity
@@ -146,8 +146,7 @@ def _stored_status(folder: Path, run: str | None) -> Status:
 def _show(found: Status) -> None:
     saved = "nothing yet" if found.ended_at is None else "no checkpoint is kept"
     if found.saved_gate_index is not None:
-        where = "two machines" if found.saved_on_machines > 1 else "one disk only"
-        saved = f"gate {found.saved_gate_index:,}, on {where}"
+        saved = f"gate {found.saved_gate_index:,}, on {where_saved(found)}"
     lines = {
         "run": found.run and f"{found.run} ({found.name}) of {found.owner}",
         "state": found.state + (f": {found.reason}" if found.reason else ""),

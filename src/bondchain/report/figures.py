@@ -1,12 +1,12 @@
 """The figures of a run. Each is drawn only if the run has something to show in it."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 from textwrap import shorten
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 import matplotlib
 import numpy as np
@@ -16,9 +16,10 @@ from matplotlib.colors import CenteredNorm, LinearSegmentedColormap, LogNorm
 from matplotlib.figure import Figure
 from matplotlib.rcsetup import cycler
 from matplotlib.ticker import MaxNLocator, NullLocator
+from numpy.typing import ArrayLike
 
 from bondchain.mps.request import observable_name, parse_observable
-from bondchain.mps.result import Frame, Result
+from bondchain.mps.result import Frame, Result, Series
 from bondchain.mps.site import Array
 from bondchain.mps.tables import first_layer_not_converged
 
@@ -28,6 +29,8 @@ BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c",
 WIDTH = 9.0  # Inches.
 FAMILY_SIZE = 4  # So many observables of one shape are drawn along the chain, rather than one by one.
 MOST_PANELS = 4
+MAP_FROM_ROWS = 3  # With fewer points in time, a heat map says no more than a curve does.
+MOST_MARKED_POINTS, MOST_MARKED_QUBITS = 40, 80  # A longer curve gets no dots.
 BANDS_CAPTION = " Bands are the error bars. Crosses on a faint line have not converged, and so have none."
 HATCH_CAPTION = " Hatched values have not converged."
 STYLE: Any = {
@@ -53,6 +56,8 @@ STYLE: Any = {
 
 @dataclass(frozen=True)
 class Plate:
+    """A figure with its words."""
+
     name: str  # Of its file.
     title: str
     caption: str
@@ -64,75 +69,106 @@ class Plate:
 
 
 def plates(result: Result) -> list[Plate]:
-    drawers = _observables, _convergence, _correlations, _entanglement, _bond_map, _error
+    drawers = (
+        _observables_in_time,
+        _observables_along_the_chain,
+        _convergence,
+        _correlations,
+        _entropies,
+        _spectra,
+        _bonds,
+        _truncation_error,
+    )
     with matplotlib.rc_context(STYLE):
-        return [plate for draw in drawers for plate in draw(result)]
+        return [plate for draw in drawers if (plate := draw(result))]
 
 
-def families(result: Result) -> tuple[dict[str, dict[int, str]], list[str]]:
-    """Observables that differ only by a shift along the chain, by shape and first qubit; and the others."""
-    shapes: dict[str, dict[int, str]] = defaultdict(dict)
+class Grouped(NamedTuple):
+    """The names of a result's observables. Those of a *family* differ only by a shift along the chain."""
+
+    families: dict[str, dict[int, str]]  # By their shape, such as "Z(i) Z(i+1)", and then by first qubit.
+    others: list[str]
+
+
+def group_observables(result: Result) -> Grouped:
+    by_shape: dict[str, dict[int, str]] = defaultdict(dict)
     for text in result.settings.request.observables or result.observables:
-        (weight, string), *more = parse_observable(text.rpartition("=")[2], result.qubit_count)
-        if string and weight == 1 and not more and observable_name(text) in result.observables:
+        name = observable_name(text)
+        (weight, string), *other_terms = parse_observable(text.rpartition("=")[2], result.qubit_count)
+        is_one_pauli_string = string and weight == 1 and not other_terms
+        if is_one_pauli_string and name in result.observables:
             first = string[0][0]
-            shape = " ".join(f"{letter}(i{f'+{at - first}' * (at > first)})" for at, letter in string)
-            shapes[shape][first] = observable_name(text)
-    large = [(shape, members) for shape, members in shapes.items() if len(members) >= FAMILY_SIZE]
-    kept = {shape: dict(sorted(members.items())) for shape, members in large[:MOST_PANELS]}
-    taken = {key for members in kept.values() for key in members.values()}
-    return kept, [key for key in result.observables if key not in taken]
+            shape = [f"{letter}(i+{at - first})" if at > first else f"{letter}(i)" for at, letter in string]
+            by_shape[" ".join(shape)][first] = name
+    large = [shape for shape, family in by_shape.items() if len(family) >= FAMILY_SIZE]
+    families = {shape: dict(sorted(by_shape[shape].items())) for shape in large[:MOST_PANELS]}
+    in_a_family = {name for family in families.values() for name in family.values()}
+    return Grouped(families, [name for name in result.observables if name not in in_a_family])
 
 
-def _observables(result: Result) -> Iterator[Plate]:
-    shapes, others = families(result)
-    if result.series:
-        figure, (axes,) = _panels(1)
-        for (name, keys), colour in zip(_curves(shapes, others).items(), COLOURS, strict=False):
-            for rung in result.ladder[:-1]:
-                axes.plot(*_mean_curve(rung, keys), color=colour, alpha=0.45, linewidth=1, linestyle="--")
-            layers, values = _mean_curve(result, keys)
-            bars = _bars_of(result.series.error_bars, keys)
-            widths = None if bars is None else bars.mean(axis=0)
-            _curve(axes, layers, values, widths, colour, label=name, marker="o" if len(layers) <= 40 else "")
-        _shade_not_converged(axes, result)
-        _label(axes, "layer", "expectation value")
-        figure.legend(loc="outside upper left", ncols=4)
-        caption = "Read from snapshots while the run went on."
-        caption += " Dashed lines are the smaller bond caps." * bool(result.ladder)
-        caption += BANDS_CAPTION * bool(result.series.error_bars)
-        yield Plate("series", "Observables in time", caption, figure)
-
-    if shapes:
-        caption = ""
-        figure, panels = _panels(len(shapes), 2.8 if result.series else 2.3)
-        for axes, (shape, members) in zip(panels, shapes.items(), strict=True):
-            axes.set_title(f"⟨{_short(shape)}⟩")
-            if result.series and len(result.series.plain_layers) > 2:
-                rows = np.array([result.series.observables[key] for key in members.values()]).T
-                _heat(
-                    axes, list(members), result.series.plain_layers, rows, cmap="RdBu_r", norm=CenteredNorm()
-                )
-                if (bars := _bars_of(result.series.error_bars, members.values())) is not None:
-                    _hatch_not_converged(axes, list(members), result.series.plain_layers, bars.T)
-                    caption = HATCH_CAPTION
-                _label(axes, "qubit i", "layer")
-            else:
-                values = np.array([result.observables[key] for key in members.values()])
-                bars, marker = _bars_of(result.error_bars, members.values()), "o" * (len(values) <= 80)
-                _curve(axes, list(members), values, bars, COLOURS[0], marker=marker, linewidth=1)
-                caption = BANDS_CAPTION * bool(result.error_bars)
-                _label(axes, "qubit i", "")
-        yield Plate("observables", "Observables along the chain", caption.strip(), figure)
+def _observables_in_time(result: Result) -> Plate | None:
+    """A family is drawn as its mean."""
+    if not (series := result.series):
+        return None
+    families, others = group_observables(result)
+    curves = {f"mean of {_short(shape)}": list(family.values()) for shape, family in families.items()}
+    curves |= {_short(name): [name] for name in others}
+    marker = "o" if len(series) <= MOST_MARKED_POINTS else ""
+    figure, (axes,) = _panels(1)
+    for (label, names), colour in zip(curves.items(), COLOURS, strict=False):
+        for smaller in list(_series_by_cap(result).values())[:-1]:
+            values = _rows(smaller.observables, names).mean(axis=0)
+            axes.plot(smaller.layers, values, color=colour, alpha=0.45, linewidth=1, linestyle="--")
+        values = _rows(series.observables, names).mean(axis=0)
+        bars = _rows(series.error_bars, names).mean(axis=0) if series.error_bars else None
+        _curve(axes, series.layers, values, bars, colour, label=label, marker=marker)
+    _shade_not_converged(axes, result, series)
+    _label(axes, "layer", "expectation value")
+    figure.legend(loc="outside upper left", ncols=4)
+    caption = "Read from snapshots while the run went on."
+    if result.ladder:
+        caption += " Dashed lines are the smaller bond caps."
+    if series.error_bars:
+        caption += BANDS_CAPTION
+    return Plate("series", "Observables in time", caption, figure)
 
 
-def _bars_of(bars: Mapping[str, object], keys: Iterable[str]) -> Array | None:
-    """NaN where a value has not converged. None if the run has no error bars."""
-    return np.array([bars[key] for key in keys], float) if bars else None
+def _observables_along_the_chain(result: Result) -> Plate | None:
+    """A panel for each family."""
+    if not (families := group_observables(result).families):
+        return None
+    series, has_bars = _series_for_a_map(result), bool(result.error_bars)
+    figure, panels = _panels(len(families), 2.8 if result.series else 2.3)
+    for axes, (shape, family) in zip(panels, families.items(), strict=True):
+        qubits, names = list(family), list(family.values())
+        axes.set_title(f"⟨{_short(shape)}⟩")
+        if series:
+            bars = _rows(series.error_bars, names).T if has_bars else None
+            _value_map(axes, qubits, series.layers, _rows(series.observables, names).T, bars)
+        else:
+            bars = _rows(result.error_bars, names) if has_bars else None
+            style = {"marker": "o" if len(qubits) <= MOST_MARKED_QUBITS else "", "linewidth": 1}
+            _curve(axes, qubits, _rows(result.observables, names), bars, COLOURS[0], **style)
+        _label(axes, "qubit i", "layer" if series else "")
+    caption = HATCH_CAPTION if series else BANDS_CAPTION
+    return Plate("observables", "Observables along the chain", caption.strip() if has_bars else "", figure)
+
+
+def _rows(by_name: Mapping[str, object], names: Iterable[str]) -> Array:
+    """None becomes NaN."""
+    return np.array([by_name[name] for name in names], float)
+
+
+def _series_by_cap(result: Result) -> dict[int, Series]:
+    return {rung.max_bond: rung.series for rung in result.ladder or [result] if rung.series}
+
+
+def _series_for_a_map(result: Result) -> Series | None:
+    return result.series if len(result.series or ()) >= MAP_FROM_ROWS else None
 
 
 def _curve(
-    axes: Axes, across: Sequence[int], values: Array, bars: Array | None, colour: str, **style: Any
+    axes: Axes, across: ArrayLike, values: Array, bars: Array | None, colour: str, **style: Any
 ) -> None:
     """Only values that have converged get the full line."""
     if bars is None:
@@ -146,16 +182,18 @@ def _curve(
         axes.plot(np.array(across)[withheld], values[withheld], "x", color=colour, alpha=0.7, markersize=5)
 
 
-def _shade_not_converged(axes: Axes, result: Result) -> None:
+def _shade_not_converged(axes: Axes, result: Result, series: Series) -> None:
     """On a plot against layers, shade all from the layer that the result's warning names."""
-    assert result.series
     if (layer := first_layer_not_converged(result)) is not None:
         label = f"not converged from layer {layer:,}"
-        axes.axvspan(layer, result.series.plain_layers[-1], color=RULE, alpha=0.5, zorder=0, label=label)
+        axes.axvspan(layer, series.layers[-1], color=RULE, alpha=0.5, zorder=0, label=label)
 
 
-def _hatch_not_converged(axes: Axes, across: Sequence[int], up: Sequence[int], bars: Array) -> None:
-    """Veil the cells of a heat map whose bars are NaN. Neighbours in a row are veiled as one rectangle."""
+def _value_map(axes: Axes, across: ArrayLike, up: ArrayLike, values: Array, bars: Array | None) -> None:
+    """A heat map of expectation values. Cells whose bars are NaN are veiled, a run of them at a time."""
+    _heat(axes, across, up, values, cmap="RdBu_r", norm=CenteredNorm())
+    if bars is None:
+        return
     x, y = _cell_edges(across), _cell_edges(up)
     rectangles = []
     for row, withheld in enumerate(np.isnan(bars)):
@@ -166,96 +204,84 @@ def _hatch_not_converged(axes: Axes, across: Sequence[int], up: Sequence[int], b
     axes.add_collection(veil, autolim=False)
 
 
-def _cell_edges(centres: Sequence[int]) -> Array:
+def _cell_edges(centres: ArrayLike) -> Array:
     """Halfway between neighbours, as a heat map draws them."""
     padded = np.pad(np.array(centres, float), 1, "reflect", reflect_type="odd")
     return np.asarray((padded[1:] + padded[:-1]) / 2)
 
 
-def _curves(shapes: dict[str, dict[int, str]], others: list[str]) -> dict[str, list[str]]:
-    means = {f"mean of {_short(shape)}": list(members.values()) for shape, members in shapes.items()}
-    return means | {_short(key): [key] for key in others}
-
-
-def _mean_curve(result: Result, keys: list[str]) -> tuple[list[int], Array]:
-    assert result.series
-    return result.series.plain_layers, np.mean([result.series.observables[key] for key in keys], axis=0)
-
-
-def _convergence(result: Result) -> Iterator[Plate]:
+def _convergence(result: Result) -> Plate | None:
     if not (result.ladder and result.series):
-        return
+        return None
     figure, (axes,) = _panels(1, 2.8)
-    for below, above in pairwise(result.ladder):
-        assert below.series and above.series
-        layers, *columns = np.intersect1d(
-            below.series.plain_layers, above.series.plain_layers, return_indices=True
-        )
-        lower, upper = (np.array(list(each.observables.values())) for each in (below.series, above.series))
-        moved = abs(lower[:, columns[0]] - upper[:, columns[1]]).max(axis=0)
-        axes.plot(layers, moved, label=f"{below.settings.max_bond} → {above.settings.max_bond}")
+    for (low_cap, low), (high_cap, high) in pairwise(_series_by_cap(result).items()):
+        layers, in_low, in_high = np.intersect1d(low.layers, high.layers, return_indices=True)
+        moved = abs(low.values[in_low] - high.values[in_high]).max(axis=1)
+        axes.plot(layers, moved, label=f"{low_cap} → {high_cap}")
     caption = "The most that any observable moves when the bond cap is raised."
-    if bars := result.series.error_bars:
-        widest = np.array(list(bars.values()), float).max(axis=0)
-        axes.plot(result.series.plain_layers, widest, color=INK, linestyle=":", label="widest error bar")
-        caption += (
-            " Trust the curves above for as long as the dotted line stays below the accuracy that you need."
-        )
+    if result.series.error_bars:
+        widest = result.series.errors.max(axis=1)
+        axes.plot(result.series.layers, widest, color=INK, linestyle=":", label="widest error bar")
+        caption += " Trust the curves above while the dotted line stays below the accuracy that you need."
     if result.tolerance is not None:
         axes.axhline(result.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {result.tolerance:g}")
-    _shade_not_converged(axes, result)
+    _shade_not_converged(axes, result, result.series)
     _label(axes, "layer", "largest change")
     _logarithmic(axes)
     axes.legend(title="bond cap")
-    yield Plate("convergence", "Convergence", caption, figure)
+    return Plate("convergence", "Convergence", caption, figure)
 
 
-def _correlations(result: Result) -> Iterator[Plate]:
-    if tables := list(result.plain_correlations.items())[:MOST_PANELS]:
-        figure = Figure(figsize=(WIDTH, min(4.2, WIDTH / len(tables) - 0.6)), layout="compressed")
-        for at, (key, table) in enumerate(tables):
-            axes = figure.add_subplot(1, len(tables), at + 1, title=_short(key), box_aspect=1)
-            _heat(axes, table.qubits, table.qubits, table.values, cmap="RdBu_r", norm=CenteredNorm())
-            if bars := result.plain_correlation_error_bars.get(key):
-                _hatch_not_converged(axes, table.qubits, table.qubits, np.array(bars, float))
-            _label(axes, "qubit j", "qubit i")
-        caption = "At the end, with no means taken away."
-        caption += HATCH_CAPTION * bool(result.plain_correlation_error_bars)
-        yield Plate("correlations", "Correlations", caption, figure)
+def _correlations(result: Result) -> Plate | None:
+    if not (keys := list(result.correlations)[:MOST_PANELS]):
+        return None
+    figure = Figure(figsize=(WIDTH, min(4.2, WIDTH / len(keys) - 0.6)), layout="compressed")
+    for at, key in enumerate(keys):
+        axes = figure.add_subplot(1, len(keys), at + 1, title=_short(key), box_aspect=1)
+        qubits = result.plain_correlations[key].qubits
+        _value_map(axes, qubits, qubits, result.correlations[key], result.correlation_error_bars.get(key))
+        _label(axes, "qubit j", "qubit i")
+    caption = "At the end, with no means taken away." + (HATCH_CAPTION if result.error_bars else "")
+    return Plate("correlations", "Correlations", caption, figure)
 
 
-def _entanglement(result: Result) -> Iterator[Plate]:
-    if result.plain_entropies:
-        figure, (axes,) = _panels(1, 2.8)
-        bonds = range(len(result.plain_entropies))
-        if result.series and len(result.series.plain_layers) > 2:
-            _heat(axes, bonds, result.series.plain_layers, result.series.entropies, cmap="PuBu", vmin=0)
-            _label(axes, "bond", "layer")
-        else:
-            axes.plot(bonds, result.plain_entropies)
-            _label(axes, "bond", "bits")
-        most = np.log2(result.settings.max_bond)
-        caption = f"In bits. The bond cap allows {most:.3g} at most; an entropy near that has been cut off."
-        yield Plate("entropies", "Entanglement entropy", caption, figure)
-    if result.spectra:
-        figure, (axes,) = _panels(1, 2.8)
-        for bond, values in list(result.spectra.items())[: len(COLOURS)]:
-            axes.plot(range(1, len(values) + 1), values, marker="o", linewidth=0.8, label=f"bond {bond}")
-        _label(axes, "rank", "Schmidt value")
-        _logarithmic(axes)
-        axes.legend()
-        yield Plate("spectra", "Schmidt spectra", "Of the final state.", figure)
+def _entropies(result: Result) -> Plate | None:
+    if not (bonds := range(len(result.entropies))):
+        return None
+    figure, (axes,) = _panels(1, 2.8)
+    if series := _series_for_a_map(result):
+        _heat(axes, bonds, series.layers, series.entropies, cmap="PuBu", vmin=0)
+    else:
+        axes.plot(bonds, result.entropies)
+    _label(axes, "bond", "layer" if series else "bits")
+    most = np.log2(result.max_bond)
+    caption = f"In bits. The bond cap allows {most:.3g} at most; an entropy near that has been cut off."
+    return Plate("entropies", "Entanglement entropy", caption, figure)
 
 
-def _bond_map(result: Result) -> Iterator[Plate]:
+def _spectra(result: Result) -> Plate | None:
+    if not result.spectra:
+        return None
+    figure, (axes,) = _panels(1, 2.8)
+    for bond, values in list(result.spectra.items())[: len(COLOURS)]:
+        axes.plot(range(1, len(values) + 1), values, marker="o", linewidth=0.8, label=f"bond {bond}")
+    _label(axes, "rank", "Schmidt value")
+    _logarithmic(axes)
+    axes.legend()
+    return Plate("spectra", "Schmidt spectra", "Of the final state.", figure)
+
+
+def _bonds(result: Result) -> Plate | None:
+    """Over wall time if a cluster has kept a timeline, or else over the series, or else at the end."""
     frames, series = result.timeline, result.series
-    if not (result.plain_bond_dimensions or len(frames) > 2) or result.qubit_count < 2:
-        return
-    figure, (axes,) = _panels(1, 4.0 if len(frames) > 2 or series else 2.3)
-    if len(frames) > 2:
+    has_timeline = len(frames) >= MAP_FROM_ROWS
+    if not (result.plain_bond_dimensions or has_timeline) or result.qubit_count < 2:
+        return None
+    figure, (axes,) = _panels(1, 4.0 if has_timeline or series else 2.3)
+    if has_timeline:
         times = _running_times(frames)
         edges = np.concatenate([[0], (times[1:] + times[:-1]) / 2, times[-1:]])
-        _paint_bonds(axes, result.qubit_count, edges, [frame.bonds for frame in frames])
+        _paint_bonds(axes, result.qubit_count, edges, np.array([frame.bonds for frame in frames]))
         _draw_cuts(axes, frames, edges)
         _label(axes, "qubit", "seconds")
         caption = (
@@ -263,25 +289,26 @@ def _bond_map(result: Result) -> Iterator[Plate]:
             "wherever gates cost most. Long breaks in the run are shortened."
         )
     elif series:
-        edges = np.array([series.plain_layers[0] - 0.5, *np.add(series.plain_layers, 0.5)])
-        _paint_bonds(axes, result.qubit_count, edges, series.plain_bond_dimensions)
+        edges = np.append(series.layers[0] - 0.5, series.layers + 0.5)
+        _paint_bonds(axes, result.qubit_count, edges, series.bond_dimensions)
         _label(axes, "qubit", "layer")
         caption = "The bond dimension at each point of the series."
     else:
-        axes.stairs(result.plain_bond_dimensions, fill=True)
+        axes.stairs(result.bond_dimensions, fill=True)
         _label(axes, "qubit", "bond dimension")
         caption = "The bond dimension at the end."
-    yield Plate("bonds", "Bonds and cuts" if len(frames) > 2 else "Bonds", caption, figure)
+    return Plate("bonds", "Bonds and cuts" if has_timeline else "Bonds", caption, figure)
 
 
-def _paint_bonds(axes: Axes, qubit_count: int, edges: Array, rows: Sequence[Sequence[int]]) -> None:
-    bonds = np.array(rows)
+def _paint_bonds(axes: Axes, qubit_count: int, edges: Array, bonds: Array) -> None:
+    """`bonds` has a row for each time, which is drawn between two of the `edges`."""
     high = max(2, int(bonds.max()))
     low = max(1, min(high // 4, int(np.percentile(bonds, 10))))  # The chain's ends would waste colours.
     qubits = np.linspace(0, qubit_count - 1, bonds.shape[1] + 1)
     mesh = axes.pcolormesh(qubits, edges, bonds, cmap=BOND_COLOURS, norm=LogNorm(low, high), rasterized=True)
     bar = _colour_bar(axes, mesh)
-    ticks = sorted({high, *(2**k for k in range(high.bit_length()) if low <= 2**k <= high * 0.8)})
+    powers_of_two = (2**exponent for exponent in range(high.bit_length()))
+    ticks = [*(power for power in powers_of_two if low <= power <= 0.8 * high), high]
     bar.set_ticks(ticks, labels=list(map(str, ticks)))
     bar.ax.yaxis.set_minor_locator(NullLocator())
     bar.set_label("bond dimension")
@@ -304,18 +331,15 @@ def _draw_cuts(axes: Axes, frames: Sequence[Frame], edges: Array) -> None:
     axes.add_collection(LineCollection(stays, colors="white", linewidths=0.9))
 
 
-def _error(result: Result) -> Iterator[Plate]:
-    errors = [rung.truncation_error for rung in result.ladder or [result]]
-    errors += [frame.truncation_error for frame in result.timeline]
-    if not any(errors) or not (result.series or len(result.timeline) > 2):
-        return
+def _truncation_error(result: Result) -> Plate | None:
+    moments: list[Result | Frame] = [result, *result.ladder, *result.timeline]
+    has_truncated = any(each.truncation_error for each in moments)
+    if not (has_truncated and (result.series or len(result.timeline) >= MAP_FROM_ROWS)):
+        return None
     figure, (axes,) = _panels(1, 2.6)
     if result.series:
-        for rung in result.ladder or [result]:
-            assert rung.series
-            axes.plot(
-                rung.series.plain_layers, rung.series.truncation_error, label=str(rung.settings.max_bond)
-            )
+        for cap, series in _series_by_cap(result).items():
+            axes.plot(series.layers, series.truncation_error, label=str(cap))
         axes.legend(title="bond cap")
     else:
         axes.plot(*np.array([(frame.gates_done, frame.truncation_error) for frame in result.timeline]).T)
@@ -325,7 +349,7 @@ def _error(result: Result) -> Iterator[Plate]:
         "The discarded weight, summed over all gates so far. It says when truncation set in. It is not a "
         "bound on the error of any observable."
     )
-    yield Plate("error", "Truncation error", caption, figure)
+    return Plate("error", "Truncation error", caption, figure)
 
 
 def _panels(count: int, height: float = 3.4) -> tuple[Figure, list[Axes]]:
@@ -333,7 +357,7 @@ def _panels(count: int, height: float = 3.4) -> tuple[Figure, list[Axes]]:
     return figure, [figure.add_subplot(count, 1, at + 1) for at in range(count)]
 
 
-def _heat(axes: Axes, across: Sequence[int], up: Sequence[int], values: Any, **colours: Any) -> None:
+def _heat(axes: Axes, across: ArrayLike, up: ArrayLike, values: Any, **colours: Any) -> None:
     _colour_bar(axes, axes.pcolormesh(across, up, values, shading="nearest", rasterized=True, **colours))
     axes.yaxis.set_major_locator(MaxNLocator("auto", integer=True))
 
@@ -350,6 +374,7 @@ def _label(axes: Axes, across: str, up: str) -> None:
 
 
 def _logarithmic(axes: Axes) -> None:
+    """Unless there is nothing above 0 to show."""
     if any(np.any(np.greater(line.get_ydata(), 0)) for line in axes.lines):
         axes.set_yscale("log", nonpositive="mask")
         axes.yaxis.set_major_formatter("{x:.0e}")

@@ -14,24 +14,22 @@ from bondchain.api.options import JOB_OPTIONS
 from bondchain.mps import tables
 from bondchain.mps.result import Result
 from bondchain.mps.tables import TextTable
-from bondchain.report.figures import Plate, families
+from bondchain.report.figures import Plate, group_observables
 
 OPEN_ROWS = 16  # A longer table is folded away.
 MOST_ROWS = 5000
 COMMONEST_SAMPLES = 8
+MOST_OBSERVE_CHARACTERS = 300  # In the command that repeats the run.
 OBSERVABLES_FILE = "observables.txt"
 
 
 def page(result: Result, plates: Sequence[Plate]) -> str:
     name = escape(result.origin.circuit or "A circuit")
     notes = list(result.warnings)
-    if not result.state_digest:
-        read = (
-            f"Its numbers are as of gate {result.gate_index:,}."
-            if result.observables
-            else "Nothing is read yet."
-        )
-        notes.insert(0, f"The run is not finished. {read}")
+    if not result.state_digest and result.observables:
+        notes.insert(0, f"The run is not finished. Its numbers are as of gate {result.gate_index:,}.")
+    elif not result.state_digest:
+        notes.insert(0, "The run is not finished. Nothing is read yet.")
     sections = [*map(_figure, plates), _values(result), _samples(result), _speed(result), _repeat(result)]
     return f"""<!doctype html>
 <html lang="en">
@@ -75,7 +73,8 @@ def command(result: Result) -> list[str]:
 
 
 def _needs_file(result: Result) -> bool:
-    return sum(len(text) + 12 for text in result.settings.request.observables) > 300
+    observables = result.settings.request.observables
+    return sum(len(f" --observe {text} ") for text in observables) > MOST_OBSERVE_CHARACTERS
 
 
 def _headline(result: Result) -> str:
@@ -104,8 +103,8 @@ def _figure(plate: Plate) -> str:
 
 
 def _values(result: Result) -> str:
-    shapes, others = families(result)
-    along_the_chain = [name for family in shapes.values() for name in family.values()]
+    families, others = group_observables(result)
+    along_the_chain = [name for family in families.values() for name in family.values()]
     body = _table(tables.value_table(result, others), "observables")
     body += _table(tables.value_table(result, along_the_chain), "observables")
     body += _table(tables.amplitude_table(result), "amplitudes")
@@ -158,15 +157,16 @@ def _repeat(result: Result) -> str:
 
 
 def _section(title: str, caption: str, body: str) -> str:
-    caption = caption and f"<p>{escape(caption)}</p>"
-    return body and f"<section><h2>{title}</h2>{caption}{body}</section>\n"
+    """Nothing, if it has no body."""
+    paragraph = f"<p>{escape(caption)}</p>" if caption else ""
+    return f"<section><h2>{title}</h2>{paragraph}{body}</section>\n" if body else ""
 
 
-def _facts(facts: dict[str, str], kind: str) -> str:
+def _facts(facts: dict[str, str], css_class: str) -> str:
     items = "".join(
         f"<div><dt>{escape(name)}</dt><dd>{escape(text)}</dd></div>" for name, text in facts.items()
     )
-    return f'<dl class="{kind}">{items}</dl>'
+    return f'<dl class="{css_class}">{items}</dl>'
 
 
 def _table(table: TextTable, what: str) -> str:
