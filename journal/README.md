@@ -39,6 +39,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [error-bars.md](error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
 | [tolerance.md](tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
+| [one-result.md](one-result.md) | One type of result, and each option declared once |
 
 | Speed on many cores | |
 |---|---|

@@ -55,6 +55,15 @@ def test_the_figures_show_the_results_numbers():
     assert np.array_equal(drawn["bonds"].collections[0].get_array(), result.series.bond_dimensions)
 
 
+def test_a_conserved_quantity_is_a_flat_line():
+    circuit = QuantumCircuit(6)
+    for left in [0, 2, 4, 1, 3] * 4:
+        circuit.rxx(0.7, left, left + 1)
+        circuit.ryy(0.7, left, left + 1)
+    first_plate = plates(package.run(circuit, 8, start_bits="010101", every_layers=4))[0]
+    assert np.ptp(first_plate.figure.axes[0].get_ylim()) >= 0.1
+
+
 @pytest.fixture(scope="module")
 def not_converged():
     """A cap that is far too small in the middle of the chain, and a tolerance that it cannot meet."""

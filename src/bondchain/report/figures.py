@@ -29,6 +29,7 @@ BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c",
 WIDTH = 9.0  # Inches.
 FAMILY_SIZE = 4  # So many observables of one shape are drawn along the chain, rather than one by one.
 MOST_PANELS = 4
+ROUNDING = 1e-10  # Values that differ by less are drawn as equal.
 MAP_FROM_ROWS = 3  # With fewer points in time, a heat map says no more than a curve does.
 MOST_MARKED_POINTS, MOST_MARKED_QUBITS = 40, 80  # A longer curve gets no dots.
 BANDS_CAPTION = " Bands are the error bars. Crosses on a faint line have not converged, and so have none."
@@ -124,6 +125,7 @@ def _observables_in_time(result: Result) -> Plate | None:
         _curve(axes, series.layers, values, bars, colour, label=label, marker=marker)
     _shade_not_converged(axes, result, series)
     _label(axes, "layer", "expectation value")
+    _hide_rounding(axes)
     figure.legend(loc="outside upper left", ncols=4)
     caption = "Read from snapshots while the run went on."
     if result.ladder:
@@ -149,6 +151,7 @@ def _observables_along_the_chain(result: Result) -> Plate | None:
             bars = _rows(result.error_bars, names) if has_bars else None
             style = {"marker": "o" if len(qubits) <= MOST_MARKED_QUBITS else "", "linewidth": 1}
             _curve(axes, qubits, _rows(result.observables, names), bars, COLOURS[0], **style)
+            _hide_rounding(axes)
         _label(axes, "qubit i", "layer" if series else "")
     caption = HATCH_CAPTION if series else BANDS_CAPTION
     return Plate("observables", "Observables along the chain", caption.strip() if has_bars else "", figure)
@@ -371,6 +374,13 @@ def _colour_bar(axes: Axes, mesh: Any) -> Any:
 def _label(axes: Axes, across: str, up: str) -> None:
     axes.set(xlabel=across, ylabel=up)
     axes.xaxis.set_major_locator(MaxNLocator("auto", integer=True, steps=[1, 2, 5, 10]))
+
+
+def _hide_rounding(axes: Axes) -> None:
+    """A conserved quantity should be a flat line, and not its rounding noise at full scale."""
+    low, high = axes.get_ylim()
+    if high - low < ROUNDING:
+        axes.set_ylim(low - 0.05, high + 0.05)
 
 
 def _logarithmic(axes: Axes) -> None:
