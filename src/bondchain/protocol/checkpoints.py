@@ -110,8 +110,8 @@ class Checkpoints:
             return False
         if mark.layer <= draft.saved.newest_layer:
             return self._drop(draft, "")  # Saved work must never go backwards.
-        if self._passed_computed_s is None and progress.slowest >= mark.layer:
-            self._passed_computed_s = progress.computed_s
+        if self._passed_s is None and progress.slowest >= mark.layer:
+            self._passed_s, self._passed_computed_s = now_s, progress.computed_s
         reports = {name: report for name, report in reports.items() if report.mark == mark.serial}
         if missing := [name for name, report in reports.items() if report.missed]:
             machines = sorted({roster.nodes[name].identity.machine for name in missing})
@@ -130,8 +130,6 @@ class Checkpoints:
         copies = self._errands.secure_all(made_at, draft.run.checkpoint_count)
         whole = sum(len(shard.sites) for _, shard in shards) >= self._program.site_count
         if not (whole and copies):
-            if self._passed_s is None and progress.slowest >= mark.layer:
-                self._passed_s = now_s
             self._note_steps(made_at.keys())
             limit_s = 3 * roster.grace_s + progress.state_bytes / len(plan.members) / SLOWEST_COPY_BYTES_PER_S
             limit_s += self._errands.disk_slack_s

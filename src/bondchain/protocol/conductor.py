@@ -24,6 +24,7 @@ from bondchain.protocol.progress import Progress, Stage, TimeLeft
 from bondchain.protocol.retirement import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach
 from bondchain.protocol.roster import Roster
 from bondchain.protocol.run_ahead import RunAhead
+from bondchain.protocol.run_state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
 from bondchain.protocol.scheduler import Claim
 from bondchain.protocol.timeline import Timeline, cuts_of, encode_frames, profile
 from bondchain.protocol.watch import (
@@ -77,7 +78,8 @@ class Conductor:
         self._checkpoints = Checkpoints(program, readings, roster, self.errands, self.run_ahead)
         self._trouble_since_s = 0.0
         self._restart_reason = "resumed"
-        self._suspending, self._is_last_rung = False, True
+        self.state = stored_state(run)
+        self._is_last_rung = True
         self.inputs, self.ladder = (
             run.spec.inputs,
             run.spec.ladder,
@@ -119,7 +121,9 @@ class Conductor:
         reports = reports_on(run, self._roster)
         progress.absorb(reports)
         progress.advance_clock(self._roster.clock.now_s, is_computing=self.trouble is None)
-        if _has_loaded(run.plan, reports):
+        if self.state is RunState.LOADING and _has_loaded(run.plan, reports):
+            self._step(RunEvent.LOADED)
+        if self.state is not RunState.LOADING:
             progress.measure_pace()
             self._time_left.observe()
         nodes = self._roster.nodes
@@ -129,7 +133,7 @@ class Conductor:
             owners, progress.possible_layers_per_s, progress.state_bytes, needed_from, saved.newest_layer
         )
         unsaved = self._readings[bisect_right(self._readings, saved.read_through) :] or [self._program.depth]
-        if not self._suspending:
+        if self.state is not RunState.SUSPENDING:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
                 unsaved,
@@ -146,9 +150,11 @@ class Conductor:
         if run.plan is None:
             return Stage()
         reports = reports_on(run, self._roster)
-        if run.plan.attempt != self._attempt or not _has_loaded(run.plan, reports):
+        if self.state is RunState.LOADING:
             return Stage("loading", sum(each.loaded for each in reports.values()) / len(run.plan.members))
-        if saved.is_read or self._suspending:  # The state is to be kept, or the run is about to make room.
+        if (
+            saved.is_read or self.state is RunState.SUSPENDING
+        ):  # The state is to be kept, or the run is about to make room.
             serial = run.plan.mark.serial if run.plan.mark else None
             written = (shard for each in reports.values() if each.mark == serial for shard in each.shards)
             return Stage("saving", sum(len(shard.sites) for shard in written) / self._program.site_count)
@@ -185,16 +191,20 @@ class Conductor:
         self._is_last_rung = is_last_rung
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
+        if self.state in IN_ATTEMPT and draft.run.plan is None:  # As when every copy of a reading is lost.
+            self._step(RunEvent.ATTEMPT_LOST)
         trouble = self._steer(draft, draft.run.plan, workers) if draft.run.plan else None
-        if draft.run.phase == "active" and draft.run.plan is None:
-            self._suspending = False
+        if self.state is RunState.WAITING:
             if draft.run.spec.ladder and draft.saved.is_read and not self._owes_final_state(draft):
                 if is_last_rung:
                     self._finish(draft)
             elif trouble is None:  # Else wait a tick: who is suspected may change who gets which nodes.
                 trouble = self._try_to_start(draft, workers)
-        if draft.run.phase == "active":
+        if self.state not in (RunState.DONE, RunState.FAILED):
             self._tell_of(draft, trouble or (no_verdict if draft.saved.is_read else None))
+
+    def _step(self, event: RunEvent) -> None:
+        self.state = TRANSITIONS[self.state][event]
 
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Trouble | None:
         if self._roster.backoff.holds(draft.run.id, Why.MAY_FAIL_AGAIN):
@@ -238,14 +248,17 @@ class Conductor:
         if draft.run.suspicion.lost_attempts:
             self._blame.see_progress(draft, self._reach(draft.saved))
         self._release_leavers(draft, plan, reports)
-        is_loaded = _has_loaded(plan, reports)
-        self._suspending = is_loaded and not workers
-        if self._suspending and (just_saved or _newest(draft.saved)[1] >= progress.horizon):
-            self._end_attempt(draft, "resumed after a suspension")
+        if self.state is RunState.RUNNING and not workers:
+            self._step(RunEvent.NODES_TAKEN)
+        elif self.state is RunState.SUSPENDING and workers:
+            self._step(RunEvent.NODES_RETURNED)
+        is_suspending = self.state is RunState.SUSPENDING
+        if is_suspending and (just_saved or _newest(draft.saved)[1] >= progress.horizon):
+            self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
             draft.record("suspended")
-        elif is_loaded:
+        elif self.state is not RunState.LOADING:
             self._rebalance(draft, plan, reports, workers)
-            self._checkpoints.name(draft, reports, progress, at_once=self._suspending or must_save)
+            self._checkpoints.name(draft, reports, progress, at_once=is_suspending or must_save)
         if lacks_machine or (must_save and len(roster.homes()) < roster.copy_count):
             return Trouble(why_nothing_is_saved(roster))
         return trouble
@@ -269,15 +282,19 @@ class Conductor:
         self._tell_of(draft, None)
         draft.update(gates_done_at=draft.run.gates_done_at or draft.wall_s)
         draft.end("done")
+        self._step(RunEvent.FINISHED)
 
     def _heed(self, draft: Draft, trouble: Trouble) -> None:
         if trouble.give_up:
-            self._end_attempt(draft, trouble.reason)
+            self._end_attempt(draft, RunEvent.ATTEMPT_LOST, trouble.reason)
         if trouble.loss:
             had_throughout = tuple(name for name in self._started_on if name in self._granted)
             self._blame.see_loss(draft, trouble.loss, self._reach(draft.saved), had_throughout)
+            if draft.run.phase == "failed":
+                self._step(RunEvent.CANNOT_GO_ON)
 
-    def _end_attempt(self, draft: Draft, restart_reason: str) -> None:
+    def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
+        self._step(event)
         self._restart_reason = restart_reason
         self.balancer.previous_layout = draft.run.plan.layout if draft.run.plan else None
         draft.update(plan=None)
@@ -309,6 +326,7 @@ class Conductor:
         }
         self._attempt, self._started_on = attempt, tuple(worker.name for worker in workers)
         self._blame.see_start()
+        self._step(RunEvent.STARTED)
         plan = Plan(attempt, version, serial, layer, saved.read_through, epoch, move.layout, members)
         plan = replace(plan, suspect_layers=suspect_layers(run.suspicion))
         arithmetic = roster.nodes[workers[0].name].identity.arithmetic
