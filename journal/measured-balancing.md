@@ -1,7 +1,7 @@
 # The balancer plans from measured times, and chooses among moves by what they cost
 
 This continues [balancing.md](balancing.md), whose forecast and partitioner stay. [measured-links.md](measured-links.md) goes on from it:
-the model is another now, the rule for growth is gone, and lag is fed back more slowly.
+the model is another now, the rule for growth is gone, and lag is [no longer fed back](fewer-rules-for-cuts.md).
 
 ## The problem
 On 96 machines of 8 cores, release 0.1 kept the median machine 80% busy on an even load, and gave two narrow regions

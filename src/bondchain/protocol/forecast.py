@@ -26,10 +26,6 @@ from bondchain.protocol.crossing import Crossings, LinkSpeed
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.
 SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
-# A bond that lags gets enough more of the cores to catch up within so many layers, or so many seconds if that
-# is longer. Feedback that is quicker than reports and moves would swing the cuts to and fro.
-CATCH_UP_LAYERS, CATCH_UP_S = 50, 4.0
-MOST_CATCH_UP = 0.3  # As a share of its due.
 REPORT_AGE_S = 0.1  # Reports differ in age by so much, so the layers of this time are no real lag.
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
 HOT = 0.6  # A bond is hot if it is this share of the largest.
@@ -160,9 +156,7 @@ class Forecaster:
         layers_per_s = max(1, aim - slowest) / to_horizon_s
         seeming_lag = np.clip(lag, -REPORT_AGE_S * layers_per_s, REPORT_AGE_S * layers_per_s)
         layers_soon = np.clip(LOOKAHEAD * (layers_ahead - seeming_lag), 0, layers_ahead)
-        soon = (self._gates_below(layers + layers_soon) - done) * _catching_up(
-            lag - seeming_lag, layers_per_s
-        )
+        soon = self._gates_below(layers + layers_soon) - done
         wanted = soon / LOOKAHEAD * (cost_s.max() / cost_s) ** SCOUTING
         share = _water_level(wanted * cost_s, most * cost_s, span_s * cores)
         gates = np.minimum(share * wanted, most)
@@ -210,16 +204,6 @@ class Forecaster:
 def _is_hot(bonds: Array, largest: int) -> Array:
     """For each site. Bonds often alternate between two sizes, so the larger of its two counts."""
     return np.asarray(np.maximum(bonds[:-1], bonds[1:]) > HOT * largest)
-
-
-def _catching_up(lag: Array, layers_per_s: float) -> Array:
-    """How much more than its due each bond should get, for being so many layers behind.
-
-    This is the feedback that makes up for all that the plan gets wrong. It also shares a site's work between
-    two nodes: the one that holds it falls behind, and hands it over.
-    """
-    within_layers = max(CATCH_UP_LAYERS, CATCH_UP_S * layers_per_s)
-    return np.asarray(np.exp(np.clip(lag / within_layers, -MOST_CATCH_UP, MOST_CATCH_UP)))
 
 
 def _water_level(wanted: Array, most: Array, supply: float) -> float:

@@ -10,7 +10,7 @@ all, and a new hot spot pushes every node along. Two kinds of cheaper layout avo
     same row    |    a    |    b    |  c  |d|e|      Most sites move.
     new row     |    a    |    c    |  d  |b|e|      Each node gets the range that is most like its own.
 
-and, in either row, the cuts that are nearest to the present ones and come close to the best pace.
+and, in the same row, the cuts that are nearest to the present ones and come close to the best pace.
 """
 
 from collections.abc import Iterator, Sequence
@@ -95,13 +95,13 @@ class Options:
 
     @cached_property
     def present(self) -> Option:
-        return self._option(self._row, self._present_cuts(self._row), self._present_swings)
+        return self._option(self._row, self._present_cuts(), self._present_swings)
 
     def all(self) -> list[Option]:
-        found = []
-        for row in dict.fromkeys(map(tuple, [self._row, self._matching_row(self.best.cuts)])):
-            best, partitioner = self._best_for(list(row))
-            found += [best, *self._near(list(row), partitioner, best.cuts)]
+        best, partitioner = self._best_for(self._row)
+        found = [best, *self._near(partitioner, best.cuts)]
+        if (new_row := self._matching_row(best.cuts)) != self._row:
+            found.append(self._best_for(new_row)[0])
         return found
 
     @property
@@ -157,27 +157,20 @@ class Options:
             best = other
         return best, partitioner
 
-    def _near(self, row: Row, partitioner: Partitioner, best_cuts: list[int]) -> Iterator[Option]:
+    def _near(self, partitioner: Partitioner, best_cuts: list[int]) -> Iterator[Option]:
         least_s = max(float(partitioner.times(best_cuts).max()), self._enough_s)
-        wanted = self._present_cuts(row) if row == self._row else self._likest_cuts(row, best_cuts)
+        wanted = self._present_cuts()
         halfway = (self.present.pace_s / least_s) ** 0.5
         for factor in (*NEARLY, halfway):
             if cuts := partitioner.nearest(factor * least_s, wanted):
-                yield self._option(row, cuts)
+                yield self._option(self._row, cuts)
 
-    def _present_cuts(self, row: Row) -> list[int]:
+    def _present_cuts(self) -> list[int]:
         """The sites of nodes that may not be used go to the node before them."""
         starts = dict(
             zip(*(each.tolist() for each in np.unique(self._owners, return_index=True)), strict=True)
         )
-        return [0, *(starts.get(place, len(self._sizes)) for place in row[1:]), len(self._sizes)]
-
-    def _likest_cuts(self, row: Row, cuts: list[int]) -> list[int]:
-        """Where two neighbours in a new row are neighbours now, their present cut; else the given one."""
-        changes = np.flatnonzero(np.diff(self._owners)) + 1
-        pairs = zip(self._owners[changes - 1].tolist(), self._owners[changes].tolist(), strict=True)
-        between = dict(zip(pairs, changes.tolist(), strict=True))
-        return [0, *(between.get((row[k - 1], row[k]), cuts[k]) for k in range(1, len(row))), cuts[-1]]
+        return [0, *(starts.get(place, len(self._sizes)) for place in self._row[1:]), len(self._sizes)]
 
     def _matching_row(self, cuts: list[int]) -> Row:
         """Give each range to the node that already holds most of it, the largest overlaps first."""
