@@ -14,10 +14,8 @@ import rustworkx
 from scipy.linalg import expm
 from scipy.stats import unitary_group
 
-PAULIS = dict(
-    zip("IXYZ", np.array([[1, 0, 0, 1], [0, 1, 1, 0], [0, -1j, 1j, 0], [1, 0, 0, -1]]), strict=True)
-)
-PAULIS = {letter: entries.reshape(2, 2) for letter, entries in PAULIS.items()}
+_ENTRIES = {"I": [1, 0, 0, 1], "X": [0, 1, 1, 0], "Y": [0, -1j, 1j, 0], "Z": [1, 0, 0, -1]}
+PAULIS = {letter: np.array(entries, complex).reshape(2, 2) for letter, entries in _ENTRIES.items()}
 
 Random = np.random.Generator
 Edge = tuple[int, int]
@@ -42,6 +40,16 @@ def turn(**angles: float) -> np.ndarray:
     return expm(-0.5j * sum(terms))
 
 
+def hop(angle: float, **more: float) -> np.ndarray:
+    """A fermion hops between the two qubits, unless more terms spoil that."""
+    return turn(XX=angle, YY=angle, **more)
+
+
+def random_turn(rng: Random, size: float, terms: str = "XX YY XY YX ZI IZ") -> np.ndarray:
+    """A turn by a normally distributed angle about each term. The default terms give a matchgate."""
+    return turn(**{term: rng.normal(0, size) for term in terms.split()})
+
+
 def on_each(qubits: Iterable[int], matrix: np.ndarray) -> list[Gate]:
     return [((qubit,), matrix) for qubit in qubits]
 
@@ -55,8 +63,12 @@ def evolve(start: list[Gate], count: int, step: Callable[[], list[Gate]]) -> Ste
     return [start + step(), *(step() for _ in range(count - 1))]
 
 
+def repeat(start: list[Gate], count: int, step: list[Gate]) -> Steps:
+    return evolve(start, count, lambda: step)
+
+
 def trotter(start: list[Gate], count: int, edges: Sequence[Edge], matrix: np.ndarray, kicks=()) -> Steps:
-    return evolve(start, count, lambda: [*kicks, *((edge, matrix) for edge in edges)])
+    return repeat(start, count, [*kicks, *((edge, matrix) for edge in edges)])
 
 
 def random_bricks(n: int, start: list[Gate], count: int, draw: Callable[[], np.ndarray]) -> Steps:
@@ -98,7 +110,7 @@ def kicked_ising(n: int, rng: Random) -> Steps:
 
 def heisenberg(n: int, rng: Random, step: float = 0.2) -> Steps:
     angle = step * rng.uniform(0.8, 1.2)
-    return trotter(neel(n), round(4 / step), bricks(n), turn(XX=angle, YY=angle, ZZ=angle))
+    return trotter(neel(n), round(4 / step), bricks(n), hop(angle, ZZ=angle))
 
 
 def fine_heisenberg(n: int, rng: Random) -> Steps:
@@ -107,12 +119,12 @@ def fine_heisenberg(n: int, rng: Random) -> Steps:
 
 def domain_wall(n: int, rng: Random) -> Steps:
     wall = on_each(range(n // 2 - 1), PAULIS["X"])
-    return trotter(wall, 64, bricks(n), turn(XX=0.3, YY=0.3, ZZ=rng.uniform(0.1, 0.35)))
+    return trotter(wall, 64, bricks(n), hop(0.3, ZZ=rng.uniform(0.1, 0.35)))
 
 
 def disordered(n: int, rng: Random) -> Steps:
     fields = [((qubit,), turn(Z=rng.uniform(-1.2, 1.2))) for qubit in range(n)]
-    return trotter(neel(n), 48, bricks(n), turn(XX=0.3, YY=0.3, ZZ=0.3), fields)
+    return trotter(neel(n), 48, bricks(n), hop(0.3, ZZ=0.3), fields)
 
 
 def haar(n: int, rng: Random) -> Steps:
@@ -120,8 +132,7 @@ def haar(n: int, rng: Random) -> Steps:
 
 
 def weak_random(n: int, rng: Random) -> Steps:
-    terms = ["XX", "YY", "ZZ", "XI", "IX", "ZI", "IZ"]
-    return random_bricks(n, [], 24, lambda: turn(**{term: rng.normal(0, 0.25) for term in terms}))
+    return random_bricks(n, [], 24, lambda: random_turn(rng, 0.25, "XX YY ZZ XI IX ZI IZ"))
 
 
 def doped_clifford(n: int, rng: Random) -> Steps:
@@ -147,8 +158,7 @@ def ising_grid(n: int, rng: Random, width: int = 4) -> Steps:
 
 
 def xx_chain(n: int, rng: Random, step: float = 0.25) -> Steps:
-    angle = step * rng.uniform(0.8, 1.2)
-    return trotter(neel(n), round(5 / step), bricks(n), turn(XX=angle, YY=angle))
+    return trotter(neel(n), round(5 / step), bricks(n), hop(step * rng.uniform(0.8, 1.2)))
 
 
 def transverse_ising(n: int, rng: Random, step: float = 0.4) -> Steps:
@@ -161,14 +171,13 @@ def fine_transverse_ising(n: int, rng: Random) -> Steps:
 
 
 def matchgates(n: int, rng: Random) -> Steps:
-    terms = ["XX", "YY", "XY", "YX", "ZI", "IZ"]
-    return random_bricks(n, [], 16, lambda: turn(**{term: rng.normal(0, 0.3) for term in terms}))
+    return random_bricks(n, [], 16, lambda: random_turn(rng, 0.3))
 
 
 def expanding_cloud(n: int, rng: Random) -> Steps:
     """Entanglement begins in one region and spreads into an empty chain."""
     cloud = on_each(range(n // 3, n // 3 + 24, 2), PAULIS["X"])
-    return trotter(cloud, 32, bricks(n), turn(XX=(angle := rng.uniform(0.3, 0.5)), YY=angle))
+    return trotter(cloud, 32, bricks(n), hop(rng.uniform(0.3, 0.5)))
 
 
 # The families of the first test. The present rule was tuned on these too.
@@ -181,7 +190,7 @@ def fine_chaotic_ising(n: int, rng: Random) -> Steps:
 
 
 def fine_xxz(n: int, rng: Random) -> Steps:
-    matrix = turn(XX=0.02, YY=0.02, ZZ=0.02 * rng.uniform(0.4, 1.8))
+    matrix = hop(0.02, ZZ=0.02 * rng.uniform(0.4, 1.8))
     return trotter(random_filling(n, rng), 240, bricks(n), matrix)
 
 
@@ -193,8 +202,7 @@ def xyz_spiral(n: int, rng: Random) -> Steps:
 
 def random_fsim(n: int, rng: Random) -> Steps:
     def draw() -> np.ndarray:
-        hop = rng.uniform(0.2, 0.9)
-        return turn(XX=hop, YY=hop) @ turn(ZZ=rng.uniform(0, 1), ZI=rng.uniform(-3, 3))
+        return hop(rng.uniform(0.2, 0.9)) @ turn(ZZ=rng.uniform(0, 1), ZI=rng.uniform(-3, 3))
 
     return random_bricks(n, neel(n), 12, draw)
 
@@ -208,13 +216,13 @@ def variational(n: int, rng: Random) -> Steps:
 
 def next_neighbours(n: int, rng: Random) -> Steps:
     near, far = 0.2, rng.uniform(0.06, 0.14)
-    hops = [((qubit, qubit + 2), turn(XX=far, YY=far, ZZ=far)) for qubit in range(n - 2)]
-    return trotter(neel(n), 16, bricks(n), turn(XX=near, YY=near, ZZ=near), hops)
+    hops = [((qubit, qubit + 2), hop(far, ZZ=far)) for qubit in range(n - 2)]
+    return trotter(neel(n), 16, bricks(n), hop(near, ZZ=near), hops)
 
 
 def xy_grid(n: int, rng: Random, width: int = 3) -> Steps:
     chequered = on_each((qubit for qubit in range(n) if sum(divmod(qubit, width)) % 2), PAULIS["X"])
-    return trotter(chequered, 12, grid(n, width), turn(XX=(angle := rng.uniform(0.12, 0.2)), YY=angle))
+    return trotter(chequered, 12, grid(n, width), hop(rng.uniform(0.12, 0.2)))
 
 
 def qaoa_graph(n: int, rng: Random) -> Steps:
@@ -225,15 +233,15 @@ def qaoa_graph(n: int, rng: Random) -> Steps:
 
 
 def dimerised_hopping(n: int, rng: Random, count: int = 12) -> Steps:
-    strong, weak = (turn(XX=angle, YY=angle) for angle in (rng.uniform(0.45, 0.6), rng.uniform(0.3, 0.4)))
+    strong, weak = hop(rng.uniform(0.45, 0.6)), hop(rng.uniform(0.3, 0.4))
     hops = [((a, b), weak if a % 2 else strong) for a, b in bricks(n)]
-    return evolve(random_filling(n, rng), count, lambda: hops)
+    return repeat(random_filling(n, rng), count, hops)
 
 
 def quasiperiodic_hopping(n: int, rng: Random) -> Steps:
     phase = rng.uniform(0, 2 * math.pi)
     fields = [((qubit,), turn(Z=0.5 * math.cos(3.883 * qubit + phase))) for qubit in range(n)]
-    return trotter(neel(n), 16, bricks(n), turn(XX=0.5, YY=0.5), fields)
+    return trotter(neel(n), 16, bricks(n), hop(0.5), fields)
 
 
 def kitaev_chain(n: int, rng: Random) -> Steps:
@@ -263,7 +271,7 @@ def fine_xy_chain(n: int, rng: Random) -> Steps:
 
 def xxz_from_singlets(n: int, rng: Random) -> Steps:
     singlets = [((left, left + 1), turn(XY=-math.pi / 2)) for left in range(0, n - 1, 2)]
-    return trotter(neel(n) + singlets, 24, bricks(n), turn(XX=0.3, YY=0.3, ZZ=rng.uniform(-0.2, 0.15)))
+    return trotter(neel(n) + singlets, 24, bricks(n), hop(0.3, ZZ=rng.uniform(-0.2, 0.15)))
 
 
 def one_random_gate(n: int, rng: Random) -> Steps:
@@ -273,20 +281,19 @@ def one_random_gate(n: int, rng: Random) -> Steps:
 
 
 def random_parity(n: int, rng: Random) -> Steps:
-    terms = ["XX", "YY", "ZZ", "XY", "ZI", "IZ"]
-    return random_bricks(n, neel(n), 12, lambda: turn(**{term: rng.normal(0, 0.45) for term in terms}))
+    return random_bricks(n, neel(n), 12, lambda: random_turn(rng, 0.45, "XX YY ZZ XY ZI IZ"))
 
 
 def long_range_ising(n: int, rng: Random) -> Steps:
     coupling, field = rng.uniform(0.25, 0.35), on_each(range(n), turn(Z=0.3))
     pairs = [((a, a + gap), turn(XX=coupling / gap**1.5)) for gap in (1, 2, 3) for a in range(n - gap)]
-    return evolve([], 24, lambda: pairs + field)
+    return repeat([], 24, pairs + field)
 
 
 def heisenberg_triangles(n: int, rng: Random, width: int = 4) -> Steps:
     diagonals = [(qubit, qubit + width + 1) for qubit in range(n - width) if (qubit + 1) % width]
     angle = rng.uniform(0.07, 0.11)
-    return trotter(random_filling(n, rng), 8, grid(n, width) + diagonals, turn(XX=angle, YY=angle, ZZ=angle))
+    return trotter(random_filling(n, rng), 8, grid(n, width) + diagonals, hop(angle, ZZ=angle))
 
 
 def kicked_cylinder(n: int, rng: Random, width: int = 4) -> Steps:
@@ -297,19 +304,24 @@ def kicked_cylinder(n: int, rng: Random, width: int = 4) -> Steps:
 
 def random_hopping(n: int, rng: Random) -> Steps:
     angles = rng.uniform(0.3, 0.6, n)
-    hops = [((a, b), turn(XX=angles[a], YY=angles[a])) for a, b in bricks(n)]
-    return evolve(neel(n), 12, lambda: hops)
+    hops = [((a, b), hop(angles[a])) for a, b in bricks(n)]
+    return repeat(neel(n), 12, hops)
 
 
 def staggered_hopping(n: int, rng: Random) -> Steps:
     mass = rng.uniform(0.1, 0.3)
     fields = [((qubit,), turn(Z=mass * (-1) ** qubit)) for qubit in range(n)]
-    return trotter(random_filling(n, rng), 16, bricks(n), turn(XX=0.5, YY=0.5), fields)
+    return trotter(random_filling(n, rng), 16, bricks(n), hop(0.5), fields)
 
 
 def eagle(n: int, rng: Random) -> Steps:
     """The kicked Ising experiment of Kim et al., Nature 618, 500 (2023), with five kicks of π/4."""
     return trotter([], 5, heavy_hex(), turn(ZZ=-math.pi / 2), on_each(range(n), turn(X=math.pi / 4)))
+
+
+def alike(qubits: int, oracle: str, caps: Sequence[int], *builds: Callable, **more) -> dict[str, Family]:
+    """Families that differ only in their circuits, each under the name of its function."""
+    return {build.__name__: Family(build, qubits, oracle, caps, **more) for build in builds}
 
 
 def doubling(first: int, last: int) -> list[int]:
@@ -318,18 +330,11 @@ def doubling(first: int, last: int) -> list[int]:
 
 CLOSE_CAPS = sorted(doubling(8, 128) + doubling(12, 96))  # To see ladders of other ratios than 2 as well.
 TUNING = {
-    **{
-        build.__name__: Family(build, 20, "vector", CLOSE_CAPS)
-        for build in (kicked_ising, heisenberg, domain_wall, disordered, haar, weak_random, doped_clifford)
-    },
-    **{
-        build.__name__: Family(build, 20, "vector", CLOSE_CAPS)
-        for build in (echo, ising_grid, fine_heisenberg)
-    },
-    **{
-        build.__name__: Family(build, 60, "fermions", CLOSE_CAPS, seeds=2)
-        for build in (xx_chain, transverse_ising, fine_transverse_ising, matchgates, expanding_cloud)
-    },
+    **alike(20, "vector", CLOSE_CAPS, kicked_ising, heisenberg, domain_wall, disordered, haar, weak_random),
+    **alike(20, "vector", CLOSE_CAPS, doped_clifford),
+    **alike(20, "vector", CLOSE_CAPS, echo, ising_grid, fine_heisenberg),
+    **alike(60, "fermions", CLOSE_CAPS, xx_chain, transverse_ising, fine_transverse_ising, seeds=2),
+    **alike(60, "fermions", CLOSE_CAPS, matchgates, expanding_cloud, seeds=2),
     "long_xx_chain": Family(xx_chain, 40, "fermions", doubling(64, 512), seeds=1, points=5),
     "kicked_ising_cutoff": Family(kicked_ising, 20, "vector", doubling(16, 256), seeds=2, cutoff=1e-6),
     **{
@@ -349,10 +354,8 @@ FIRST_TEST = {
     "hopping_cap_1024": Family(quasiperiodic_hopping, 36, "fermions", doubling(128, 1024), seeds=1, points=4),
     "hopping_1000_qubits": Family(dimerised_hopping, 1000, "fermions", doubling(8, 128), seeds=1, points=4),
     "kitaev_chain": Family(kitaev_chain, 80, "fermions", doubling(8, 128)),
-    **{
-        build.__name__: Family(build, 22, "vector", doubling(8, 256))
-        for build in (fine_chaotic_ising, fine_xxz, xyz_spiral, random_fsim, variational, next_neighbours)
-    },
+    **alike(22, "vector", doubling(8, 256), fine_chaotic_ising, fine_xxz, xyz_spiral, random_fsim),
+    **alike(22, "vector", doubling(8, 256), variational, next_neighbours),
     "xy_grid": Family(xy_grid, 21, "vector", doubling(8, 256)),
     "qaoa_graph": Family(qaoa_graph, 20, "vector", doubling(8, 256), points=4),
     "xyz_spiral_cutoff": Family(xyz_spiral, 22, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
@@ -361,12 +364,8 @@ SECOND_TEST = {
     "staggered_hopping_cap_1024": Family(staggered_hopping, 36, "fermions", doubling(128, 1024), 1, 4),
     "random_hopping_1000_qubits": Family(random_hopping, 1000, "fermions", doubling(8, 256), 1, 4),
     "fine_xy_chain": Family(fine_xy_chain, 64, "fermions", doubling(8, 128)),
-    **{
-        build.__name__: Family(build, 20, "vector", doubling(8, 256))
-        for build in (
-            *(fine_xyz_in_a_field, fine_random_field_ising, xxz_from_singlets, one_random_gate),
-            *(random_parity, long_range_ising, heisenberg_triangles, kicked_cylinder),
-        )
-    },
+    **alike(20, "vector", doubling(8, 256), fine_xyz_in_a_field, fine_random_field_ising, xxz_from_singlets),
+    **alike(20, "vector", doubling(8, 256), one_random_gate, random_parity, long_range_ising),
+    **alike(20, "vector", doubling(8, 256), heisenberg_triangles, kicked_cylinder),
     "random_parity_cutoff": Family(random_parity, 20, "vector", doubling(16, 256), seeds=2, cutoff=1e-7),
 }

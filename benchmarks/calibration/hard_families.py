@@ -20,20 +20,18 @@ from benchmarks.calibration.families import (
     bricks,
     doubling,
     evolve,
+    hop,
     neel,
     on_each,
     random_bricks,
     random_filling,
+    random_turn,
+    repeat,
     trotter,
     turn,
 )
 
 CX = np.eye(4)[[0, 1, 3, 2]]
-MATCHGATE_TERMS = ["XX", "YY", "XY", "YX", "ZI", "IZ"]
-
-
-def hop(angle: float, **more: float) -> np.ndarray:
-    return turn(XX=angle, YY=angle, **more)
 
 
 def filled(qubits: range) -> list[Gate]:
@@ -57,7 +55,7 @@ def cat(n: int, first: list[Gate], ones: Container[int], share: float = 0.5) -> 
 
 def weak_link(n: int, rng: Random, angle: float = 0.9, count: int = 64) -> Steps:
     step = chain(n, hop(angle), {n // 2 - 1: hop(angle * rng.uniform(0.25, 0.6))})
-    return evolve(filled(range(n // 2)), count, lambda: step)
+    return repeat(filled(range(n // 2)), count, step)
 
 
 def fine_weak_link(n: int, rng: Random) -> Steps:
@@ -66,26 +64,25 @@ def fine_weak_link(n: int, rng: Random) -> Steps:
 
 def impurity(n: int, rng: Random) -> Steps:
     step = [*chain(n, hop(0.5)), ((n // 2,), turn(Z=rng.uniform(0.5, 1.5)))]
-    return evolve(filled(range(n // 2)), 64, lambda: step)
+    return repeat(filled(range(n // 2)), 64, step)
 
 
 def source_of_pairs(n: int, rng: Random) -> Steps:
     """One bond makes pairs of fermions, which fly apart through an empty chain."""
     step = chain(n, hop(0.7), {n // 3: turn(XX=0.7, YY=rng.uniform(0.0, 0.4))})
-    return evolve([], 64, lambda: step)
+    return repeat([], 64, step)
 
 
 def interacting_weak_link(n: int, rng: Random) -> Steps:
     step = chain(n, hop(0.5, ZZ=rng.uniform(0.1, 0.4)), {n // 2 - 1: hop(0.2)})
-    return evolve(filled(range(n // 2)), 32, lambda: step)
+    return repeat(filled(range(n // 2)), 32, step)
 
 
 def hot_spot(n: int, rng: Random) -> Steps:
     """Strong random gates in the middle, and weak ones around them, so that errors hardly travel."""
 
     def draw(bond: int) -> np.ndarray:
-        size = 0.3 if abs(bond - n // 2) < 8 else 0.04
-        return turn(**{term: rng.normal(0, size) for term in MATCHGATE_TERMS})
+        return random_turn(rng, 0.3 if abs(bond - n // 2) < 8 else 0.04)
 
     return evolve([], 32, lambda: [(edge, draw(edge[0])) for edge in bricks(n)])
 
@@ -111,7 +108,7 @@ def localised(n: int, rng: Random, count: int = 400) -> Steps:
 def self_dual_ising(n: int, rng: Random) -> Steps:
     kicks = on_each(range(n), turn(X=math.pi / 2) @ turn(Z=rng.uniform(0.3, 0.9)))
     step = chain(n, turn(ZZ=math.pi / 2)) + kicks
-    return evolve(on_each(range(n), turn(Y=rng.uniform(0.3, 0.9))), 8, lambda: step)
+    return repeat(on_each(range(n), turn(Y=rng.uniform(0.3, 0.9))), 8, step)
 
 
 def first_haar_layers(n: int, rng: Random) -> Steps:
@@ -136,22 +133,22 @@ def dying_branch(n: int, rng: Random) -> Steps:
 
 def half_filled_junction(n: int, rng: Random) -> Steps:
     step = chain(n, hop(0.2), {n // 2: hop(rng.uniform(0.05, 0.15))})
-    return evolve(filled(range(0, n // 2, 6)), 200, lambda: step)
+    return repeat(filled(range(0, n // 2, 6)), 200, step)
 
 
 def finest_impurity(n: int, rng: Random) -> Steps:
     step = [*chain(n, hop(0.025)), ((n // 2,), turn(Z=rng.uniform(0.02, 0.06)))]
-    return evolve(filled(range(n // 2)), 1200, lambda: step)
+    return repeat(filled(range(n // 2)), 1200, step)
 
 
 def kitaev_junction(n: int, rng: Random) -> Steps:
     step = chain(n, turn(XX=0.25, YY=0.2), {n // 2: hop(rng.uniform(0.08, 0.15))})
-    return evolve(filled(range(n // 2 + 1)), 96, lambda: step + on_each(range(n), turn(Z=0.6)))
+    return repeat(filled(range(n // 2 + 1)), 96, step + on_each(range(n), turn(Z=0.6)))
 
 
 def deep_weak_matchgates(n: int, rng: Random) -> Steps:
     """Thousands of cuts that are unrelated to each other."""
-    gates = [turn(**{term: rng.normal(0, 0.035) for term in MATCHGATE_TERMS}) for _ in range(1000)]
+    gates = [random_turn(rng, 0.035) for _ in range(1000)]
     return random_bricks(n, [], 2000, lambda: gates[rng.integers(len(gates))])
 
 
@@ -162,7 +159,7 @@ def quantum_dot(n: int, rng: Random) -> Steps:
     """A few sites between two weak links, with a half-filled lead on one side."""
     weak = hop(rng.uniform(0.25, 0.45))
     step = chain(n, hop(0.75), {n // 2 - 2: weak, n // 2 + 1: weak})
-    return evolve(filled(range(n // 2 - 1)) + filled(range(n // 2 + 2, n, 8)), 72, lambda: step)
+    return repeat(filled(range(n // 2 - 1)) + filled(range(n // 2 + 2, n, 8)), 72, step)
 
 
 def driven_impurity(n: int, rng: Random) -> Steps:
@@ -174,17 +171,17 @@ def driven_impurity(n: int, rng: Random) -> Steps:
 def ising_defect(n: int, rng: Random) -> Steps:
     """A weak bond in a transverse Ising chain, between a hot half and a cold one."""
     step = chain(n, turn(XX=0.35), {n // 2: turn(XX=rng.uniform(0.1, 0.2))}) + on_each(range(n), turn(Z=1.1))
-    return evolve(filled(range(n // 2 + 1)), 96, lambda: step)
+    return repeat(filled(range(n // 2 + 1)), 96, step)
 
 
 def deep_weak_link(n: int, rng: Random) -> Steps:
     step = chain(n, hop(0.015), {n // 2: hop(rng.uniform(0.005, 0.01))})
-    return evolve(filled(range(n // 2 + 1)), 2000, lambda: step)
+    return repeat(filled(range(n // 2 + 1)), 2000, step)
 
 
 def interacting_impurity(n: int, rng: Random) -> Steps:
     step = [*chain(n, hop(0.35, ZZ=-0.2)), ((n // 2,), turn(Z=rng.uniform(0.4, 0.9)))]
-    return evolve(filled(range(n // 2)), 40, lambda: step)
+    return repeat(filled(range(n // 2)), 40, step)
 
 
 def cat_of_two_fillings(n: int, rng: Random) -> Steps:
@@ -194,10 +191,7 @@ def cat_of_two_fillings(n: int, rng: Random) -> Steps:
 
 
 def ghz_under_matchgates(n: int, rng: Random) -> Steps:
-    def draw() -> np.ndarray:
-        return turn(**{term: rng.normal(0, 0.22) for term in MATCHGATE_TERMS})
-
-    return random_bricks(n, cat(n, [], range(n)), 16, draw)
+    return random_bricks(n, cat(n, [], range(n)), 16, lambda: random_turn(rng, 0.22))
 
 
 def rare_branch(n: int, rng: Random) -> Steps:
@@ -221,8 +215,8 @@ def long_xyz(n: int, rng: Random) -> Steps:
 
 def first_dual_unitaries(n: int, rng: Random) -> Steps:
     def draw() -> np.ndarray:
-        tilts = {term: rng.normal(0, 0.4) for term in ("XI", "YI", "IX", "IY")}
-        return hop(math.pi / 2, ZZ=rng.uniform(0.2, 1.0)) @ turn(**tilts)
+        tilts = random_turn(rng, 0.4, "XI YI IX IY")
+        return hop(math.pi / 2, ZZ=rng.uniform(0.2, 1.0)) @ tilts
 
     return [[((a, a + 1), draw()) for a in range(layer % 2, n - 1, 2)] for layer in range(10)]
 

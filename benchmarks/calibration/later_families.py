@@ -12,19 +12,23 @@ from benchmarks.calibration.families import (
     Family,
     Random,
     Steps,
+    alike,
     bricks,
     doubling,
     eagle,
     evolve,
     grid,
+    hop,
     neel,
     on_each,
     random_bricks,
     random_filling,
+    random_turn,
+    repeat,
     trotter,
     turn,
 )
-from benchmarks.calibration.hard_families import CX, MATCHGATE_TERMS, cat, chain, filled, hop
+from benchmarks.calibration.hard_families import CX, cat, chain, filled
 
 # The families of the fourth test.
 
@@ -32,7 +36,7 @@ from benchmarks.calibration.hard_families import CX, MATCHGATE_TERMS, cat, chain
 def three_weak_links(n: int, rng: Random) -> Steps:
     links = {bond: hop(rng.uniform(0.3, 0.5)) for bond in (n // 3, n // 2, 2 * n // 3)}
     step = chain(n, hop(0.65), links)
-    return evolve(filled(range(n // 3 + 1)), 64, lambda: step)
+    return repeat(filled(range(n // 3 + 1)), 64, step)
 
 
 def flickering_link(n: int, rng: Random) -> Steps:
@@ -44,14 +48,14 @@ def flickering_link(n: int, rng: Random) -> Steps:
 def cloud_on_a_barrier(n: int, rng: Random) -> Steps:
     barrier = on_each(range(n // 2, n // 2 + 2), turn(Z=rng.uniform(0.4, 0.8)))
     step = chain(n, hop(0.45)) + barrier
-    return evolve(filled(range(n // 2 - 30, n // 2 - 4)), 72, lambda: step)
+    return repeat(filled(range(n // 2 - 30, n // 2 - 4)), 72, step)
 
 
 def interacting_junction(n: int, rng: Random) -> Steps:
     """Only the left half interacts."""
     left = dict.fromkeys(range(n // 2 - 1), hop(0.4, ZZ=rng.uniform(0.3, 0.6)))
     step = chain(n, hop(0.4), left | {n // 2 - 1: hop(0.22)})
-    return evolve(filled(range(0, n // 2, 2)), 32, lambda: step)
+    return repeat(filled(range(0, n // 2, 2)), 32, step)
 
 
 def full_or_dilute(n: int, rng: Random) -> Steps:
@@ -106,7 +110,7 @@ def alternating_fields(n: int, rng: Random) -> Steps:
 def fine_dimerised_xxz(n: int, rng: Random) -> Steps:
     weak = dict.fromkeys(range(1, n, 2), hop(0.04 * rng.uniform(0.5, 0.8), ZZ=0.02))
     step = chain(n, hop(0.04, ZZ=0.03), weak)
-    return evolve(neel(n), 160, lambda: step)
+    return repeat(neel(n), 160, step)
 
 
 def xxz_ladder(n: int, rng: Random) -> Steps:
@@ -125,7 +129,7 @@ def chiral_hopping(n: int, rng: Random) -> Steps:
 def link_between_unlike_leads(n: int, rng: Random) -> Steps:
     slow = dict.fromkeys(range(n // 2, n), hop(0.45))
     step = chain(n, hop(0.7), slow | {n // 2 - 1: hop(rng.uniform(0.25, 0.4))})
-    return evolve(filled(range(n // 2)), 56, lambda: step)
+    return repeat(filled(range(n // 2)), 56, step)
 
 
 def moving_impurity(n: int, rng: Random) -> Steps:
@@ -137,12 +141,12 @@ def moving_impurity(n: int, rng: Random) -> Steps:
 def deep_resonant_level(n: int, rng: Random) -> Steps:
     weak = dict.fromkeys([n // 2 - 1, n // 2], hop(rng.uniform(0.007, 0.01)))
     step = chain(n, hop(0.012), weak)
-    return evolve(filled(range(n // 2)), 2000, lambda: step)
+    return repeat(filled(range(n // 2)), 2000, step)
 
 
 def xxz_with_a_weak_bond(n: int, rng: Random) -> Steps:
     step = chain(n, hop(0.3, ZZ=0.15), {n // 2 - 1: hop(rng.uniform(0.12, 0.2), ZZ=0.08)})
-    return evolve(filled(range(n // 2 - 2)) + filled(range(n // 2 + 2, n, 4)), 40, lambda: step)
+    return repeat(filled(range(n // 2 - 2)) + filled(range(n // 2 + 2, n, 4)), 40, step)
 
 
 def cat_in_fine_steps(n: int, rng: Random) -> Steps:
@@ -152,7 +156,7 @@ def cat_in_fine_steps(n: int, rng: Random) -> Steps:
 
 def cat_under_dimerised_hops(n: int, rng: Random) -> Steps:
     step = chain(n, hop(0.45), dict.fromkeys(range(1, n, 2), hop(rng.uniform(0.2, 0.3))))
-    return evolve(cat(n, [], range(0, n, 2), share=0.7), 16, lambda: step)
+    return repeat(cat(n, [], range(0, n, 2), share=0.7), 16, step)
 
 
 def ghz_in_a_transverse_field(n: int, rng: Random) -> Steps:
@@ -177,7 +181,7 @@ def first_cx_layers(n: int, rng: Random) -> Steps:
 
 
 def first_strong_matchgates(n: int, rng: Random) -> Steps:
-    return random_bricks(n, [], 6, lambda: turn(**{term: rng.normal(0, 0.8) for term in MATCHGATE_TERMS}))
+    return random_bricks(n, [], 6, lambda: random_turn(rng, 0.8))
 
 
 def first_kicks_near_duality(n: int, rng: Random) -> Steps:
@@ -205,10 +209,8 @@ FOURTH_TEST = {
     "flickering_link": Family(flickering_link, 110, "fermions", doubling(8, 128), seeds=2),
     "cloud_on_a_barrier": Family(cloud_on_a_barrier, 160, "fermions", doubling(8, 256), seeds=2),
     "interacting_junction": Family(interacting_junction, 20, "vector", doubling(8, 256)),
-    **{
-        build.__name__: Family(build, 1500, "fermions", doubling(8, 128), seeds=1, points=4)
-        for build in (full_or_dilute, ghz_in_an_xy_chain, cat_of_random_fillings, wide_kitaev_chain)
-    },
+    **alike(1500, "fermions", doubling(8, 128), full_or_dilute, ghz_in_an_xy_chain, seeds=1, points=4),
+    **alike(1500, "fermions", doubling(8, 128), cat_of_random_fillings, wide_kitaev_chain, seeds=1, points=4),
     "long_kicked_xxz": Family(long_kicked_xxz, 20, "vector", doubling(8, 256)),
     "first_root_iswaps": Family(first_root_iswaps, 18, "vector", doubling(4, 256), seeds=4, points=6),
     "first_strong_xxz_steps": Family(first_strong_xxz_steps, 18, "vector", doubling(4, 256), 4, 6),
@@ -224,17 +226,13 @@ HELD_OUT = {
     "deep_resonant_level": Family(deep_resonant_level, 90, "fermions", doubling(8, 64), seeds=2),
     "xxz_with_a_weak_bond": Family(xxz_with_a_weak_bond, 20, "vector", doubling(8, 256)),
     "cat_in_fine_steps": Family(cat_in_fine_steps, 1500, "fermions", doubling(8, 64), seeds=1, points=4),
-    **{
-        build.__name__: Family(build, 1500, "fermions", doubling(8, 128), seeds=1, points=4)
-        for build in (cat_under_dimerised_hops, ghz_in_a_transverse_field, wide_quasiperiodic_chain)
-    },
+    **alike(1500, "fermions", doubling(8, 128), cat_under_dimerised_hops, seeds=1, points=4),
+    **alike(1500, "fermions", doubling(8, 128), ghz_in_a_transverse_field, seeds=1, points=4),
+    **alike(1500, "fermions", doubling(8, 128), wide_quasiperiodic_chain, seeds=1, points=4),
     "long_tilted_heisenberg": Family(long_tilted_heisenberg, 20, "vector", doubling(8, 256)),
     "first_cx_layers": Family(first_cx_layers, 18, "vector", doubling(4, 256), seeds=4),
     "first_strong_matchgates": Family(first_strong_matchgates, 40, "fermions", doubling(4, 256), 4, 6),
     "first_kicks_near_duality": Family(first_kicks_near_duality, 18, "vector", doubling(4, 256), seeds=4),
-    **{
-        build.__name__: Family(build, 20, "vector", doubling(8, 256))
-        for build in (fine_tilted_xxz, xy_in_a_transverse_field, kicked_ladder)
-    },
+    **alike(20, "vector", doubling(8, 256), fine_tilted_xxz, xy_in_a_transverse_field, kicked_ladder),
     "eagle": Family(eagle, 127, "published", doubling(16, 512), seeds=1, points=1),
 }
