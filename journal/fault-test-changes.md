@@ -79,6 +79,7 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's seeds from 10¹⁸ on, and `limits.py` | They are new: runs of every kind with [small limits](simulator.md#small-limits), and in half of them slow cores that nobody notices. The limits that all seeds drew have moved to that file. Four planted bugs are new. Lower seeds tell the stories that they told | Short chains never reached the code behind most limits. Before the first commit, `SITES_AT_ONCE` was also drawn as 1, which left 11 of 160 seeds stuck; it is now 2 or 3, for the reason given there | Not yet checked |
 | `test_reasons.py`, "slow to load" | Any other reason is forbidden as before. The right one is required whenever all nodes were idle for half the grace period, which must be so at 7.3 and 12 s. At 6.1 s it was required always | It failed when one moving rate changed the orders, and so the draws. The leader tells of a slow load after 5 s of idleness, and the neighbours compute for 0.5 to 1.15 s first, by chance. In ten worlds they took too long in one, before the change as after it | Not yet checked |
 | `test_reasons.py`, "revoked machines" | It revokes two machines that take part in the attempt, where it revoked m1 and m2 and asserted that they did | That assertion failed after the same change: the scene's layouts are drawn at random, and the second left m2 out | Not yet checked |
+| The checker, the nemesis and the campaign | The checks have moved to `promises/`, and the nemesis's waits to `lookout.py`. Conditions are named, and comments are added. Two messages for a wait that ran out are worded otherwise. No check, limit, draw or order of draws changed | Both files had 500 lines | Not yet checked |
 
 ## The lost rack, reviewed
 

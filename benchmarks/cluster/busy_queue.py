@@ -49,8 +49,8 @@ from bondchain.mps.request import Request
 from bondchain.runtime import keys
 from bondchain.runtime.config import Config, Coordinator, Defaults
 from bondchain.service.submission import Submission
-from tests.faults import check, namespaces, record
 from tests.faults import cluster as separate
+from tests.faults import namespaces, record
 from tests.faults.nemesis import Nemesis
 from tests.faults.scene import Traps
 
@@ -65,7 +65,7 @@ GRACE_S, SMALL_EVERY_S = 10.0, 1.5
 LARGE, SMALL = (64, 600, 128), (32, 220, 32)  # Qubits, layers and cap: about 90 s and 0.5 s on one core.
 SINGLE_FAULTS = [
     *("kill a node", "kill a machine", "pause a machine", "cut off a machine", "cut one link", "full disk"),
-    *("kill the leader", "a nearly full leader", check.STARVED, check.SLOW_DISK, check.WORKERS_CUT),
+    *("kill the leader", "a nearly full leader", record.STARVED, record.SLOW_DISK, record.WORKERS_CUT),
 ]
 
 Sample = tuple[float, dict[str, float]]  # When, and how long each node had spent inside gates.
@@ -359,7 +359,7 @@ def steady(args: argparse.Namespace, folder: Path, references: ProcessPoolExecut
         namespaces.make_disk(cluster.disk(machine))
     cluster.start(*STEADY_MACHINES)
     nemesis, kinds = Nemesis(cluster, network, traps, args.seed), args.only or SINGLE_FAULTS
-    nemesis.wait_until_well({})
+    nemesis.lookout.wait_until_well({})
     load = SteadyLoad(cluster, large, small)
     with ThreadPoolExecutor(200) as pool:
         tasks = [pool.submit(load.keep_large_runs_coming, owner) for owner in range(3)]

@@ -18,9 +18,9 @@ import time
 from pathlib import Path
 
 from tests.faults.caller import UNSETTLED
-from tests.faults.check import ENDED
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.jobs import Job
+from tests.faults.promises.trial import ENDED
 from tests.faults.record import Line
 
 NODES_PER_MACHINE = 8

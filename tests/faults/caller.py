@@ -35,7 +35,7 @@ class Caller:
         )
 
     def submit(self, key: str, job: Job, **tuning: Any) -> Line:
-        """The seed changes no answer. It gives each run a file that no other run's copies could replace."""
+        """The request's seed changes no answer, but gives each run a file that no other run has."""
         submission = {
             "key": key,
             "name": key,
@@ -83,6 +83,7 @@ class Caller:
     def _call(
         self, op: str, method: str, path: str, about: Line, wait_s: float = 1.0, **options: Any
     ) -> Line:
+        """`op` and `about` describe the call in the record. A server that fails goes to the back."""
         for _ in range(len(self._servers)):
             server, began = self._servers[0], time.time()
             try:

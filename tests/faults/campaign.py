@@ -1,6 +1,7 @@
 """`make faults`: clusters side by side, each under load while a nemesis strikes it, and then the checker.
 
 Each cluster has three coordinators with etcd and four machines of two nodes, in network namespaces.
+The load (load.py) records all its calls, and a witness (witness.py) what appears on the disks.
 A seed fixes the circuits and the faults, though not the scheduling of processes.
 """
 
@@ -15,9 +16,12 @@ from collections import Counter
 from pathlib import Path
 
 from tests.faults import losses, namespaces, record
-from tests.faults.check import ROUTES, Trial, audit_the_oracle, breaches
+from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
-from tests.faults.nemesis import CONTROL, NODE_PORTS, RECOVER_WITHIN_S, Nemesis
+from tests.faults.lookout import RECOVER_WITHIN_S
+from tests.faults.nemesis import CONTROL, NODE_PORTS, Nemesis
+from tests.faults.promises.runs import ROUTES
+from tests.faults.promises.trial import Trial
 from tests.faults.scene import Traps
 
 MACHINES = ("c0", "c1", "c2", "m0", "m1", "m2", "m3")
@@ -52,61 +56,67 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
     access = ["--servers", ",".join(cluster.servers), "--token-file", folder / "keys" / "operator.token"]
     load = tool("load", *access, "--ca", cluster.ca, "--seed", seed)
     try:
-        (nemesis := Nemesis(cluster, network, traps, seed)).campaign(fault_count, only)
+        nemesis = Nemesis(cluster, network, traps, seed)
+        nemesis.campaign(fault_count, only)
         load.terminate()
         load.wait()
-        nemesis.wait_for_repairs()
+        nemesis.lookout.wait_for_repairs()
         cluster.record.add("saved", files=cluster.saved_files(RECOVER_WITHIN_S))
     except TimeoutError as error:
         cluster.record.add("trouble", what=str(error))
-        subprocess.run(
-            ["cp", "--archive", "--sparse=always", folder / "disks", folder / "remains"], check=False
-        )
+        keep_the_disks = ["cp", "--archive", "--sparse=always", folder / "disks", folder / "remains"]
+        subprocess.run(keep_the_disks, check=False)  # They live in memory, and would go with this process.
     for crash in cluster.crashes():
         cluster.record.add("trouble", what=crash)
-    for process in (load, watcher):
-        process.kill() if process is load else process.terminate()
-        process.wait()
+    load.kill()
+    load.wait()
+    watcher.terminate()  # It then records what is left on the disks.
+    watcher.wait()
     cluster.kill(*MACHINES)
     subprocess.run(["rm", "-rf", *(folder / "disks").glob("*.old")], check=True)
+    write_verdict(folder)
 
+
+def write_verdict(folder: Path) -> None:
     trial = Trial(record.read(folder / "record"))
     found = breaches(trial) + audit_the_oracle(trial, 3)
     trial.counts["faults"] = sum(line["fault"] != CONTROL for line in trial.lines["fault"])
     (folder / "verdict.json").write_text(json.dumps({"breaches": found, "counts": trial.counts}))
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     cores = sorted(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--faults", type=int, default=500)
     parser.add_argument("--clusters", type=int, default=min(10, max(1, len(cores) // CORES_PER_CLUSTER)))
-    parser.add_argument(
-        "--seed", type=int, default=0, help="of the first cluster; the others count on from it"
-    )
-    parser.add_argument(
-        "--only", action="append", default=[], metavar="KIND", help="of fault; may be repeated"
-    )
+    parser.add_argument("--seed", type=int, default=0, help="of the first cluster; the others count on")
+    parser.add_argument("--only", action="append", default=[], metavar="KIND", help="of fault; repeatable")
     parser.add_argument("--dir", type=Path, help="for records and logs; it must be new")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def start_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> subprocess.Popen[bytes]:
+    """Run `try_one_cluster` in namespaces of its own."""
+    folder.mkdir(parents=True)
+    options = [f"--dir={folder}", f"--seed={seed}", f"--faults={fault_count}"]
+    options += [f"--only={kind}" for kind in only]
+    command = [sys.executable, "-m", "tests.faults.campaign", "--inside", *options]
+    return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *namespaces.PRIVATE, *command])
+
+
+def main() -> None:
+    arguments = parse_arguments()
     if arguments.inside:
         return try_one_cluster(arguments.dir, arguments.seed, arguments.faults, arguments.only)
 
     began_s, top = time.monotonic(), (arguments.dir or Path(tempfile.mkdtemp(prefix="faults-"))).absolute()
     print(f"Records and logs are in {top}", file=sys.stderr)
     children = {}
-    for k in range(arguments.clusters):
-        seed, share = arguments.seed + k, len(range(k, arguments.faults, arguments.clusters))
-        (folder := top / f"seed-{seed}").mkdir(parents=True)
-        options = [
-            f"--dir={folder}",
-            f"--seed={seed}",
-            f"--faults={share}",
-            *(f"--only={kind}" for kind in arguments.only),
-        ]
-        command = [sys.executable, "-m", "tests.faults.campaign", "--inside", *options]
-        children[folder] = subprocess.Popen(["setpriv", "--pdeathsig=KILL", *namespaces.PRIVATE, *command])
+    for number in range(arguments.clusters):
+        seed, fault_count = arguments.seed + number, len(range(number, arguments.faults, arguments.clusters))
+        folder = top / f"seed-{seed}"
+        children[folder] = start_cluster(folder, seed, fault_count, arguments.only)
 
     found, counts = [], Counter()
     for folder, child in children.items():

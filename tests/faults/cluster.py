@@ -30,7 +30,7 @@ MOST_CALLERS = 20
 
 
 def wait_for(what: str, look: Callable[[], T | None], within_s: float = 240.0) -> T:
-    """The limit only keeps a test that is stuck from waiting for ever."""
+    """Look until something true is found, and return it. The limit keeps a stuck test from hanging."""
     deadline_s = time.monotonic() + within_s
     while not (found := look()):
         if time.monotonic() > deadline_s:
@@ -135,7 +135,7 @@ class Cluster:
                 os.killpg(self._running[name].pid, number)
 
     def kill(self, *machines: str) -> None:
-        """Everything on these machines, at once."""
+        """Kill everything on these machines at once."""
         doomed = [process for name in machines for process in self.processes(name)]
         self.signal(signal.SIGKILL, *machines)
         for name in self._running.keys() & set(machines):
@@ -149,7 +149,7 @@ class Cluster:
         del self._running[machine]
 
     def processes(self, machine: str) -> list[psutil.Process]:
-        """All but the supervisor."""
+        """The machine's processes, except for its supervisor."""
         running = self._running.get(machine)
         return psutil.Process(running.pid).children(recursive=True) if running else []
 
@@ -157,6 +157,7 @@ class Cluster:
         """The names of each run's inputs and saved readings, those of all rungs included."""
 
         def read() -> list[dict[str, bytes]] | None:
+            """In a list, since `wait_for` would take an empty store for no answer."""
             with suppress(StoreError):
                 if self.config.store == "sqlite":
                     return [sqlite_store.peek(self.config.coordinators[0].data_dir / "store.sqlite", prefix)]
@@ -200,7 +201,7 @@ class Cluster:
             raise TimeoutError(f"{error}, of {', '.join(sorted(pending))}") from None
 
     def count_in_logs(self, words: str) -> int:
-        """Of the coordinators."""
+        """How often the coordinators have logged these words."""
         logs = (self.folder / f"{name}.log" for name in self.coordinators)
         return sum(log.read_text(errors="replace").count(words) for log in logs)
 
@@ -219,8 +220,8 @@ class Cluster:
 
 def _is_alive(process: psutil.Process) -> bool:
     try:
-        return process.is_running() and (
-            process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1
-        )
+        if not process.is_running():
+            return False
+        return process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1  # Others may still run.
     except psutil.NoSuchProcess:
         return False

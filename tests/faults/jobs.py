@@ -45,9 +45,8 @@ HARMFUL_JOB = Job("lab", qubits=13, layers=50, max_bond=8)
 
 class Reference(NamedTuple):
     result: dict[str, Any]
-    sites: dict[
-        int, list[str]
-    ]  # Each site's digest, at each gate index where a layer begins. Not of a ladder.
+    # Each site's digest, at each gate index where a layer begins. For a ladder there are none.
+    sites: dict[int, list[str]]
 
 
 def site_digest(scalars: Mapping[str, Any], shard: Mapping[str, np.ndarray]) -> str:

@@ -18,8 +18,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from tests.faults.caller import UNSETTLED, Caller
-from tests.faults.check import ENDED
 from tests.faults.jobs import Job
+from tests.faults.promises.trial import ENDED
 from tests.faults.record import Line, Record
 
 POLL_S = 0.2
@@ -29,13 +29,13 @@ GIVE_UP_AFTER_S = 300.0  # Counted from when the load is told to stop.
 
 class Habits(NamedTuple):
     jobs: tuple[Job, ...]
-    cancel_share: float
-    longest_rest_s: float
+    cancel_share: float  # Of their runs.
+    longest_rest_s: float  # Between two runs.
     max_unsaved_s: float | None = None
 
 
 RESEARCHERS = {
-    "ada": Habits((Job("lab", 64, 2400, 40),), 0.0, 0.0),
+    "ada": Habits((Job("lab", qubits=64, layers=2400, max_bond=40),), cancel_share=0.0, longest_rest_s=0.0),
     "bo": Habits((Job("heisenberg", 40, 2000, 32, every_layers=100), Job("idle", 64, 4000, 32)), 0.1, 2.0),
     "cy": Habits((Job("staircase", 32, 1000, 32), Job("ising", 32, 2400, 24, every_layers=40)), 0.2, 4.0),
     "dee": Habits((Job("distinct", 32, 300, 32), Job("distinct", 8, 10, 4)), 0.8, 1.0),
@@ -57,6 +57,8 @@ CLIMBERS = {who for who, habits in RESEARCHERS.items() if any(job.tolerance for 
 
 
 class Researcher:
+    """Has one run under way at a time. `everyones` is a list of all researchers' runs, which they share."""
+
     def __init__(self, caller: Caller, seed: int, stop: threading.Event, everyones: list[str]) -> None:
         self._caller, self._seed, self._stop, self._everyones = caller, seed, stop, everyones
         self._habits, self._random = RESEARCHERS[caller.who], random.Random(f"{seed} {caller.who}")
@@ -108,6 +110,7 @@ class Researcher:
             self._insist(lambda: self._caller.result(run))
 
     def _insist(self, call: Callable[[], Line]) -> Line:
+        """Repeat a call until a leader answers it."""
         while (line := call())["code"] in UNSETTLED:
             self._rest()
         return line
@@ -137,7 +140,7 @@ def main() -> None:
     def caller(who: str, token: str) -> Caller:
         return Caller(who, arguments.servers, token, arguments.ca, record)
 
-    def be(who: str) -> None:
+    def play_researcher(who: str) -> None:
         try:
             operator = caller("operator", arguments.token_file.read_text().strip())
             token = secrets.token_urlsafe()
@@ -149,7 +152,7 @@ def main() -> None:
             raise
 
     with ThreadPoolExecutor(len(RESEARCHERS)) as pool:
-        list(pool.map(be, RESEARCHERS))
+        list(pool.map(play_researcher, RESEARCHERS))
 
 
 if __name__ == "__main__":

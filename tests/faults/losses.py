@@ -16,7 +16,7 @@ from pathlib import Path
 import numpy as np
 
 from tests.faults import record
-from tests.faults.check import ENDED, Trial
+from tests.faults.promises.trial import ENDED, Trial
 
 
 def standstills(trial: Trial) -> Iterator[tuple[float, float]]:

@@ -1,10 +1,14 @@
-"""The faults of the campaign. Each is a generator that does harm, yields while it lasts, and undoes it."""
+"""The nemesis, as Jepsen calls it: it strikes a real cluster with one fault after another.
+
+Each fault is a generator that does harm, yields while it lasts, and undoes it. What comes between the yield
+and the undoing is what the cluster must achieve while the fault still lasts. A seed fixes the faults by the
+order of the draws from `_random`, so a draw that is added or moved changes every campaign.
+"""
 
 import random
 import resource
 import shutil
 import signal
-import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -12,27 +16,24 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
-import httpx
 import psutil
 
 from tests.faults import namespaces
 from tests.faults.caller import Caller
-from tests.faults.check import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WARNINGS, WORKERS_CUT
 from tests.faults.cluster import Cluster, countdown, wait_for
 from tests.faults.damage import corrupt, empty, roll_back, signal_if_alive
 from tests.faults.flood import flood
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.kept_runs import add_copies
 from tests.faults.load import CLIMBERS
+from tests.faults.lookout import NAMED_WITHIN_S, RECOVER_WITHIN_S, STORE_PORT, Lookout
 from tests.faults.namespaces import Network
 from tests.faults.outages import expect_service_without, expect_shut_out, runs_unless_stranded, settled
-from tests.faults.record import Line, Record
+from tests.faults.record import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line, Record
 from tests.faults.scene import Traps
 
-COORDINATOR_PORT, STORE_PORT, GUARD_PORT, NODE_PORTS = 7400, 7402, 7404, (7500, 7501)
+COORDINATOR_PORT, GUARD_PORT, NODE_PORTS = 7400, 7404, (7500, 7501)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
-RECOVER_WITHIN_S = 120.0
-NAMED_WITHIN_S = 60.0  # A slow machine shows only once it has been given work.
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
 KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
 CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
@@ -43,22 +44,19 @@ Harm = Iterator[None]
 class Nemesis:
     def __init__(self, cluster: Cluster, network: Network, traps: Traps, seed: int) -> None:
         self._cluster, self._network, self._random = cluster, network, random.Random(seed)
-        self._operator, self._traps = cluster.operator(), traps
+        self.lookout, self._traps = Lookout(cluster), traps
         own_record = Record(cluster.folder / "harmful", "driver")  # The checker allows no run to fail.
         self._poisoner = Caller("operator", cluster.servers, cluster.token, cluster.ca, own_record)
         self._leader = cluster.coordinators[0]
         self._node_ports = NODE_PORTS[: cluster.config.machine(cluster.workers[0]).nodes]
-        self._damages: list[str] = []
+        self._damages: list[str] = []  # The machines whose disks the fault under way has robbed.
         self._victims: list[str] = []  # The workers that the fault under way was aimed at.
-        self._full: set[Path] = set()
-        keys = cluster.config.keys_dir
-        tls = ssl.create_default_context(cafile=keys / "ca.crt")
-        tls.load_cert_chain(keys / "store.crt", keys / "store.key")
-        self._store = httpx.Client(verify=tls, timeout=1.0, trust_env=False)
+        self._full: set[Path] = set()  # Disks that are kept full, whatever is deleted from them.
 
         worker, leader = self._choose_worker, lambda: self._leader
         coordinator, others = partial(self._any, cluster.coordinators), self._others
-        self._harmless: dict[str, Callable[[], Harm]] = {  # To disks, so they may strike together.
+        # These harm no disk, so several may strike together and still lose nothing.
+        self._combinable: dict[str, Callable[[], Harm]] = {
             "kill a node": lambda: self._kill(worker(), self._any(self._node_ports)),
             "kill a machine": lambda: self._switch_off(worker()),
             "kill the leader": lambda: self._kill(leader(), COORDINATOR_PORT),
@@ -80,7 +78,7 @@ class Nemesis:
             "one-way cut at the leader": lambda: self._one_way([leader()], others([leader()])),
             "lose a fifth of the packets": lambda: self._lose_packets(self._any(list(cluster.hosts))),
         }
-        self.faults = self._harmless | {
+        self.faults = self._combinable | {
             "several at once": self._several,
             "lose a rack": self._lose_rack,
             "a node short of memory": lambda: self._squeeze(worker(), self._any(self._node_ports)),
@@ -113,31 +111,36 @@ class Nemesis:
     def campaign(self, count: int, only: Sequence[str] = (), least_s: float = 0.0) -> None:
         """Deal the faults like cards, so that each kind comes about equally often.
 
-        The kinds that are not in the deck come afterwards, once each.
+        The kinds that are not in the deck come afterwards, once each. None lasts less than `least_s`.
         """
-        self.wait_until_well({})
+        self.lookout.wait_until_well({})
         for machine in self._cluster.hosts:
             self._keep_old_disk(machine)
-        deck: list[str] = []
+        kinds, deck = list(only or self._deck), []
         while count:
-            deck = deck or self._random.sample(kinds := list(only or self._deck), len(kinds))
-            self._strike(name := deck.pop(), least_s)
-            count -= name != CONTROL
-        for name in (name for name in self.faults if not only and name not in self._deck):
-            self.wait_for_repairs()  # A further fault could set off one that was stuck, and so hide it.
+            if not deck:
+                deck = self._random.sample(kinds, len(kinds))
+            name = deck.pop()
+            self._strike(name, least_s)
+            if name != CONTROL:
+                count -= 1
+        extras = [] if only else [name for name in self.faults if name not in self._deck]
+        for name in extras:
+            # A further fault could set off one that was stuck, and so hide it.
+            self.lookout.wait_for_repairs()
             self._strike(name, least_s)
 
     def _strike(self, name: str, least_s: float) -> None:
-        lasts_s, self._damages = self._random.uniform(0.2, 1.7 * self._cluster.config.grace_s), []
+        lasts_s = self._random.uniform(0.2, 1.7 * self._cluster.config.grace_s)
         if self._random.random() < LONG_SHARE:
             lasts_s += LONG_S
-        before = wait_for("a running run", lambda: self._runs("running"), RECOVER_WITHIN_S)
-        self._leader = wait_for("a leader", self._find_leader, RECOVER_WITHIN_S)
-        self._victims = []
+        before = wait_for("a running run", lambda: self.lookout.runs("running"), RECOVER_WITHIN_S)
+        self._leader = self.lookout.wait_for_leader()
+        self._damages, self._victims = [], []
         harm = self.faults[name]()
         began = time.time()
         try:
-            with contextmanager(lambda: harm)():
+            with _during(harm):
                 while time.time() < began + max(lasts_s, least_s):
                     time.sleep(0.05)
                     for disk in self._full:
@@ -145,53 +148,7 @@ class Nemesis:
         finally:
             harmed = {"damages": self._damages, "victims": self._victims}
             self._cluster.record.add("fault", fault=name, began=began, **harmed)
-        self.wait_until_well(before)
-
-    def wait_for_repairs(self) -> None:
-        self._cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S, in_racks=bool(self._cluster.config.racks))
-
-    def wait_until_well(self, before: dict[str, Line]) -> None:
-        """Every machine answers, every store member votes, and these runs have got further than they were."""
-
-        def all_answer() -> bool:
-            call = self._operator.machines()
-            nodes = (
-                [node for machine in call["body"] for node in machine["nodes"]] if call["code"] == 200 else []
-            )
-            expected = len(self._cluster.coordinators) + len(self._node_ports) * len(self._cluster.workers)
-            return sum(node["responsive"] for node in nodes) == expected
-
-        wait_for("every machine to answer", all_answer, RECOVER_WITHIN_S)
-        self._cluster.record.add("back")
-        wait_for("every store member to vote", self._store_is_whole, RECOVER_WITHIN_S)
-        wait_for(f"{', '.join(before)} to go on", partial(self._all_go_on, before), RECOVER_WITHIN_S)
-
-    def _all_go_on(self, before: dict[str, Line]) -> bool:
-        live = self._runs("queued", "running", "paused")
-        return live is not None and all(
-            run["gates_done"] > before[name]["gates_done"] for name, run in live.items() if name in before
-        )
-
-    def _runs(self, *states: str) -> dict[str, Line] | None:
-        call = self._operator.runs()
-        return (
-            {run["run"]: run for run in call["body"] if run["state"] in states}
-            if call["code"] == 200
-            else None
-        )
-
-    def _find_leader(self) -> str | None:
-        call = self._operator.machines()
-        by_server = dict(zip(self._cluster.servers, self._cluster.coordinators, strict=True))
-        return by_server[call["server"]] if call["code"] == 200 else None
-
-    def _store_is_whole(self) -> bool:
-        hosts = [self._cluster.hosts[name] for name in self._cluster.coordinators]
-        with suppress(httpx.TransportError, ValueError):
-            urls = (f"https://{host}:{STORE_PORT}/v3/maintenance/status" for host in hosts)
-            statuses = [self._store.post(url, json={}).json() for url in urls]
-            return all("leader" in status and not status.get("isLearner") for status in statuses)
-        return False
+        self.lookout.wait_until_well(before)
 
     def _any(self, choices: Sequence):
         return self._random.choice(choices)
@@ -200,28 +157,13 @@ class Nemesis:
         self._victims.append(name := self._any(self._cluster.workers))
         return name
 
-    def _wait_until_named(self, fault: str, machine: str) -> None:
-        """And until the runs have gone on in spite of it."""
-
-        def is_named() -> bool:
-            calls = (self._operator.status(run) for run in self._runs("running", "paused") or ())
-            warnings = (text for call in calls if call["code"] == 200 for text in call["body"]["warnings"])
-            return any(text.startswith(WARNINGS[fault].format(machine)) for text in warnings)
-
-        wait_for(f"status to name {machine}, in {fault}", is_named, NAMED_WITHIN_S)
-        self._wait_for_runs(f"in spite of {fault}")
-
-    def _wait_for_runs(self, how: str) -> None:
-        before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
-        wait_for(f"the runs to go on {how}", partial(self._all_go_on, before), RECOVER_WITHIN_S)
-
     def _others(self, machines: Sequence[str]) -> list[str]:
         return [name for name in self._cluster.hosts if name not in machines]
 
     def _several(self) -> Harm:
         with ExitStack() as stack:
-            for name in self._random.sample(list(self._harmless), 3):
-                stack.enter_context(contextmanager(self._harmless[name])())
+            for name in self._random.sample(list(self._combinable), 3):
+                stack.enter_context(_during(self._combinable[name]()))
                 time.sleep(self._random.uniform(0, 1.5))
             yield
 
@@ -237,6 +179,7 @@ class Nemesis:
         signal_if_alive(pid, signal.SIGCONT)
 
     def _squeeze(self, machine: str, port: int) -> Harm:
+        """Leave a node only 100 MiB more memory than it has now."""
         node, unlimited = psutil.Process(self._network.listener(machine, port) or -1), resource.RLIM_INFINITY
         node.rlimit(resource.RLIMIT_AS, (node.memory_info().vms + 100 * 2**20, unlimited))
         yield
@@ -249,7 +192,7 @@ class Nemesis:
         yield
 
     def _poison(self, action: str) -> Harm:
-        """It must fail, and cost each of the other runs at most two restarts."""
+        """Submit a run that kills its nodes. It must fail, and cost each other run at most two restarts."""
 
         def answer(call: Callable[[], Line]) -> Line:
             return wait_for("a leader", lambda: (line := call())["code"] == 200 and line)["body"]
@@ -287,12 +230,12 @@ class Nemesis:
         cluster = self._cluster
         neighbours = [cluster.workers[k : k + 2] for k in range(len(cluster.workers) - 1)]
         rack = self._any(list(cluster.config.racks.values()) or neighbours)
-        with contextmanager(self._switch_off)(*rack):
+        with _during(self._switch_off(*rack)):
             yield
             time.sleep(cluster.config.grace_s)  # Gates that were under way are no sign of going on.
             left_s = countdown(RECOVER_WITHIN_S)
             if before := runs_unless_stranded(cluster, rack, left_s):
-                wait_for("progress without a rack", partial(self._all_go_on, before), RECOVER_WITHIN_S)
+                self.lookout.wait_until_further(before, "progress without a rack")
                 left_s = countdown(RECOVER_WITHIN_S)
             expect_service_without(cluster, rack, left_s())
 
@@ -301,7 +244,7 @@ class Nemesis:
 
         def finished_runs() -> list[str]:
             """But for ladders, which `add_copies` cannot copy."""
-            runs = self._runs("done") or {}
+            runs = self.lookout.runs("done") or {}
             return [name for name, run in runs.items() if run["owner"] not in CLIMBERS]
 
         cluster, copies = self._cluster, []
@@ -309,8 +252,8 @@ class Nemesis:
             original = min(wait_for("a finished run", finished_runs, RECOVER_WITHIN_S))
             copies = add_copies(cluster, {original: KEPT_RUN_COUNT})
         resignations = cluster.count_in_logs("resigning: the disk")
-        self._leader = wait_for("a leader", self._find_leader, RECOVER_WITHIN_S)
-        with contextmanager(self._switch_off)(self._leader):
+        self._leader = self.lookout.wait_for_leader()
+        with _during(self._switch_off(self._leader)):
             yield
         time.sleep(5 * cluster.config.grace_s)
         cluster.wait_for_copies(2, within_s=RECOVER_WITHIN_S)
@@ -341,7 +284,8 @@ class Nemesis:
         (thread := threading.Thread(target=throttle)).start()
         try:
             yield
-            self._wait_until_named(STARVED, machine)
+            self.lookout.wait_for_warning(f"{machine} is starved of CPU time")
+            self.lookout.wait_for_progress(f"in spite of {STARVED}")
         finally:
             is_over.set()
             thread.join()
@@ -352,7 +296,7 @@ class Nemesis:
         self._declare(machine, "serving")
 
     def _declare(self, machine: str, state: str) -> None:
-        settled("a leader", lambda: self._operator.declare(machine, state))
+        settled("a leader", lambda: self.lookout.operator.declare(machine, state))
 
     def _revoke(self, machine: str) -> Harm:
         """The machine keeps running, with its key. Its copies are given up, as if its disk had been lost."""
@@ -362,7 +306,7 @@ class Nemesis:
         def strike() -> Harm:
             self._declare(machine, "revoked")
             yield
-            self._wait_for_runs(f"without the revoked {machine}")
+            self.lookout.wait_for_progress(f"without the revoked {machine}")
             expect_shut_out(self._cluster, machine, RECOVER_WITHIN_S)
             self._declare(machine, "serving")
 
@@ -385,13 +329,12 @@ class Nemesis:
         self._network.mend(tables)
 
     def _long_cut(self) -> Harm:
-        """Both ways or one. It is not mended until the runs have gone on in spite of it."""
+        """Cut the leader from the nodes, both ways or one, until the runs have gone on in spite of it."""
         cluster, cut = self._cluster, self._any([self._cut, self._one_way])
-        with contextmanager(cut)([self._leader], cluster.workers):
+        with _during(cut([self._leader], cluster.workers)):
             yield
             time.sleep(3 * cluster.config.grace_s)
-            before = wait_for("a run", lambda: self._runs("running", "paused"), RECOVER_WITHIN_S)
-            wait_for("the runs to go on in a long cut", partial(self._all_go_on, before), RECOVER_WITHIN_S)
+            self.lookout.wait_for_progress("in a long cut")
 
     def _cut_workers_apart(self) -> Harm:
         """Each still reaches the coordinators. It lasts until the runs have gone on in spite of it."""
@@ -399,13 +342,12 @@ class Nemesis:
         tables = [table for name in workers for table in self._network.drop(set(workers) - {name}, [name])]
         yield
         time.sleep(self._cluster.config.grace_s)
-        self._wait_for_runs("with the workers cut off from each other")
+        self.lookout.wait_for_progress("with the workers cut off from each other")
         self._network.mend(tables)
 
     def _one_way(self, left: Sequence[str], right: Sequence[str]) -> Harm:
-        tables = self._network.drop(
-            *self._random.sample([left, right], 2), only=self._any(["", CALLS, CALLS])
-        )
+        senders, receivers = self._random.sample([left, right], 2)
+        tables = self._network.drop(senders, receivers, only=self._any(["", CALLS, CALLS]))
         yield
         self._network.mend(tables)
 
@@ -423,7 +365,7 @@ class Nemesis:
         with flood(addresses, [psutil.Process(pid) for pid in set(pids) if pid]):
             yield
             time.sleep(cluster.config.grace_s)
-            self._wait_for_runs("in a flood of connections")
+            self.lookout.wait_for_progress("in a flood of connections")
             if [self._network.listener(*target) for target in targets] != pids:
                 cluster.record.add("trouble", what="a flood of connections ended a process")
 
@@ -439,7 +381,8 @@ class Nemesis:
     def _slow_down_disk(self, machine: str) -> Harm:
         self._traps.put("slow disk", root=str(self._cluster.disk(machine)), seconds=1.0)
         yield
-        self._wait_until_named(SLOW_DISK, machine)
+        self.lookout.wait_for_warning(f"the disk of {machine} is slow")
+        self.lookout.wait_for_progress(f"in spite of {SLOW_DISK}")
         self._traps.remove("slow disk")
 
     def _nearly_fill(self, machine: str) -> Harm:
@@ -447,7 +390,7 @@ class Nemesis:
 
         def has_handed_over() -> bool:
             namespaces.leave_room(disk, 2**21)
-            return self._find_leader() not in (None, machine)
+            return self.lookout.leader() not in (None, machine)
 
         namespaces.leave_room(disk := self._cluster.disk(machine), 2**21)
         yield
@@ -468,14 +411,17 @@ class Nemesis:
         return strike()
 
     def _outvote(self, lagging: str, forgetful: str, knowing: str) -> Harm:
-        """The only store member that has the latest writes is down, and the other two could form a quorum."""
+        """The only store member that has the latest writes is down, and the other two could form a quorum.
+
+        One of those was frozen during the writes, and the other has lost them with its disk.
+        """
         forgetting = self._damage(forgetful, self._any([empty, roll_back]))
 
         def strike() -> Harm:
-            with contextmanager(self._freeze)(lagging):
+            with _during(self._freeze(lagging)):
                 time.sleep(2 * self._cluster.config.lease_s)
                 self._cluster.kill(knowing, lagging)
-            with contextmanager(lambda: forgetting)():
+            with _during(forgetting):
                 self._cluster.start(lagging)
             time.sleep(2.0)  # For both to start.
             yield
@@ -484,12 +430,19 @@ class Nemesis:
         return strike()
 
     def _keep_old_disk(self, machine: str) -> None:
-        with contextmanager(self._freeze)(machine):
+        """Put a copy aside, for the fault "old disk" to swap in."""
+        with _during(self._freeze(machine)):
             time.sleep(0.05)  # For the signal to arrive.
             shutil.copytree(disk := self._cluster.disk(machine), disk.with_suffix(".old"))
 
     def _corrupt(self, disk: Path) -> None:
         corrupt(disk, self._random.random())  # How many files there are must not steer later faults.
+
+
+@contextmanager
+def _during(harm: Harm) -> Iterator[None]:
+    """Do the harm on entry, and undo it on exit."""
+    return harm
 
 
 def _delete(caller: Caller, run: str) -> Line:

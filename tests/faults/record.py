@@ -9,6 +9,13 @@ from typing import Any
 
 Line = dict[str, Any]
 
+# The kinds of fault that the checker, too, knows by name.
+LONG_CUT = "long cut between the leader and the nodes"
+REVOKED = "revoke a machine"
+STARVED = "a starved machine"
+SLOW_DISK = "a slow disk"
+WORKERS_CUT = "workers cut off from each other"
+
 
 class Record:
     """One writer's file. Any thread may add to it."""

@@ -14,9 +14,10 @@ from typing import Any
 
 from tests.faults import record, witness
 from tests.faults.caller import UNSETTLED
-from tests.faults.check import Trial, breaches
+from tests.faults.check import breaches
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.jobs import Job
+from tests.faults.promises.trial import Trial
 from tests.faults.record import Line
 
 JOB = Job("lab", qubits=24, layers=120, max_bond=16)  # It truncates hard, so one wrong bit soon shows.
@@ -28,7 +29,7 @@ Racks = dict[str, list[str]]
 
 
 class Traps:
-    """The other end of traps/sitecustomize.py."""
+    """Steers the traps inside the cluster's processes. traps/sitecustomize.py explains them."""
 
     def __init__(self, folder: Path) -> None:
         folder.mkdir()
@@ -48,6 +49,7 @@ class Traps:
         self.put(point, action=action, where=where, once=once)
 
     def sprung(self, point: str) -> Line | None:
+        """Who first sprang the trap at this point, and where. None if nobody has yet."""
         path = self._folder / f"{point}.sprung"
         first, ended, _ = path.read_text().partition("\n") if path.exists() else ("", "", "")
         return json.loads(first) if ended else None
@@ -81,9 +83,8 @@ class Scene:
 
     def wait_for_machines(self) -> None:
         def all_answer() -> bool:
-            return sum(each["reachable"] for each in self.settled(self.operator.machines)) == len(
-                self.cluster.hosts
-            )
+            reachable_count = sum(each["reachable"] for each in self.settled(self.operator.machines))
+            return reachable_count == len(self.cluster.hosts)
 
         wait_for("every machine to answer", all_answer)
 
@@ -99,9 +100,8 @@ class Scene:
         return wait_for(what, look)
 
     def events(self, kind: str) -> list[Line]:
-        return [
-            each for each in self.settled(lambda: self.operator.history(self.run)) if each["event"] == kind
-        ]
+        history = self.settled(lambda: self.operator.history(self.run))
+        return [each for each in history if each["event"] == kind]
 
     def wait_for_event(self, kind: str, holds: Callable[[Line], Any] = lambda _: True) -> Line:
         return wait_for(f"a {kind} event", lambda: next(filter(holds, self.events(kind)), None))

@@ -8,9 +8,9 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.faults.check import differences
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.jobs import HARMFUL_JOB, Job, reference
+from tests.faults.promises.runs import differences
 from tests.faults.record import Line
 from tests.faults.scene import JOB, PATIENT_S, Traps, scene
 

@@ -8,9 +8,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.faults import check, losses, record
-from tests.faults.check import Trial, audit_the_oracle, breaches
+from tests.faults import losses, record
+from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import wait_for
+from tests.faults.promises import runs, saving
+from tests.faults.promises.trial import Trial
 from tests.faults.record import Line
 from tests.faults.scene import scene
 
@@ -51,7 +53,7 @@ def hide_a_copy(f: Forgery) -> None:
     f.drop(lambda line: line["kind"] == "blind" and line["began"] > 0)
     for line in f.lines:
         line["time"] -= 200 * (line["kind"] in ("blind", "shard"))
-    assert not list(check.saved_files_exist(Trial(f.lines)))
+    assert not list(saving.saved_files_exist(Trial(f.lines)))
     f.drop(lambda line: line in f.sightings)
 
 
@@ -80,12 +82,12 @@ def retire_though_all_were_back(f: Forgery) -> None:
 
 def roll_back_in_a_long_cut(f: Forgery) -> None:
     f.events("restart")[0]["reason"] = "no answer from m1-0"
-    f.lines.append({"kind": "fault", "fault": check.LONG_CUT, "began": 0, "time": f.end, "damages": []})
+    f.lines.append({"kind": "fault", "fault": record.LONG_CUT, "began": 0, "time": f.end, "damages": []})
 
 
 def give_a_reason(f: Forgery, reason: str) -> None:
     """While the disk of m1 is slow."""
-    fault = {"kind": "fault", "fault": check.SLOW_DISK, "victims": ["m1"], "damages": []}
+    fault = {"kind": "fault", "fault": record.SLOW_DISK, "victims": ["m1"], "damages": []}
     f.lines.append(fault | {"began": f.end - 5, "time": f.end + 5})
     f.later("status")["body"].update(state="paused", reason=reason, stale=False)
 
@@ -118,98 +120,98 @@ def compute_on_unsaved(f: Forgery) -> None:
 
 
 LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
-    "one copy": (check.manifests_are_whole, lambda f: f.shard["copies"].pop()),
+    "one copy": (saving.manifests_are_whole, lambda f: f.shard["copies"].pop()),
     "two copies on one machine": (
-        check.manifests_are_whole,
+        saving.manifests_are_whole,
         lambda f: f.shard["copies"][0].update(f.shard["copies"][1]),
     ),
-    "mixed gate indices": (check.manifests_are_whole, lambda f: f.shard.update(gate_index=483)),
-    "a site missing": (check.manifests_are_whole, lambda f: f.shard["sites"].pop()),
-    "a copy never written": (check.saved_files_exist, hide_a_copy),
-    "a copy deleted early": (check.saved_files_exist, delete_a_copy_early),
+    "mixed gate indices": (saving.manifests_are_whole, lambda f: f.shard.update(gate_index=483)),
+    "a site missing": (saving.manifests_are_whole, lambda f: f.shard["sites"].pop()),
+    "a copy never written": (saving.saved_files_exist, hide_a_copy),
+    "a copy deleted early": (saving.saved_files_exist, delete_a_copy_early),
     "a wrong tensor": (
-        check.saved_tensors_are_the_references,
+        saving.saved_tensors_are_the_references,
         lambda f: f.sightings[0]["sites"].update({str(f.shard["sites"][0]): "0" * 32}),
     ),
     "tensors of another gate index": (
-        check.saved_tensors_are_the_references,
+        saving.saved_tensors_are_the_references,
         lambda f: f.saved.update(gate_index=483),
     ),
-    "a torn file": (check.saved_tensors_are_the_references, lambda f: f.sightings[0].update(sites=None)),
+    "a torn file": (saving.saved_tensors_are_the_references, lambda f: f.sightings[0].update(sites=None)),
     "a restart from an older manifest": (
-        check.restarts_use_the_newest_manifest,
+        saving.restarts_use_the_newest_manifest,
         lambda f: f.events("restart")[0].update(gate_index=0),
     ),
     "saved, with no manifest": (
-        check.restarts_use_the_newest_manifest,
+        saving.restarts_use_the_newest_manifest,
         lambda f: f.later("status")["body"].update(saved_gate_index=7),
     ),
-    "a retirement without cause": (check.nothing_saved_is_lost, retire_without_cause),
+    "a retirement without cause": (saving.nothing_saved_is_lost, retire_without_cause),
     "an empty reason": (
-        check.reasons_fit_the_faults,
+        runs.reasons_fit_the_faults,
         lambda f: give_a_reason(f, "no node has anything to do"),
     ),
-    "the wrong disk": (check.reasons_fit_the_faults, lambda f: give_a_reason(f, "the disk of m2 is slow")),
-    "the wrong cause": (check.reasons_fit_the_faults, lambda f: give_a_reason(f, "m1-7 was restarted")),
-    "retired too soon": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
-    "retired while in reach": (check.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
-    "retired though all were back": (check.nothing_saved_is_lost, retire_though_all_were_back),
+    "the wrong disk": (runs.reasons_fit_the_faults, lambda f: give_a_reason(f, "the disk of m2 is slow")),
+    "the wrong cause": (runs.reasons_fit_the_faults, lambda f: give_a_reason(f, "m1-7 was restarted")),
+    "retired too soon": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
+    "retired while in reach": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
+    "retired though all were back": (saving.nothing_saved_is_lost, retire_though_all_were_back),
     "another mismatch at the seams": (
-        check.answers_are_the_references,
+        runs.answers_are_the_references,
         lambda f: f.result.update(readout_mismatch=1e-300),
     ),
     "a gate in another precision": (
-        check.answers_are_the_references,
+        runs.answers_are_the_references,
         lambda f: f.result["counts"].update(single_precision_gates=-1),
     ),
-    "no warning of one rack": (check.copies_are_in_two_racks, keep_quiet_about_one_rack),
-    "a result in one rack": (check.copies_are_in_two_racks, end_in_one_rack),
+    "no warning of one rack": (saving.copies_are_in_two_racks, keep_quiet_about_one_rack),
+    "a result in one rack": (saving.copies_are_in_two_racks, end_in_one_rack),
     "no warning of unsaved work": (
-        check.unsaved_work_is_bounded,
+        saving.unsaved_work_is_bounded,
         lambda f: f.later("status")["body"].update(state="running", unsaved_s=301.0),
     ),
-    "unsaved work that is not counted": (check.unsaved_work_is_bounded, compute_on_unsaved),
-    "a rung too many": (check.answers_are_the_references, lambda f: f.result.update(ladder=[{**f.result}])),
-    "a rollback for a hand-over": (check.a_hand_over_costs_no_rollback, roll_back_in_a_long_cut),
+    "unsaved work that is not counted": (saving.unsaved_work_is_bounded, compute_on_unsaved),
+    "a rung too many": (runs.answers_are_the_references, lambda f: f.result.update(ladder=[{**f.result}])),
+    "a rollback for a hand-over": (runs.a_hand_over_costs_no_rollback, roll_back_in_a_long_cut),
     "a result with no copies": (
-        check.nothing_saved_is_lost,
+        saving.nothing_saved_is_lost,
         lambda f: [line["files"].clear() for line in f.lines if line["kind"] == "inventory"],
     ),
-    "another point in place of a saved one": (check.nothing_saved_is_lost, let_a_stray_point_stand_in),
-    "a wrong digest": (check.answers_are_the_references, lambda f: f.result.update(state_digest="0" * 32)),
+    "another point in place of a saved one": (saving.nothing_saved_is_lost, let_a_stray_point_stand_in),
+    "a wrong digest": (runs.answers_are_the_references, lambda f: f.result.update(state_digest="0" * 32)),
     "an observable off by 1e-12": (
-        check.answers_are_the_references,
+        runs.answers_are_the_references,
         lambda f: f.result["observables"].update(Z3=f.result["observables"]["Z3"] + 1e-12),
     ),
     "two owners": (
-        check.each_site_has_one_owner,
+        runs.each_site_has_one_owner,
         lambda f: f.events("layout")[0]["ranges"][1].update(start=0),
     ),
-    "no owner": (check.each_site_has_one_owner, lambda f: f.events("layout")[0]["ranges"].pop()),
-    "an epoch used twice": (check.each_site_has_one_owner, lambda f: f.events("layout")[1].update(epoch=1)),
+    "no owner": (runs.each_site_has_one_owner, lambda f: f.events("layout")[0]["ranges"].pop()),
+    "an epoch used twice": (runs.each_site_has_one_owner, lambda f: f.events("layout")[1].update(epoch=1)),
     "a forked history": (
-        check.history_only_grows,
+        runs.history_only_grows,
         lambda f: f.later("history", body={"same": 1, "new": [{"event": "resumed", "time": 0}]}),
     ),
-    "a lost write": (check.history_only_grows, lambda f: f.later("history", body={"same": 2, "new": []})),
+    "a lost write": (runs.history_only_grows, lambda f: f.later("history", body={"same": 2, "new": []})),
     "a write of an old attempt": (
-        check.history_only_grows,
+        runs.history_only_grows,
         lambda f: f.events("checkpoint", layer=80)[0].update(attempt=1),
     ),
-    "a silent pause": (check.pauses_are_reported, lambda f: f.later("status")["body"].update(state="paused")),
-    "a second run": (check.a_submission_is_one_run, lambda f: f.later("submit", body={"run": "r2"})),
+    "a silent pause": (runs.pauses_are_reported, lambda f: f.later("status")["body"].update(state="paused")),
+    "a second run": (runs.a_submission_is_one_run, lambda f: f.later("submit", body={"run": "r2"})),
     "a run that comes undone": (
-        check.confirmed_runs_end_once,
+        runs.confirmed_runs_end_once,
         lambda f: [f.later("status")["body"].update(state=state) for state in ("running", "done")],
     ),
     "a cancellation ignored": (
-        check.confirmed_runs_end_once,
+        runs.confirmed_runs_end_once,
         lambda f: f.lines.insert(0, f.calls("status")[0] | {"op": "cancel", "body": None}),
     ),
-    "no result": (check.confirmed_runs_end_once, lambda f: f.drop(lambda line: line.get("op") == "result")),
-    "a forgotten run": (check.no_wrong_refusal, lambda f: f.later("status", code=404)),
-    "a server error": (check.no_wrong_refusal, lambda f: f.later("result", code=500)),
-    "a stranger is answered": (check.no_wrong_refusal, lambda f: f.later("result", who="eve")),
+    "no result": (runs.confirmed_runs_end_once, lambda f: f.drop(lambda line: line.get("op") == "result")),
+    "a forgotten run": (runs.no_wrong_refusal, lambda f: f.later("status", code=404)),
+    "a server error": (runs.no_wrong_refusal, lambda f: f.later("result", code=500)),
+    "a stranger is answered": (runs.no_wrong_refusal, lambda f: f.later("result", who="eve")),
 }
 
 
@@ -233,9 +235,9 @@ def test_a_true_record_passes_and_every_lie_is_caught(tmp_path: Path) -> None:
         missed += [name] * (not list(catcher(Trial(forgery.lines))))
     assert missed == []
     retire_out_of_reach(honest := Forgery(lines), 11, fault_s=20)
-    assert not list(check.nothing_saved_is_lost(Trial(honest.lines)))
+    assert not list(saving.nothing_saved_is_lost(Trial(honest.lines)))
     give_a_reason(honest := Forgery(lines), "a reading waits for the disk of m1")
-    assert not list(check.reasons_fit_the_faults(Trial(honest.lines)))
+    assert not list(runs.reasons_fit_the_faults(Trial(honest.lines)))
 
 
 def test_time_lost_takes_in_the_work_that_is_done_again() -> None:
@@ -267,7 +269,7 @@ def test_the_checkpoint_that_a_rung_takes_over_must_stay(gone_at: float, breach_
         call | {"op": "history", "run": "r1", "body": {"same": 0, "new": history}},
         {"kind": "shard gone", "machine": "m1", "file": "shared", "time": gone_at},
     ]
-    assert len(list(check.saved_files_exist(Trial(lines)))) == breach_count
+    assert len(list(saving.saved_files_exist(Trial(lines)))) == breach_count
 
 
 def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:

@@ -1,4 +1,4 @@
-"""Watches machines' folders, and loads each checkpoint file with NumPy before it is deleted.
+"""The witness watches machines' folders, and loads each checkpoint file with NumPy before it is deleted.
 
 python -m tests.faults.witness RECORD_FOLDER MACHINE=DATA_DIR...       until SIGTERM
 """
@@ -25,6 +25,7 @@ BLIND_AFTER_S = 0.5  # A longer time between two looks is recorded, so that nobo
 
 
 def is_intact(name: str, data: bytes) -> bool:
+    """A file is named by the hash and the length of its bytes."""
     return name.rpartition("/")[2].startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
 
 
@@ -33,7 +34,8 @@ def irreplaceable_files(root: Path) -> list[str]:
     found = []
     for name in [*_files(root, "input"), *_files(root, "points")]:
         with suppress(OSError):
-            found += [name] * is_intact(name, (root / name).read_bytes())
+            if is_intact(name, (root / name).read_bytes()):
+                found.append(name)
     return found
 
 

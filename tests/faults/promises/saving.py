@@ -1,0 +1,195 @@
+"""The promises about what is saved. Each check yields its breaches.
+
+Only a fault that the record owns up to excuses a missing or damaged file.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import pairwise
+
+from tests.faults.jobs import reference
+from tests.faults.promises.trial import ENDED, Trial
+from tests.faults.record import Line
+from tests.faults.witness import by_rack
+
+SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
+BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
+LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
+UNSAVED_SLACK_S = 3.0  # A client cannot see a short pause, in which no work adds up.
+
+
+def manifests_are_whole(trial: Trial) -> Iterator[str]:
+    for run, event in trial.events("checkpoint"):
+        name, shards = f"{run} at gate {event['gate_index']}", event["shards"]
+        trial.counts["checkpoints"] += 1
+        if sorted(site for shard in shards for site in shard["sites"]) != list(range(trial.jobs[run].qubits)):
+            yield f"{name}: a site is missing or appears twice"
+        if any(shard["gate_index"] != event["gate_index"] for shard in shards):
+            yield f"{name}: gate indices are mixed"
+        if any(len({copy["machine"] for copy in shard["copies"]}) < 2 for shard in shards):
+            yield f"{name}: a shard is not on two machines"
+
+
+def saved_files_exist(trial: Trial) -> Iterator[str]:
+    """Both copies are there when the manifest is committed, and stay until a newer one is."""
+    first_seen = {(line["machine"], line["file"]): line["time"] for line in reversed(trial.lines["shard"])}
+    gone = {(line["machine"], line["file"]): line["time"] for line in reversed(trial.lines["shard gone"])}
+    for run, history in trial.histories.items():
+        turns = [event for event in history if event["event"] in ("checkpoint", "retired", "rung", *ENDED)]
+        for event, successor in pairwise(turns):
+            due, needed_until = event["time"] + SEEN_WITHIN_S + trial.skew_s, successor["time"] - trial.skew_s
+            checkpoint = trial.checkpoint_of(run, event)
+            excused = trial.damaged(checkpoint["time"], successor["time"])
+            for shard in checkpoint.get("shards", ()):
+                for machine in {copy["machine"] for copy in shard["copies"]} - excused:
+                    place = machine, shard["file"]
+                    if gone.get(place, math.inf) < needed_until:
+                        yield f"{run}: {shard['file']} left {machine} while its checkpoint was the newest"
+                    was_watched = not trial.blind(machine, checkpoint["time"] - trial.skew_s, due)
+                    if due < needed_until and was_watched:
+                        trial.counts["copies found in time"] += 1
+                        if first_seen.get(place, math.inf) > due:
+                            yield f"{run}: {shard['file']} was called saved, but was not on {machine}"
+
+
+def saved_tensors_are_the_references(trial: Trial) -> Iterator[str]:
+    """Every gate is applied exactly once and in order. Any other history would give other tensors."""
+    sightings = defaultdict(list)
+    for line in trial.lines["shard"]:
+        sightings[line["file"]].append(line)
+        if line["sites"] is None and line["machine"] not in trial.damaged(line["time"], line["time"]):
+            yield f"{line['file']} appeared damaged on {line['machine']}"
+    for run, event in trial.events("checkpoint"):
+        right, loaded = reference(trial.job_at(run, event)).sites.get(event["gate_index"]), set()
+        if right is None:
+            yield f"{run}: no layer begins at gate {event['gate_index']}"
+            continue
+        for shard in event["shards"]:
+            for line in (line for line in sightings[shard["file"]] if line["sites"] is not None):
+                loaded.update(shard["sites"])
+                if line["sites"] != {str(site): right[site] for site in shard["sites"]}:
+                    yield f"{run}: {line['file']} is not the reference's state at gate {event['gate_index']}"
+        trial.counts["checkpoints loaded whole"] += len(loaded) == len(right)
+
+
+def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
+    for run, history in trial.histories.items():
+        saved: list[Line] = []
+        shared: list[Line] = []  # A ladder keeps the newest that no cap has touched, however old.
+        for event in history:
+            fallback = saved or shared
+            newest = fallback[-1]["gate_index"] if fallback else 0
+            if event["event"] == "checkpoint":
+                if saved and event["gate_index"] <= newest:
+                    yield f"{run}: the checkpoint at gate {event['gate_index']} follows one at {newest}"
+                saved, shared = [*saved[-1:], event], [event] if event.get("shared") else shared
+            elif event["event"] == "retired":
+                saved = [each for each in saved if each["gate_index"] != event["gate_index"]]
+                shared = [each for each in shared if each["gate_index"] != event["gate_index"]]
+            elif event["event"] == "rung":
+                kept = [each for each in (*saved, *shared) if each["gate_index"] == event["gate_index"]]
+                saved = shared = kept[:1]
+                if event["gate_index"] and not saved:
+                    yield f"{run}: a rung began at gate {event['gate_index']}, which was not saved"
+            elif event["event"] == "restart":
+                trial.counts["restarts"] += 1
+                if event["gate_index"] != newest:
+                    yield f"{run}: restarted from gate {event['gate_index']}, with {newest} saved"
+        named = {None} | {event["gate_index"] for event in history if event["event"] == "checkpoint"}
+        for index in {call["body"]["saved_gate_index"] for call in trial.answers["status", run]} - named:
+            yield f"{run}: status called gate {index} saved, and no manifest names it"
+
+
+def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
+    for run, event in trial.events("retired", "lost"):
+        if event["event"] == "retired" and "out_of_reach_s" in event:
+            yield from _retired_for_being_out_of_reach(trial, run, event)
+            continue
+        trial.counts["losses of both copies"] += 1
+        if len(trial.damaged(trial.submissions[run]["began"], event["time"])) < 2:
+            yield f"{run}: {event['reason']}, though fewer than two disks were damaged"
+    for run in trial.short_of_two_copies(line["files"] for line in trial.lines["inventory"]):
+        yield f"{run}: in the end, its circuit or its result is not on two machines"
+
+
+def _retired_for_being_out_of_reach(trial: Trial, run: str, event: Line) -> Iterator[str]:
+    """That is allowed only after a fault that lasted longer than computing the checkpoint again would."""
+    trial.counts["checkpoints retired for being out of reach"] += 1
+    name, history = f"{run}: gate {event['gate_index']} was retired", trial.histories[run]
+    earlier, later = history[: history.index(event)], history[history.index(event) :]
+    computed_s = {0: 0.0} | {e["gate_index"]: e["computed_s"] for e in earlier if e["event"] == "checkpoint"}
+    retired, fallback, missed_s = event["gate_index"], event["fallback_gate_index"], event["out_of_reach_s"]
+    if not computed_s.keys() >= {retired, fallback}:
+        yield f"{name}, and it or what was to replace it was never saved"
+    elif missed_s <= computed_s[retired] - computed_s[fallback]:
+        yield f"{name} sooner than it can be computed again"
+    since = event["time"] - missed_s
+    follows_a_fault = any(
+        fault["began"] - trial.skew_s <= since and event["time"] <= fault["time"] + BACK_WITHIN_S
+        for fault in trial.lines["fault"]
+    )
+    slack_s = LISTED_WITHIN_S + trial.skew_s
+    all_were_back = any(
+        since + slack_s < line["time"] < event["time"] - slack_s for line in trial.lines["back"]
+    )
+    if all_were_back or not follows_a_fault:
+        yield f"{name}, though no fault kept it out of reach for {missed_s:.0f} s"
+    restart = next((each for each in later if each["event"] == "restart"), None)
+    if restart and restart["gate_index"] > fallback:
+        yield f"{name}, and the run did not go on from gate {fallback}"
+
+
+def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:
+    """While a run computes, status may warn that they are not. When the trial ends, they must be."""
+    for racks in (line["racks"] for line in trial.lines["racks"]):
+        rack_of = {machine: rack for rack, machines in racks.items() for machine in machines}
+        spread_at: dict[str, float] = {}  # When each file was first said to be in two racks.
+        for _, event in trial.events("checkpoint", "repaired"):
+            for each in event.get("shards") or event["files"]:
+                if len({rack_of[copy["machine"]] for copy in each["copies"]}) > 1:
+                    spread_at.setdefault(each["file"], event["time"] - trial.skew_s)
+        for run, event in trial.events("checkpoint"):
+            trial.counts["checkpoints among racks"] += 1
+            safe_at = max(spread_at.get(shard["file"], math.inf) for shard in event["shards"])
+            for call in _statuses_while_newest(trial, run, event):
+                if call["time"] < safe_at and call["body"]["state"] == "running":
+                    trial.counts["statuses with both copies in one rack"] += 1
+                    if not any("rack" in warning for warning in call["body"]["warnings"]):
+                        yield f"{run}: gate {event['gate_index']} was in one rack, and status did not warn"
+        disks = {line["machine"]: line["files"] for line in trial.lines["inventory"]}
+        for run in trial.short_of_two_copies(by_rack(disks, racks)):
+            yield f"{run}: in the end, its circuit or its result is not in two racks"
+
+
+def _statuses_while_newest(trial: Trial, run: str, checkpoint: Line) -> Iterator[Line]:
+    """A later rung, or a run that went back, may save the same gate again in other files."""
+    index, since = checkpoint["gate_index"], checkpoint["time"]
+    alike = (e for e in trial.histories[run] if e["event"] == "checkpoint" and e["gate_index"] == index)
+    until = min((event["time"] for event in alike if event["time"] > since), default=math.inf)
+    for call in trial.statuses(run):
+        if call["body"]["saved_gate_index"] == index and since < call["began"] and call["time"] < until:
+            yield call
+
+
+def unsaved_work_is_bounded(trial: Trial) -> Iterator[str]:
+    """Status must warn once a run has more unsaved work than it asked for.
+
+    The work is measured twice: by the leader's own count, and by the time for which a client saw gates go by
+    with no new checkpoint.
+    """
+    for run, submission in trial.submissions.items():
+        bound_s, seen_s = submission["tuning"].get("max_unsaved_s", 300.0), 0.0
+        for before, call in pairwise(trial.statuses(run)):
+            was, status = before["body"], call["body"]
+            # A new leader counts on from what the old one last wrote down, which may be less.
+            is_same_count = before["server"] == call["server"] and was["unsaved_s"] <= status["unsaved_s"]
+            if was["saved_gate_index"] != status["saved_gate_index"] or not is_same_count:
+                seen_s = 0.0
+            elif was["state"] == status["state"] == "running" and was["gates_done"] < status["gates_done"]:
+                seen_s += min(call["began"] - before["time"], 1.0)
+            warns = any("of work is not saved: " in warning for warning in status["warnings"])
+            trial.counts["warnings of unsaved work"] += warns
+            is_beyond = status["unsaved_s"] > bound_s or seen_s > bound_s + UNSAVED_SLACK_S
+            if is_beyond and status["state"] == "running" and not warns:
+                yield f"{run}: more than {bound_s:g} s of work was not saved, and status did not warn"
