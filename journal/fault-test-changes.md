@@ -80,6 +80,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_reasons.py`, "slow to load" | Any other reason is forbidden as before. The right one is required whenever all nodes were idle for half the grace period, which must be so at 7.3 and 12 s. At 6.1 s it was required always | It failed when one moving rate changed the orders, and so the draws. The leader tells of a slow load after 5 s of idleness, and the neighbours compute for 0.5 to 1.15 s first, by chance. In ten worlds they took too long in one, before the change as after it | Not yet checked |
 | `test_reasons.py`, "revoked machines" | It revokes two machines that take part in the attempt, where it revoked m1 and m2 and asserted that they did | That assertion failed after the same change: the scene's layouts are drawn at random, and the second left m2 out | Not yet checked |
 | The checker, the nemesis and the campaign | The checks have moved to `promises/`, and the nemesis's waits to `lookout.py`. Conditions are named, and comments are added. Two messages for a wait that ran out are worded otherwise. No check, limit, draw or order of draws changed | Both files had 500 lines | Not yet checked |
+| `test_check.py`, "import nothing of the cluster" | It allows the module of example circuits, and its folder's empty opening | The load's circuits moved there from `benchmarks/`, and the test failed. Whatever that module imports is still judged | Not yet checked |
 
 ## The lost rack, reviewed
 
