@@ -1,28 +1,21 @@
 """Looking at a run: `status`, `history`, `verify` and `trace`. Given a folder, none needs a live cluster."""
 
 import sys
-import time
-from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
-from msgspec.structs import replace
 from typer import Argument, Exit, Option
 
+from bondchain.api.inspection import history_in, status_in
 from bondchain.api.progress import describe_phase, where_saved
 from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
-from bondchain.errors import BadInput, Unreachable
+from bondchain.errors import BadInput
 from bondchain.mps.fidelity import format_fidelity
-from bondchain.mps.gate import Truncation
-from bondchain.mps.tables import describe_climb
-from bondchain.protocol.effects import Clock
-from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
-from bondchain.protocol.roster import Roster
-from bondchain.protocol.status import Status, on_one_file_system, run_status, with_last_frame
+from bondchain.mps.tables import TextTable, describe_climb
+from bondchain.protocol.status import Status
 from bondchain.runtime import local
-from bondchain.runtime.store import read_frames, read_history, read_ledger
 from bondchain.runtime.verify import verify as verify_cluster
 
 AnyRun = Annotated[
@@ -35,7 +28,7 @@ def status(
 ) -> None:
     """Show how far a run has got, what is saved, and what it waits for."""
     if folder:
-        found = _local_status(folder, run)
+        found = status_in(folder, run)
     else:
         run = _named(run)
         found = connect(None, config_file).status(run)
@@ -48,8 +41,7 @@ def status(
 def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile = None) -> None:
     """Print a run's layouts, checkpoints, restarts and pauses as JSON lines, oldest first."""
     if folder:
-        read = partial(local.read_store, folder)
-        lines = read_history(read, run) if (run := _choose(read_ledger(read), run)) else b""
+        lines = history_in(folder, run)
     else:
         run = _named(run)
         lines = connect(None, config_file).history(run)
@@ -91,11 +83,8 @@ def trace(
     for phase, (start_s, stop_s) in traces.phases(nodes).items():
         if stop_s > start_s:
             print(f"{phase}: {stop_s - start_s:.3f} s. Per cent of the cores' time:")
-            heading, *rows = traces.core_table(nodes, start_s, stop_s)
-            print_table(heading, rows)
-            print()
-    heading, *rows = traces.link_table(nodes)
-    print_table(heading, rows)
+            print(traces.core_table(nodes, start_s, stop_s), end="\n\n")
+    print(traces.link_table(nodes))
     if out:
         try:
             out.write_bytes(msgspec.json.encode(traces.timeline(nodes)))
@@ -109,49 +98,16 @@ def _named(run: str | None) -> str:
     return run
 
 
-def _choose(ledger: Ledger, run: str | None) -> str | None:
-    if run is not None and run not in ledger.runs:
-        raise BadInput(f"there is no run {run}")
-    return run or max(ledger.runs, key=lambda name: ledger.runs[name].number, default=None)
-
-
-def _local_status(folder: Path, run: str | None) -> Status:
-    found = None
-    if (run := _choose(read_ledger(partial(local.read_store, folder)), run)) is not None:
-        with suppress(Unreachable):
-            found = connect(folder, None, patience_s=0.0).status(run)
-    return replace(found or _stored_status(folder, run), processes=local.processes(folder))
-
-
-def _stored_status(folder: Path, run: str | None) -> Status:
-    read, roster = (
-        partial(local.read_store, folder),
-        Roster(Clock(), 0.0, local.load_config(folder).copy_count),
-    )
-    if run is None:
-        nothing = Run("", Spec("", "", "", Inputs("", "", Truncation(1)), 0, 0), time.time())
-        return replace(run_status(nothing, Saved(), roster, None), reason="no run has been submitted yet")
-    why = "the cluster is not running. Start it again with the same command, and the run goes on"
-    if local.is_running(folder):
-        why = "the coordinator does not answer: it is stopped, or is being started again"
-    ledger, alive = read_ledger(read), {process.name for process in local.processes(folder)}
-    found = run_status(ledger.runs[run], ledger.saved[run], roster, None, stale=why)
-    unreachable = tuple(name for name in found.unreachable if name not in alive)
-    found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
-    if local.load_config(folder).one_file_system:
-        found = on_one_file_system(found)
-    return with_last_frame(found, read_frames(read, run))
-
-
 def _show(found: Status) -> None:
     saved = "nothing yet" if found.ended_at is None else "no checkpoint is kept"
     if found.saved_gate_index is not None:
         saved = f"gate {found.saved_gate_index:,}, on {where_saved(found)}"
+    outlook = describe_phase(found)
     lines = {
         "run": found.run and f"{found.run} ({found.name}) of {found.owner}",
         "state": found.state + (f": {found.reason}" if found.reason else ""),
         "note": "this is not the leader's word, and may be out of date" if found.stale else "",
-        "phase": ", ".join(filter(None, ["gates" * (found.phase == "gates"), describe_phase(found)])),
+        "phase": f"gates, {outlook}".rstrip(", ") if found.phase == "gates" else outlook,
         "gates": f"{found.gates_done:,} of {found.gate_count:,}",
         "saved": saved,
         "largest bond": f"{found.largest_bond} of at most {found.max_bond}",
@@ -161,11 +117,12 @@ def _show(found: Status) -> None:
         "why so many": found.nodes_reason,
         "unreachable": " ".join(found.unreachable),
     }
-    rungs = [("ladder", line) for line in describe_climb(found.climb)] if found.climb else []
-    for name, text in [*lines.items(), *rungs, *(("warning", warning) for warning in found.warnings)]:
-        if text:
-            print(f"{name:<17} {text}")
+    rows = [(name, text) for name, text in lines.items() if text]
+    if found.climb:
+        rows += [("ladder", line) for line in describe_climb(found.climb)]
+    rows += [("warning", warning) for warning in found.warnings]
+    print(TextTable(rows))
     if others := [process for process in found.processes if process.role != "node"]:
         print()
-        rows = ((each.name, each.role, each.machine, each.pid, each.state) for each in others)
-        print_table(["PROCESS", "ROLE", "MACHINE", "PID", "STATE"], rows)
+        processes = ((each.name, each.role, each.machine, each.pid, each.state) for each in others)
+        print_table(["PROCESS", "ROLE", "MACHINE", "PID", "STATE"], processes)

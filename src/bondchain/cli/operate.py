@@ -89,14 +89,18 @@ def drain(
     wait: Annotated[bool, Option("--wait", help="Return once it can be switched off.")] = False,
 ) -> None:
     """Move all work and saved files off a machine, losing nothing."""
-    said = ""
     client.declare(name, "draining")
-    while wait and not (found := next(each for each in client.machines() if each.name == name)).drained:
-        if found.state != "draining" and found.copy_count is not None:
-            raise BadInput(f"{name} was declared {found.state} before it had drained.")
-        runs = ", ".join(sorted({run for node in found.nodes for run in node.runs})) or "no run"
-        if found.copy_count is not None and said != (left := f"{runs} and {found.copy_count} copies"):
-            print(f"{name} still has {(said := left)}", file=sys.stderr)
+    last_said = ""
+    while wait:
+        (found,) = (each for each in client.machines() if each.name == name)
+        if found.drained:
+            return
+        if found.copy_count is not None:  # Only the leader knows it, and only the leader's word counts.
+            if found.state != "draining":
+                raise BadInput(f"{name} was declared {found.state} before it had drained.")
+            runs = ", ".join(sorted({run for node in found.nodes for run in node.runs})) or "no run"
+            if (left := f"{name} still has {runs} and {found.copy_count} copies") != last_said:
+                print(last_said := left, file=sys.stderr)
         time.sleep(0.5)
 
 
@@ -124,9 +128,9 @@ def revoke_machine(
     if not unlisted and all(each.name != name for each in client.machines()):
         raise BadInput(f"the cluster knows no machine {name}.", "check the name, or add --unlisted.")
     client.declare(name, "revoked")
-    members = Config.load(config_file).coordinators if config_file else ()
+    listed = Config.load(config_file).coordinators if config_file else ()
     answering = [process for each in client.coordinators() for process in each.processes]
-    if any(each.machine == name for each in members or answering):
+    if any(each.machine == name for each in listed or answering):
         print(f"{name} is a coordinator, so it still has the keys of the store and the API.", file=sys.stderr)
         print("To shut it out of those, give the cluster new keys: see docs/operating.md.", file=sys.stderr)
 
@@ -180,7 +184,7 @@ def _machine_row(each: MachineStatus) -> list[object]:
 
 def _state_of(machine: MachineStatus) -> str:
     state = "drained" if machine.drained else machine.state
-    notes = ["guest"] * machine.guest + ["unreachable"] * (
-        not machine.reachable and state not in ("gone", "revoked")
-    )
+    notes = ["guest"] if machine.guest else []
+    if not machine.reachable and state not in ("gone", "revoked"):
+        notes.append("unreachable")
     return ", ".join([state, *notes])

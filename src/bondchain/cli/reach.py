@@ -8,11 +8,11 @@ from typing import Annotated
 import msgspec
 from typer import Option
 
+from bondchain.api.inspection import connect_to_folder
 from bondchain.cli.groups import MadeBy
 from bondchain.client import Client
-from bondchain.errors import BadInput, Unreachable
+from bondchain.errors import BadInput
 from bondchain.mps.tables import TextTable
-from bondchain.runtime import local
 from bondchain.runtime.config import Config
 
 Folder = Annotated[Path | None, Option("--dir", help="The folder of a cluster on this host.")]
@@ -24,10 +24,7 @@ def connect(folder: Path | None, config_file: Path | None, patience_s: float = 3
     if folder and config_file:
         raise BadInput("--dir and --config each name a cluster.", "give only one.")
     if folder:
-        config = local.load_config(folder)
-        if not local.is_running(folder):
-            raise Unreachable(f"no cluster is running in {folder}")
-        return Client.as_operator(config, patience_s)
+        return connect_to_folder(folder, patience_s)
     if not config_file and "BONDCHAIN_SERVER" not in os.environ and os.environ.get("BONDCHAIN_CONFIG"):
         config_file = Path(os.environ["BONDCHAIN_CONFIG"])
     if config_file:
@@ -47,4 +44,4 @@ def print_json(value: object) -> None:
 
 
 def print_table(heading: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    print(*TextTable([list(map(str, row)) for row in rows], heading).lines(), sep="\n")
+    print(TextTable([list(map(str, row)) for row in rows], heading))

@@ -24,6 +24,9 @@ class TextTable:
     heading: Sequence[str] = ()
     title: str = ""
 
+    def __str__(self) -> str:
+        return "\n".join(self.lines())
+
     def lines(self, most_rows: int | None = None) -> list[str]:
         """Plain columns that are never wrapped, so that they can be piped."""
         rows = [row for row in (self.heading, *self.rows[:most_rows]) if row]

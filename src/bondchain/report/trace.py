@@ -6,7 +6,7 @@ interpreter, for memory, for its helpers or for the operating system.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict
 
 from bondchain.errors import BadInput
+from bondchain.mps.tables import TextTable
 from bondchain.runtime import trace
 from bondchain.runtime.trace import Event, Passed, Started, Used, Waiting, Worked, kind_of_thread
 
@@ -37,7 +38,8 @@ class NodeTrace:
 def load(folder: Path) -> list[NodeTrace]:
     """Read all traces in the folder and below it."""
     files = [trace.read_events(path) for path in folder.rglob(f"*{trace.SUFFIX}")]
-    nodes = [NodeTrace(e.node, e.cores, events) for events in files for e in events if isinstance(e, Started)]
+    starts = ((event, events) for events in files for event in events if isinstance(event, Started))
+    nodes = [NodeTrace(start.node, start.cores, events) for start, events in starts]
     if not any(span.label == "gates" for node in nodes for span in node.of(Worked)):
         raise BadInput(
             f"{folder} holds no trace of a gate.",
@@ -61,17 +63,20 @@ def core_time(node: NodeTrace, start_s: float, stop_s: float) -> Seconds:
     def inside_s(begin_s: float, end_s: float) -> float:
         return max(0.0, min(end_s, stop_s) - max(begin_s, start_s))
 
+    # Nodes note the CPU time of each kind of thread now and then.
     used: Seconds = defaultdict(float)
     for before, after in pairwise(node.of(Used)):
         share = inside_s(before.at_s, after.at_s) / (after.at_s - before.at_s)
         for kind, cpu_s in after.cpu_s.items():
             used[kind] += share * (cpu_s - before.cpu_s.get(kind, 0.0))
+    # Gates and readings are timed one by one, so their time moves from their thread's kind to their own.
     for span in node.of(Worked):
         if span.label in USES and span.took_s > 0:
             cpu_s = span.cpu_s * inside_s(span.at_s, span.at_s + span.took_s) / span.took_s
             used[span.label] += cpu_s
             used[kind_of_thread(span.thread)] -= cpu_s
 
+    # A core with no task of its own was idle, unless it helped with another thread's gate.
     without_task: Seconds = defaultdict(float)
     for state, following in pairwise([*node.of(Waiting), Waiting(node.events[-1].at_s, 0, "")]):
         without_task[state.reason] += state.cores * inside_s(state.at_s, following.at_s)
@@ -85,46 +90,49 @@ def core_time(node: NodeTrace, start_s: float, stop_s: float) -> Seconds:
     return used
 
 
-def core_table(nodes: list[NodeTrace], start_s: float, stop_s: float) -> list[list[str]]:
-    """A heading, a row for each node and one for all of them, in per cent of their cores' time."""
+def core_table(nodes: list[NodeTrace], start_s: float, stop_s: float) -> TextTable:
+    """A row for each node and one for all of them, in per cent of their cores' time."""
     times = [core_time(node, start_s, stop_s) for node in nodes]
     uses = [*USES, *sorted({use for used in times for use in used} - set(USES))]
-    rows = [
-        (node.name, node.cores, [used[use] for use in uses]) for node, used in zip(nodes, times, strict=True)
-    ]
-    rows.append(
-        ("all", sum(node.cores for node in nodes), [sum(used[use] for used in times) for use in uses])
-    )
-    return [["node", *uses]] + [
-        [name, *(f"{100 * max(0, each_s) / cores / (stop_s - start_s):.1f}" for each_s in seconds)]
-        for name, cores, seconds in rows
-    ]
+
+    def row(name: str, cores: int, used: Mapping[str, float]) -> list[str]:
+        return [name, *(f"{100 * max(0, used[use]) / cores / (stop_s - start_s):.1f}" for use in uses)]
+
+    rows = [row(node.name, node.cores, used) for node, used in zip(nodes, times, strict=True)]
+    total = {use: sum(used[use] for used in times) for use in uses}
+    return TextTable([*rows, row("all", sum(node.cores for node in nodes), total)], ["node", *uses])
 
 
 def transfers(nodes: list[NodeTrace]) -> Iterator[tuple[Passed, float]]:
     """Each parcel that arrived, with its time under way. That includes the offset between the two clocks."""
-    events = [(node.name, event) for node in nodes for event in node.of(Passed)]
-    arrived_s = {(e.sender, e.receiver, e.attempt, e.stamp): e.at_s for name, e in events if name != e.sender}
-    for name, e in events:
-        if name == e.sender and (at_s := arrived_s.get((e.sender, e.receiver, e.attempt, e.stamp))):
-            yield e, at_s - e.at_s
+    sent: dict[object, Passed] = {}
+    arrived: dict[object, Passed] = {}
+    for node in nodes:
+        for event in node.of(Passed):
+            seen = sent if node.name == event.sender else arrived
+            seen[event.sender, event.receiver, event.attempt, event.stamp] = event
+    return ((event, arrived[key].at_s - event.at_s) for key, event in sent.items() if key in arrived)
 
 
-def link_table(nodes: list[NodeTrace]) -> list[list[str]]:
+def link_table(nodes: list[NodeTrace]) -> TextTable:
     links = defaultdict(list)
     for sent, took_s in transfers(nodes):
         links[f"{sent.sender} > {sent.receiver}"].append((sent.size_bytes / 1e6, 1e3 * took_s))
-    rows = [["link", "parcels", "MB", "median ms", "longest ms"]]
+    rows = []
     for name, parcels in links.items():
         sizes_mb, times_ms = zip(*parcels, strict=True)
         figures = sum(sizes_mb), median(times_ms), max(times_ms)
         rows.append([name, str(len(parcels)), *(f"{figure:.2f}" for figure in figures)])
-    return rows
+    return TextTable(rows, ["link", "parcels", "MB", "median ms", "longest ms"])
 
 
 def timeline(nodes: list[NodeTrace]) -> list[dict[str, Any]]:
-    """Events in Chrome's trace format: a process for each node, with its threads, counters and links."""
-    origin_s, events = min(node.events[0].at_s for node in nodes), []
+    """Events in Chrome's trace format: a process for each node, with its threads, counters and links.
+
+    That format's *phases* are M for a name, X for a span, C for a counter, and b and e for a transfer's ends.
+    """
+    origin_s = min(node.events[0].at_s for node in nodes)
+    events = []
     process_of = {node.name: number for number, node in enumerate(nodes, 1)}
     threads: dict[tuple[str, str], int] = {}
 
