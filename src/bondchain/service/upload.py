@@ -2,8 +2,10 @@
 
 import asyncio
 import shutil
+from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import IO
 
 from multipart import MultipartError, MultipartSegment, PushMultipartParser, parse_options_header
 from starlette.requests import Request
@@ -23,19 +25,22 @@ class Upload:
     folder: Path
     parts: dict[str, list[Path]] = field(default_factory=dict)  # By the part's name, which may be repeated.
     _part_count: int = 0
+    _file: IO[bytes] | None = None  # Of the part that is arriving.
 
     def begin_part(self, name: str) -> None:
+        self.close()
         self._part_count += 1
-        self.parts.setdefault(name, []).append(self._newest_file)
-        self._newest_file.touch(exist_ok=False)
+        path = self.folder / f"upload{self._part_count}"
+        self.parts.setdefault(name, []).append(path)
+        self._file = path.open("xb")
 
     def append(self, data: bytes) -> None:
-        with self._newest_file.open("ab") as file:
-            file.write(data)
+        assert self._file is not None
+        self._file.write(data)
 
-    @property
-    def _newest_file(self) -> Path:
-        return self.folder / f"upload{self._part_count}"
+    def close(self) -> None:
+        if self._file:
+            self._file.close()
 
     def only(self, name: str) -> Path:
         if len(paths := self.parts.get(name, [])) != 1:
@@ -92,7 +97,10 @@ async def receive(request: Request, share: DiskShare, most_bytes: float) -> Uplo
 
     try:
         # Closing the parser checks that the form is complete. Half a circuit may well be a valid one.
-        with PushMultipartParser(options["boundary"], max_segment_count=MOST_PARTS) as parser:
+        with (
+            closing(upload),
+            PushMultipartParser(options["boundary"], max_segment_count=MOST_PARTS) as parser,
+        ):
             async for chunk in request.stream():
                 size += len(chunk)
                 check_size(size, most_bytes)
