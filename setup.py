@@ -18,8 +18,8 @@ if platform.machine() == "x86_64":
     KERNEL_BUILDS |= {"avx2": ["-mavx2", "-mfma"], "avx512": ["-mavx512f", "-mfma"]}
 
 # The package cannot be imported before it is built, so this one file of it is run by itself.
-c_digest = runpy.run_path(str(KERNEL.parent / "code_digest.py"))["c_digest"]
-KERNEL_DIGEST = c_digest(KERNEL.glob("*.[ch]"), KERNEL_FLAGS + SAME_BITS_EVERYWHERE)
+c_digest = runpy.run_path("src/bondchain/reference/code_digest.py")["c_digest"]
+KERNEL_DIGEST = c_digest(KERNEL.rglob("*.[ch]"), KERNEL_FLAGS + SAME_BITS_EVERYWHERE)
 
 
 class BuildSideBySide(build_ext):
@@ -40,12 +40,12 @@ loops = Extension(
     sources=["src/bondchain/circuit/_loops.c"],
     extra_compile_args=["-O2", *SAME_BITS_EVERYWHERE],
 )
-records = Extension("bondchain.runtime._records", sources=["src/bondchain/runtime/_records.c"])
+records = Extension("bondchain.runtime.net._records", sources=["src/bondchain/runtime/net/_records.c"])
 kernels = [
     Extension(
         f"bondchain.mps._kernel_{build}",
         sources=[str(KERNEL / name) for name in KERNEL_SOURCES],
-        depends=["setup.py", *sorted(map(str, KERNEL.glob("*.[ch]")))],
+        depends=["setup.py", *sorted(map(str, KERNEL.rglob("*.[ch]")))],
         include_dirs=[numpy.get_include()],
         define_macros=[("MODULE_INIT", f"PyInit__kernel_{build}"), ("SOURCE_DIGEST", f'"{KERNEL_DIGEST}"')],
         extra_compile_args=KERNEL_FLAGS + SAME_BITS_EVERYWHERE + flags,

@@ -19,7 +19,7 @@ from scipy.stats import unitary_group
 
 import bondchain
 from benchmarks import workloads
-from bondchain.mps.state import load_state
+from bondchain.reference.state import load_state
 
 QUBITS = 18
 CASES = [("ising", 40), ("heisenberg", 30), ("lab", 10)]

@@ -28,12 +28,12 @@ from bondchain.mps.charges import Symmetry
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
-from bondchain.protocol.balancer import Balancer, Worker
-from bondchain.protocol.crossing import SWINGS, UNMEASURED_LINK, LinkSpeed
-from bondchain.protocol.dispatch import SHORTEST_REPORT_S
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.progress import Progress
-from bondchain.protocol.speeds import Stopwatch
+from bondchain.protocol.leader.orders import SHORTEST_REPORT_S
+from bondchain.protocol.placement.balancer import Balancer, Worker
+from bondchain.protocol.placement.crossing import SWINGS, UNMEASURED_LINK, LinkSpeed
+from bondchain.protocol.placement.speeds import Stopwatch
+from bondchain.protocol.run.progress import Progress
 
 TICK_S, COMMIT_S, JOIN_S = 0.04, 0.02, 0.05
 HANDLING_S = 3e-3  # Added to the delay of every crossing.

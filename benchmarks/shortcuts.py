@@ -23,13 +23,13 @@ from scipy.stats import unitary_group
 
 from benchmarks import workloads
 from benchmarks.free_fermions import exact_z
-from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
+from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.mps.gate import Truncation, single_threaded
-from bondchain.mps.ladder import Ladder
 from bondchain.mps.program import Program, write_program
-from bondchain.mps.reference import climb_reference
-from bondchain.mps.request import Request
+from bondchain.readout.request import Request
+from bondchain.reference.loop import climb_reference
+from bondchain.results.ladder import Ladder
 
 SHORTCUTS = ("single", "blocks", "stretches", "warm")
 MOST_ERROR_RATIO = 1.5

@@ -5,94 +5,106 @@ code as it was then; where a later decision has overtaken it, its first line say
 prototype* were experiments outside this repository, and their code was not kept. `lab`, `hotspot` and the like are
 circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at bond 1,024 on 96 machines.
 
-| The gate | |
+| The gate: `gate/` | |
 |---|---|
-| [update-rule.md](update-rule.md) | A gate is a pure function of two sites |
-| [equal-bits.md](equal-bits.md) | Equal bits, not close numbers |
-| [fingerprint.md](fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
-| [kernel.md](kernel.md) | A native kernel for the gate |
-| [no-lapack.md](no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
-| [blocks.md](blocks.md) | Gates by blocks, with no charge ever named |
-| [single-precision.md](single-precision.md) | Single precision where truncation hides it |
-| [warm-gates.md](warm-gates.md) | Weak gates with no eigenproblem |
-| [cheaper-warm-gates.md](cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
-| [native-size.md](native-size.md) | How much is C, and what less would cost |
+| [update-rule.md](gate/update-rule.md) | A gate is a pure function of two sites |
+| [equal-bits.md](gate/equal-bits.md) | Equal bits, not close numbers |
+| [fingerprint.md](gate/fingerprint.md) | The fingerprint hashes the code, and tests only the machine |
+| [kernel.md](gate/kernel.md) | A native kernel for the gate |
+| [no-lapack.md](gate/no-lapack.md) | Resolve tiny Schmidt values with several Gram matrices, and call no library from a gate |
+| [blocks.md](gate/blocks.md) | Gates by blocks, with no charge ever named |
+| [single-precision.md](gate/single-precision.md) | Single precision where truncation hides it |
+| [warm-gates.md](gate/warm-gates.md) | Weak gates with no eigenproblem |
+| [cheaper-warm-gates.md](gate/cheaper-warm-gates.md) | What one warm gate costs, and single precision for its light rows |
+| [native-size.md](gate/native-size.md) | How much is C, and what less would cost |
 
-| From circuit to program | |
+| From circuit to program: `compiler/` | |
 |---|---|
-| [compiling.md](compiling.md) | Compile shapes, not statements |
-| [front-end.md](front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
-| [where-to-read.md](where-to-read.md) | A compiled program is read only at its barriers |
-| [routing.md](routing.md) | How distant gates are routed, and gates put in layers |
-| [finding-symmetries.md](finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
-| [lasting-symmetries.md](lasting-symmetries.md) | A symmetry outlasts the transpiler, the preparation and the saved state |
+| [compiling.md](compiler/compiling.md) | Compile shapes, not statements |
+| [front-end.md](compiler/front-end.md) | Go by what an operation is, read only true states, and fuzz against Qiskit |
+| [where-to-read.md](compiler/where-to-read.md) | A compiled program is read only at its barriers |
+| [routing.md](compiler/routing.md) | How distant gates are routed, and gates put in layers |
+| [finding-symmetries.md](compiler/finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
+| [lasting-symmetries.md](compiler/lasting-symmetries.md) | A symmetry outlasts the transpiler, the preparation and the saved state |
 
-| Readings, and how far to trust them | |
+| Readings, and how far to trust them: `readout/` | |
 |---|---|
-| [readout.md](readout.md) | Read the true state, in small steps that travel like sites |
-| [stretches.md](stretches.md) | Read all stretches of the chain at once, and check every seam |
-| [native-readings.md](native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
-| [sampling.md](sampling.md) | Samples in batches that follow one another down the chain |
-| [outcomes.md](outcomes.md) | Where the measurement map lives, and how a run gets its seed |
-| [series.md](series.md) | What a point of a time series means, and what it costs |
-| [pessimistic-fidelity.md](pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
-| [wiped-out-states.md](wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
-| [error-bars.md](error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
-| [tolerance.md](tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
-| [one-result.md](one-result.md) | One type of result, and each option declared once |
+| [readout.md](readout/readout.md) | Read the true state, in small steps that travel like sites |
+| [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every seam |
+| [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
+| [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
+| [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
+| [series.md](readout/series.md) | What a point of a time series means, and what it costs |
+| [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
+| [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
+| [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
+| [tolerance.md](readout/tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
+| [one-result.md](readout/one-result.md) | One type of result, and each option declared once |
 
-| Speed on many cores | |
+| Speed on the cores of one host: `cores/` | |
 |---|---|
-| [transport.md](transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
-| [tls.md](tls.md) | One transport, TLS 1.3, with a certificate for each machine |
-| [exchange.md](exchange.md) | Four ways to cross a cut, and cheaper bytes |
-| [batches-and-memory.md](batches-and-memory.md) | Batches of small gates, and where a node's memory went |
-| [threads-or-nodes.md](threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |
-| [tiles.md](tiles.md) | Cuts that swing, and tiles: planned in Python, or in a native loop |
-| [default-shape.md](default-shape.md) | The default shape, and rows that threads share |
-| [threads-in-a-gate.md](threads-in-a-gate.md) | Threads in one gate |
-| [pool.md](pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
-| [balancing.md](balancing.md) | The cuts follow a forecast |
-| [ninety-six-machines.md](ninety-six-machines.md) | What traces of 768 cores showed, and what was tried on them |
-| [time-left.md](time-left.md) | The time left is work left over work done lately |
-| [measured-balancing.md](measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
-| [measured-links.md](measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
-| [fewer-rules-for-cuts.md](fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |
-| [short-runs.md](short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
-| [hot-regions.md](hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
-| [running-ahead.md](running-ahead.md) | How far sites may run ahead, and which gate goes first |
-| [small-runs.md](small-runs.md) | Small runs stay in the caller's process |
-| [quick-start.md](quick-start.md) | Start a job's processes side by side, before the command has finished importing |
+| [batches-and-memory.md](cores/batches-and-memory.md) | Batches of small gates, and where a node's memory went |
+| [threads-or-nodes.md](cores/threads-or-nodes.md) | Threads within a host, nodes between hosts; and where the time goes on 96 machines |
+| [tiles.md](cores/tiles.md) | Cuts that swing, and tiles: planned in Python, or in a native loop |
+| [default-shape.md](cores/default-shape.md) | The default shape, and rows that threads share |
+| [threads-in-a-gate.md](cores/threads-in-a-gate.md) | Threads in one gate |
+| [pool.md](cores/pool.md) | One pool of cores for all gates of a node, and what the clocks mean |
+| [small-runs.md](cores/small-runs.md) | Small runs stay in the caller's process |
+| [quick-start.md](cores/quick-start.md) | Start a job's processes side by side, before the command has finished importing |
 
-| Surviving | |
+| Between machines: `network/` | |
 |---|---|
-| [orders-and-reports.md](orders-and-reports.md) | Orders and reports say everything, every time |
-| [checkpoint-marks.md](checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
-| [unsaved-work.md](unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
-| [retiring-checkpoints.md](retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again; racks |
-| [files-by-content.md](files-by-content.md) | Files belong to machines, and are named by their content |
-| [trusted-names.md](trusted-names.md) | Names that are trusted use BLAKE3 |
-| [store-lease.md](store-lease.md) | The leader's lease |
-| [handing-over.md](handing-over.md) | The coordinator that reaches the most nodes leads |
-| [silent-nodes.md](silent-nodes.md) | A node does a bounded amount of work for each event |
-| [stalls.md](stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
-| [kept-runs.md](kept-runs.md) | A leader's work does not grow with finished or waiting runs |
-| [store-guard.md](store-guard.md) | An etcd member that starts is a suspect |
-| [blame.md](blame.md) | A run is isolated on suspicion, and failed only on evidence; one memory budget |
-| [simulator.md](simulator.md) | The seeded simulator |
-| [fault-campaign.md](fault-campaign.md) | Checking the promises on real processes |
-| [fault-test-changes.md](fault-test-changes.md) | Every change to a fault test since release 0.1 |
-| [bugs-found.md](bugs-found.md) | Each bug that the checks found, and its test |
-| [benchmark-driver.md](benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
-| [earlier-figures.md](earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
+| [transport.md](network/transport.md) | ZeroMQ with CURVE, and reliability only where it is needed |
+| [tls.md](network/tls.md) | One transport, TLS 1.3, with a certificate for each machine |
+| [exchange.md](network/exchange.md) | Four ways to cross a cut, and cheaper bytes |
+| [orders-and-reports.md](network/orders-and-reports.md) | Orders and reports say everything, every time |
 
-| Sharing a cluster | |
+| Spreading the work: `balancing/` | |
 |---|---|
-| [fair-shares.md](fair-shares.md) | Seats first, then shares, then nodes |
-| [busy-queue.md](busy-queue.md) | What a busy queue showed |
-| [api-on-starlette.md](api-on-starlette.md) | The HTTP API |
-| [checking-programs.md](checking-programs.md) | Checking every program, whoever sends it |
-| [hostile-clients.md](hostile-clients.md) | What one client can take from the others |
-| [crowds.md](crowds.md) | A crowd of impatient clients at a busy leader |
-| [dashboard.md](dashboard.md) | A dashboard that polls the ordinary API |
-| [slurm.md](slurm.md) | Living in jobs that end |
+| [balancing.md](balancing/balancing.md) | The cuts follow a forecast |
+| [ninety-six-machines.md](balancing/ninety-six-machines.md) | What traces of 768 cores showed, and what was tried on them |
+| [time-left.md](balancing/time-left.md) | The time left is work left over work done lately |
+| [measured-balancing.md](balancing/measured-balancing.md) | The balancer plans from measured times, and chooses among moves by what they cost |
+| [measured-links.md](balancing/measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
+| [fewer-rules-for-cuts.md](balancing/fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |
+| [short-runs.md](balancing/short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
+| [hot-regions.md](balancing/hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
+| [running-ahead.md](balancing/running-ahead.md) | How far sites may run ahead, and which gate goes first |
+
+| Saving a run: `saving/` | |
+|---|---|
+| [checkpoint-marks.md](saving/checkpoint-marks.md) | A checkpoint is named just ahead of the fastest site |
+| [unsaved-work.md](saving/unsaved-work.md) | Old values are retained, so that a checkpoint can be behind the fastest site |
+| [retiring-checkpoints.md](saving/retiring-checkpoints.md) | A checkpoint is waited for as long as it would take to compute again; racks |
+| [files-by-content.md](saving/files-by-content.md) | Files belong to machines, and are named by their content |
+| [trusted-names.md](saving/trusted-names.md) | Names that are trusted use BLAKE3 |
+
+| Surviving failures: `surviving/` | |
+|---|---|
+| [store-lease.md](surviving/store-lease.md) | The leader's lease |
+| [handing-over.md](surviving/handing-over.md) | The coordinator that reaches the most nodes leads |
+| [silent-nodes.md](surviving/silent-nodes.md) | A node does a bounded amount of work for each event |
+| [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
+| [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
+| [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
+| [blame.md](surviving/blame.md) | A run is isolated on suspicion, and failed only on evidence; one memory budget |
+
+| Testing under faults: `testing/` | |
+|---|---|
+| [simulator.md](testing/simulator.md) | The seeded simulator |
+| [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
+| [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
+| [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found, and its test |
+| [benchmark-driver.md](testing/benchmark-driver.md) | One driver times whole jobs, and the docs are made from its figures |
+| [earlier-figures.md](testing/earlier-figures.md) | Measurements of speed that later ones replaced, and the aims |
+
+| Sharing a cluster: `sharing/` | |
+|---|---|
+| [fair-shares.md](sharing/fair-shares.md) | Seats first, then shares, then nodes |
+| [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
+| [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
+| [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |
+| [hostile-clients.md](sharing/hostile-clients.md) | What one client can take from the others |
+| [crowds.md](sharing/crowds.md) | A crowd of impatient clients at a busy leader |
+| [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
+| [slurm.md](sharing/slurm.md) | Living in jobs that end |

@@ -11,12 +11,12 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
-from bondchain.runtime import keys
-from bondchain.runtime.config import Config, Coordinator
-from bondchain.runtime.etcd_client import EtcdClient
-from bondchain.runtime.etcd_member import EtcdMember
-from bondchain.runtime.etcd_store import EtcdStore
-from bondchain.runtime.store import Store, StoreError, open_store
+from bondchain.config import keys
+from bondchain.config.cluster import Config, Coordinator
+from bondchain.runtime.store.etcd.client import EtcdClient
+from bondchain.runtime.store.etcd.member import EtcdMember
+from bondchain.runtime.store.etcd.store import EtcdStore
+from bondchain.runtime.store.store import Store, StoreError, open_store
 
 T = TypeVar("T")
 

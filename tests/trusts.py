@@ -1,8 +1,8 @@
 """Certificates for tests of the transport, from an authority that exists only in memory."""
 
-from bondchain.runtime import certificates
-from bondchain.runtime.certificates import Credentials, Holder, Role
-from bondchain.runtime.stream import Trust
+from bondchain.config import certificates
+from bondchain.config.certificates import Credentials, Holder, Role
+from bondchain.runtime.net.stream import Trust
 
 AUTHORITY = certificates.new_machine_authority()
 

@@ -11,12 +11,12 @@ from qiskit import QuantumCircuit
 
 from benchmarks.calibration.exact import ORACLES, add_gates
 from benchmarks.calibration.families import Family, Steps
-from bondchain.api.execution import Execution
-from bondchain.api.job import Job
-from bondchain.api.progress import Display
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.job import Job
 from bondchain.mps.gate import Truncation
-from bondchain.mps.request import Request, observable_name, parse_observable, parse_table
-from bondchain.mps.result import Result
+from bondchain.readout.request import Request, observable_name, parse_observable, parse_table
+from bondchain.results.result import Result
 
 EAGLE_MAGNETISATION = 0.4528  # Kim et al. computed it exactly, from each qubit's light cone.
 

@@ -9,8 +9,8 @@ from qiskit_aer import AerSimulator
 
 from benchmarks.calibration.families import PAULIS, Gate, Steps
 from benchmarks.calibration.hard_families import CX
-from bondchain.mps.request import PauliString
 from bondchain.mps.site import Array
+from bondchain.readout.request import PauliString
 
 Oracle = Callable[[PauliString], float]
 I, X, Y, Z = PAULIS.values()  # noqa: E741

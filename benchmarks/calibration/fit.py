@@ -7,7 +7,7 @@ from scipy.optimize import minimize
 from scipy.special import expit
 
 from benchmarks.calibration.scoring import GROSS_ERROR, Cases
-from bondchain.mps.error_bars import LOST_SHARE, Constants, widths
+from bondchain.results.error_bars import LOST_SHARE, Constants, widths
 
 QUANTILE = 0.97  # Of all families together.
 SAMPLES = {"local": 420, "string": 110, "table": 110, "sum": 80}  # From each family.
@@ -15,7 +15,8 @@ OTHER_RATIOS = 0.25  # How much ladders count whose caps do not double.
 FAR_OFF_SAMPLES = 700  # From each family, of the values whose error is gross. None may be off by two bars.
 MOST_MISSES = 0.035  # In any one family.
 FAR_OFF_PENALTY, FAMILY_PENALTY = 60.0, 150.0
-SET_BY_HAND = {"most_added", "blocked", "edge", "cutoff", "cutoff_exponent"}  # See journal/error-bars.md.
+# See journal/readout/error-bars.md.
+SET_BY_HAND = {"most_added", "blocked", "edge", "cutoff", "cutoff_exponent"}
 
 
 def fit(families: dict[str, Cases]) -> dict[str, float]:

@@ -8,9 +8,9 @@ from typing import Any, Self
 import numpy as np
 
 from benchmarks.calibration.collect import Ladder
-from bondchain.mps.error_bars import bars_over_time, with_error_bars
-from bondchain.mps.evidence import Comparison, Evidence
-from bondchain.mps.result import Result
+from bondchain.results.error_bars import bars_over_time, with_error_bars
+from bondchain.results.evidence import Comparison, Evidence
+from bondchain.results.result import Result
 
 NEGLIGIBLE = 1e-7  # Smaller errors are left out: a symmetry fixes the value, or no truncation has reached it.
 GROSS_ERROR, GROSS_BARS = 0.03, 3  # No value is to be off by both.

@@ -27,11 +27,11 @@ from benchmarks.calibration.families import SECOND_TEST, TUNING, Family
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
 from bondchain.mps.gate import Truncation
-from bondchain.mps.ladder import Ladder
 from bondchain.mps.program import Program
-from bondchain.mps.reference import climb_reference, run_reference
-from bondchain.mps.request import Request, parse_observables
-from bondchain.mps.result import Result
+from bondchain.readout.request import Request, parse_observables
+from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.results.ladder import Ladder
+from bondchain.results.result import Result
 
 POINTS = 3
 ROUNDS = 3  # Of trials on each circuit, whose exact values are costly.

@@ -41,17 +41,18 @@ from benchmarks import workloads
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
 from bondchain.client import Client
+from bondchain.config import keys
+from bondchain.config.cluster import Config, Coordinator, Defaults
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.mps.reference import run_reference
-from bondchain.mps.request import Request
-from bondchain.runtime import keys
-from bondchain.runtime.config import Config, Coordinator, Defaults
-from bondchain.service.submission import Submission
+from bondchain.readout.request import Request
+from bondchain.reference.loop import run_reference
+from bondchain.schemas.submission import Submission
 from tests.faults import cluster as separate
-from tests.faults import namespaces, record
-from tests.faults.nemesis import Nemesis
+from tests.faults import record
+from tests.faults.harm import namespaces
+from tests.faults.harm.nemesis import Nemesis
 from tests.faults.scene import Traps
 
 RESEARCHERS, MACHINES = 40, 4

@@ -3,9 +3,9 @@
     python -m benchmarks.cluster.leader kept [--kept 40000] [--queued 1000] [--failovers 3]
     python -m benchmarks.cluster.leader cut [--cuts 6]
 
-`kept` fills a cluster with finished and waiting runs (tests/faults/kept_runs.py), and then kills the leader's
-machine a few times while a client keeps submitting. `cut` drops the packets between the leader and the nodes,
-both ways or one, in network namespaces; it needs Linux, iproute2 and nftables.
+`kept` fills a cluster with finished and waiting runs (tests/faults/harm/kept_runs.py), and then kills the
+leader's machine a few times while a client keeps submitting. `cut` drops the packets between the leader and
+the nodes, both ways or one, in network namespaces; it needs Linux, iproute2 and nftables.
 """
 
 import argparse
@@ -24,10 +24,10 @@ from typing import Any
 
 import psutil
 
-from tests.faults import namespaces
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
+from tests.faults.harm import namespaces
+from tests.faults.harm.kept_runs import add_copies
 from tests.faults.jobs import Job, reference
-from tests.faults.kept_runs import add_copies
 from tests.faults.record import Line
 
 MACHINES = ("c0", "c1", "c2", "m0", "m1", "m2")

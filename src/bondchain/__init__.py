@@ -8,8 +8,8 @@ The names below are imported on first use, so that a node loads none of them.
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from bondchain.api.front import load, run
-    from bondchain.mps.result import Result, Series
+    from bondchain.frontend.run import load, run
+    from bondchain.results.result import Result, Series
 
 __all__ = ["Result", "Series", "load", "run"]
 
@@ -17,6 +17,6 @@ __all__ = ["Result", "Series", "load", "run"]
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module 'bondchain' has no attribute {name!r}")
-    from bondchain.api import front
+    from bondchain.frontend import run as front
 
     return getattr(front, name)

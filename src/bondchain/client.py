@@ -26,20 +26,20 @@ import httpx
 import msgspec
 from msgspec.structs import replace
 
+from bondchain.config.cluster import Config, is_loopback
+from bondchain.config.keys import load_operator_token
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
-from bondchain.mps.frames import in_users_basis
-from bondchain.mps.request import check_truncation
-from bondchain.mps.result import Frame, Result
+from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
-from bondchain.mps.state import save_state
+from bondchain.protocol.leader.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.protocol.ledger import MachineState, Shard
-from bondchain.protocol.status import CoordinatorStatus, MachineStatus, Status
-from bondchain.runtime.config import Config, is_loopback
+from bondchain.readout.request import check_truncation
+from bondchain.reference.state import save_state
+from bondchain.results.result import Frame, Result
 from bondchain.runtime.disk import fits_name
-from bondchain.runtime.keys import load_operator_token
-from bondchain.runtime.loopback import peer_owners
-from bondchain.service import schemas
-from bondchain.service.submission import Submission
+from bondchain.schemas import answers
+from bondchain.schemas.submission import Submission
+from bondchain.system.login import peer_owners
 
 PROBE_EVERY_S = 1.0  # While a call lasts, ask this often whether its coordinator is still there.
 SILENT_AFTER_S = 2.0
@@ -122,7 +122,7 @@ class Client:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
                 return self._http.post(f"{server}/runs", files=files, timeout=LONGEST_CALL_S)
 
-        return msgspec.json.decode(self._insist(lambda server, _: send(server)), type=schemas.Receipt).run
+        return msgspec.json.decode(self._insist(lambda server, _: send(server)), type=answers.Receipt).run
 
     def status(self, run: str, wait_s: float = 0.0) -> Status:
         """Once the run ends or `wait_s` is up. With no leader to be found, another's word, marked stale."""
@@ -130,8 +130,8 @@ class Client:
         time.sleep(min(wait_s, SHOW_EVERY_S) if status.stale else 0)  # Only the leader waits.
         return status
 
-    def runs(self, limit: int = 1000) -> list[schemas.Summary]:
-        return self._get(list[schemas.Summary], "runs", params={"limit": limit})
+    def runs(self, limit: int = 1000) -> list[answers.Summary]:
+        return self._get(list[answers.Summary], "runs", params={"limit": limit})
 
     def history(self, run: str) -> bytes:
         """JSON lines, oldest first."""
@@ -183,7 +183,7 @@ class Client:
         save_state(folder, self.state(run))
 
     def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
-        self._call("PATCH", "runs", run, body=schemas.Change(priority, suspended))
+        self._call("PATCH", "runs", run, body=answers.Change(priority, suspended))
 
     def cancel(self, run: str) -> None:
         self._call("POST", "runs", run, "cancel")
@@ -193,8 +193,8 @@ class Client:
 
     # The cluster.
 
-    def queue(self) -> list[schemas.Share]:
-        return self._get(list[schemas.Share], "queue")
+    def queue(self) -> list[answers.Share]:
+        return self._get(list[answers.Share], "queue")
 
     def coordinators(self) -> list[CoordinatorStatus]:
         return self._get(list[CoordinatorStatus], "coordinators")
@@ -203,18 +203,18 @@ class Client:
         return self._get(list[MachineStatus], "machines", or_stale=True)
 
     def declare(self, machine: str, state: MachineState) -> None:
-        self._call("PUT", "machines", machine, body=schemas.Declaration(state))
+        self._call("PUT", "machines", machine, body=answers.Declaration(state))
 
     def create_token(self, user: str, operator: bool = False) -> str:
         token = f"bondchain_{secrets.token_urlsafe(32)}"
         if self._owner_uid is not None:
             token += f".uid{self._owner_uid}"
         digest = hashlib.sha256(token.encode()).hexdigest()
-        self._call("PUT", "tokens", "digests", digest, body=schemas.Caller(user, operator))
+        self._call("PUT", "tokens", "digests", digest, body=answers.Caller(user, operator))
         return token
 
-    def tokens(self) -> list[schemas.Token]:
-        return self._get(list[schemas.Token], "tokens")
+    def tokens(self) -> list[answers.Token]:
+        return self._get(list[answers.Token], "tokens")
 
     def revoke(self, user_or_id: str) -> None:
         self._call("DELETE", "tokens", user_or_id)
@@ -287,7 +287,7 @@ class Client:
                 if not response.is_server_error:
                     raise BadInput(_detail(response))
                 trouble = NotSaved if response.status_code == 507 else trouble
-                problems[server], leader = _detail(response), response.headers.get(schemas.LEADER_HEADER)
+                problems[server], leader = _detail(response), response.headers.get(answers.LEADER_HEADER)
             failing_since_s = failing_since_s or time.monotonic()
             self._move_on(server, None if leader in problems else leader)
             if len(problems) >= len(self._servers):
@@ -359,6 +359,6 @@ def _trust(ca: Path | None, needed: bool) -> ssl.SSLContext:
 
 def _detail(response: httpx.Response) -> str:
     try:
-        return msgspec.json.decode(response.content, type=schemas.Problem).detail
+        return msgspec.json.decode(response.content, type=answers.Problem).detail
     except msgspec.DecodeError:
         return f"{response.url} answers {response.status_code} {response.reason_phrase}"

@@ -30,19 +30,19 @@ from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
 
-from bondchain.api.execution import Execution
-from bondchain.api.front import Destination
-from bondchain.api.host import Host
-from bondchain.api.job import Job
-from bondchain.api.operators import observable_texts
-from bondchain.api.options import AccuracyOptions, Caps
-from bondchain.api.progress import Display
 from bondchain.errors import BadInput, RunFailed
-from bondchain.mps.ladder import Ladder
-from bondchain.mps.request import SEED_BYTES, Request, check_truncation
-from bondchain.mps.result import Result
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.job import Job
+from bondchain.frontend.operators import observable_texts
+from bondchain.frontend.options import AccuracyOptions, Caps
+from bondchain.frontend.run import Destination
+from bondchain.launch.host import Host
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import classical_bits
+from bondchain.readout.request import SEED_BYTES, Request, check_truncation
+from bondchain.results.ladder import Ladder
+from bondchain.results.result import Result
 
 __all__ = ["Estimator", "Sampler"]
 

@@ -11,9 +11,10 @@ from qiskit import QuantumCircuit, qasm2, qasm3, qpy
 from qiskit.circuit.random import random_circuit
 
 from benchmarks import workloads
-from bondchain.circuit import from_qiskit, plain
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import Options
+from bondchain.circuit.readers import bulk
+from bondchain.circuit.readers import qiskit as qiskit_reader
 from bondchain.errors import BadInput
 from tests.circuit.programs import QASM2, assert_same_state, compiled, compiled_bytes, refusal, state_of
 
@@ -61,8 +62,8 @@ def test_a_kept_barrier_is_a_cut_with_the_state_of_the_circuit_so_far(parts):
 
 @pytest.mark.parametrize("name", workloads.NAMES)
 def test_workloads_compile_in_batches_and_alike_in_both_languages(name, monkeypatch):
-    monkeypatch.setattr(plain, "BATCH", 37)
-    monkeypatch.setattr(from_qiskit, "BATCH", 37)
+    monkeypatch.setattr(bulk, "BATCH", 37)
+    monkeypatch.setattr(qiskit_reader, "BATCH", 37)
     sizes = {"regions": (48, 50), "jump": (48, 50), "windows": (48, 50), "moving": (144, 48)}
     qubits, layers = sizes.get(name, (8, 30))
     old, new = ("\n".join(workloads.statements(name, qubits, layers, 1, 0, version)) for version in (2, 3))

@@ -5,7 +5,7 @@ import os
 import signal
 import subprocess
 
-from bondchain.runtime import local
+from bondchain.launch import one_host
 from tests.command import BONDCHAIN, bondchain, workload
 from tests.etcd_cluster import eventually
 
@@ -32,7 +32,7 @@ def test_they_answer_while_it_runs_hangs_and_is_dead_and_change_nothing(tmp_path
             assert hung["gates_done"] == hung["saved_gate_index"] >= live["saved_gate_index"]
         finally:
             run.kill()
-    eventually(lambda: not local.is_running(folder))
+    eventually(lambda: not one_host.is_running(folder))
 
     def contents():
         return {path: path.read_bytes() for path in folder.rglob("*") if path.is_file()}

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from bondchain.runtime.config import Config
+from bondchain.config.cluster import Config
 from tests.cli.long_run import LongRun
 from tests.command import BONDCHAIN, bondchain
 from tests.etcd_cluster import eventually

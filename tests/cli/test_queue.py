@@ -1,7 +1,7 @@
 from typer.testing import CliRunner
 
-from bondchain.api import remote
 from bondchain.cli.app import app_for
+from bondchain.frontend import remote
 from tests.command import result_of, workload
 from tests.service.clusters import one_host
 

@@ -8,7 +8,7 @@ from tests.cli.long_run import LongRun
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.slurm_cluster import ROOT, Slurm, running_slurm
-from tests.test_files import open_to_others
+from tests.system.test_files import open_to_others
 
 pytestmark = pytest.mark.skipif(not ROOT.is_dir(), reason="there is no Slurm here; `make slurm` fetches it")
 

@@ -15,11 +15,12 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from tests.faults import losses, namespaces, record
+from tests.faults import losses, record
 from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
+from tests.faults.harm import namespaces
+from tests.faults.harm.nemesis import CONTROL, NODE_PORTS, Nemesis
 from tests.faults.lookout import RECOVER_WITHIN_S
-from tests.faults.nemesis import CONTROL, NODE_PORTS, Nemesis
 from tests.faults.promises.runs import ROUTES
 from tests.faults.promises.trial import Trial
 from tests.faults.scene import Traps

@@ -16,10 +16,11 @@ import msgspec
 import psutil
 import tomli_w
 
+from bondchain.config import keys
+from bondchain.config.cluster import Config
 from bondchain.protocol.ledger import Saved, saved_key
-from bondchain.runtime import keys, sqlite_store
-from bondchain.runtime.config import Config
-from bondchain.runtime.store import StoreError, open_store
+from bondchain.runtime.store import sqlite
+from bondchain.runtime.store.store import StoreError, open_store
 from tests.faults.caller import Caller
 from tests.faults.jobs import BONDCHAIN
 from tests.faults.record import Line, Record
@@ -160,7 +161,7 @@ class Cluster:
             """In a list, since `wait_for` would take an empty store for no answer."""
             with suppress(StoreError):
                 if self.config.store == "sqlite":
-                    return [sqlite_store.peek(self.config.coordinators[0].data_dir / "store.sqlite", prefix)]
+                    return [sqlite.peek(self.config.coordinators[0].data_dir / "store.sqlite", prefix)]
                 with closing(open_store(self.config)) as store:
                     return [store.read(prefix)]
 

@@ -14,14 +14,14 @@ import numpy as np
 from xxhash import xxh3_128
 
 from benchmarks import workloads
-from bondchain.circuit.isolated import compile_file
 from bondchain.circuit.options import Options
+from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.mps.gate import Truncation
-from bondchain.mps.ladder import Ladder
 from bondchain.mps.program import Program
-from bondchain.mps.reference import climb_reference, run_reference
-from bondchain.mps.request import Request
 from bondchain.mps.site import Site, stored_arrays, zero_site
+from bondchain.readout.request import Request
+from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.results.ladder import Ladder
 
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 

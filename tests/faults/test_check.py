@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from bondchain.api import examples
+from bondchain.frontend import examples
 from tests.faults import losses, record
 from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import wait_for
@@ -281,4 +281,6 @@ def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     )
     modules = set(loaded.stdout.split()) - {examples.__name__, examples.__package__}  # The load's circuits.
     rooms = {name.split(".")[1] for name in modules if name.startswith("bondchain.")}
-    assert {"mps"} <= rooms <= {"mps", "circuit", "errors", "children"}
+    assert {"mps"} <= rooms <= {"mps", "readout", "results", "reference", "circuit", "errors", "system"}
+    of_system = {name for name in loaded.stdout.split() if name.startswith("bondchain.system.")}
+    assert of_system <= {"bondchain.system.children", "bondchain.system.memory"}

@@ -14,21 +14,21 @@ from qiskit import QuantumCircuit, qasm2, qasm3, qpy
 from qiskit.circuit import AnnotatedOperation, Barrier, BoxOp, Delay, ForLoopOp, Gate, Instruction, Measure
 from qiskit.quantum_info import Operator
 
-from bondchain.circuit.from_qiskit import load_qasm
+from bondchain.circuit.readers.qiskit import load_qasm
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.program import Program
-from bondchain.mps.reference import run_reference
 from bondchain.mps.tiles import Pace, run_to_end
+from bondchain.reference.loop import run_reference
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, texts
+from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
 from tests.mps.pairs import bits, sites_of, with_spectrum
 from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork
-from tests.mps.test_environment import assert_contractions_agree
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
-from tests.mps.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.test_update import assert_follows_the_rule
+from tests.readout.test_environment import assert_contractions_agree
 
 COMPARED, REFUSED, NO_ANSWER = "compared", "refused", "Qiskit has no answer"
 LARGEST_ANGLE = 1e5  # Beyond it, the order in which an angle is rounded shows in the matrix.

@@ -7,10 +7,10 @@ from operator import attrgetter
 import numpy as np
 from scipy.stats import unitary_group
 
-from bondchain.mps.environment import Contractions, is_single
 from bondchain.mps.native import kernel
 from bondchain.mps.site import SCALARS, Site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.readout.environment import Contractions, is_single
 
 
 def noise(rng, *shape):

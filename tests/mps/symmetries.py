@@ -3,10 +3,10 @@
 import numpy as np
 from scipy.stats import unitary_group
 
-from bondchain.mps.fingerprint import noise
 from bondchain.mps.gate import apply_gate
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Block, BlockTensor
+from bondchain.reference.fingerprint import noise
 
 # The sets of two-qubit states that a gate mixes, and where it then sends each state.
 KINDS = {

@@ -6,8 +6,8 @@ from scipy.linalg import expm
 
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
-from bondchain.mps.reference import run_reference
-from bondchain.mps.request import Request
+from bondchain.readout.request import Request
+from bondchain.reference.loop import run_reference
 from tests.mps.oracles import brickwork, dense, program_of
 from tests.mps.pairs import branching_state
 

@@ -5,9 +5,9 @@ import numpy as np
 import pytest
 
 from bondchain.mps import gate
-from bondchain.mps.fingerprint import fingerprint
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
+from bondchain.reference.fingerprint import fingerprint
 from tests.mps.pairs import bits, count_fallbacks, random_gate, sites_of, with_spectrum
 from tests.mps.symmetries import charged_gate
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd

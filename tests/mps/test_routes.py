@@ -17,10 +17,11 @@ import pytest
 import xxhash
 from msgspec.structs import replace
 
-from bondchain.mps import environment, gate
-from bondchain.mps.fingerprint import noise
+from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
+from bondchain.readout import environment
+from bondchain.reference.fingerprint import noise
 from tests.mps.pairs import dense_site, matmul
 from tests.mps.symmetries import charged_gate
 

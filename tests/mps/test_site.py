@@ -10,11 +10,11 @@ from collections.abc import Callable
 import numpy as np
 import pytest
 
-from bondchain.circuit.expressions import Angles
-from bondchain.mps.code_digest import python_digest
-from bondchain.mps.fingerprint import PACKAGE, noise
+from bondchain.circuit.readers.expressions import Angles
 from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tensor import BlockTensor
+from bondchain.reference.code_digest import python_digest
+from bondchain.reference.fingerprint import PACKAGE, noise
 
 
 def shard_of(*sites: Site) -> io.BytesIO:

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.reference import run_reference
 from bondchain.mps.site import Site, read_sites, write_sites, zero_site
-from bondchain.mps.state import load_state, read_start_shard, save_state
 from bondchain.mps.tensor import Block, BlockTensor, Pattern
+from bondchain.reference.loop import run_reference
+from bondchain.reference.state import load_state, read_start_shard, save_state
 from tests.mps.oracles import dense, program_of
 from tests.mps.pairs import bits, noise
 from tests.mps.symmetries import evolved, symmetric_brickwork

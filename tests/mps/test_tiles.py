@@ -8,11 +8,11 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from bondchain.mps.program import Program
-from bondchain.mps.request import Request
 from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import Pace, Spent, TileLoop
+from bondchain.readout.request import Request
 from tests.mps.pairs import bits
-from tests.simulation.workloads import SHAPES, Workload, brickwork
+from tests.simulation.harness.workloads import SHAPES, Workload, brickwork
 
 ALL = 10**6
 UNTIL_DRY = Pace(math.inf, 0, 0, math.inf, 0)

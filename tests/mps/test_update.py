@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from scipy.linalg import expm
 
 from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.reference import run_reference
-from bondchain.mps.request import Request
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.mps.update import update
+from bondchain.readout.request import Request
+from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, count_fallbacks, matmul, noise, random_gate
 from tests.mps.symmetries import KINDS, charged_gate, evolved, start_bits, symmetric_brickwork

@@ -1,8 +1,8 @@
 """The store stays small: histories are bounded, and a deleted run leaves nothing."""
 
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.coordinator import WRONG_DATE_LASTS_S, Commit, Coordinator, Elected
 from bondchain.protocol.effects import Tick
+from bondchain.protocol.leader.coordinator import WRONG_DATE_LASTS_S, Commit, Coordinator, Elected
 from bondchain.protocol.ledger import (
     HISTORY_LENGTH,
     OLD_AFTER_S,
@@ -15,7 +15,7 @@ from bondchain.protocol.ledger import (
     Spec,
     erase,
 )
-from bondchain.runtime.store import open_store
+from bondchain.runtime.store.store import open_store
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually
 
 

@@ -13,10 +13,10 @@ from qiskit import QuantumCircuit
 import bondchain as package
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
-from bondchain.mps.request import Request
-from bondchain.mps.result import Frame, Origin, assemble
+from bondchain.readout.request import Request
 from bondchain.report.figures import plates
 from bondchain.report.page import page
+from bondchain.results.result import Frame, Origin, assemble
 from tests.circuits import brickwork
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 

@@ -5,7 +5,7 @@ import pytest
 
 from bondchain.protocol.failures import Death, Spot
 from bondchain.runtime.recorder import Recorder
-from bondchain.runtime.supervisor import Inheritance
+from bondchain.system.supervisor import Inheritance
 
 FINISHED, UNDER_WAY = Spot("r1", "gates", 0, 1, 5, 5), Spot("r2", "reading", 7, 7, 2**31, 2**31)
 

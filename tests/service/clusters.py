@@ -15,10 +15,10 @@ import httpx
 from msgspec.structs import replace
 
 from bondchain.client import Client
+from bondchain.config.cluster import Config, Limits
+from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
-from bondchain.runtime import local
-from bondchain.runtime.config import Config, Limits
-from bondchain.service.submission import Submission
+from bondchain.schemas.submission import Submission
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 

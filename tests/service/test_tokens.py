@@ -4,12 +4,13 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from bondchain.protocol.commands import NotLeader
+from bondchain.config import keys
+from bondchain.launch import one_host
+from bondchain.protocol.leader.commands import NotLeader
 from bondchain.protocol.ledger import note_key
-from bondchain.runtime import keys, local
-from bondchain.runtime.store import StoreError
+from bondchain.runtime.store.store import StoreError
+from bondchain.schemas.answers import Token
 from bondchain.service import tokens as module
-from bondchain.service.schemas import Token
 from bondchain.service.tokens import OPERATOR, Tokens, digest_of
 
 
@@ -29,7 +30,7 @@ class CutOffStore:
 
 
 def test_a_coordinator_that_is_cut_off_stops_trusting_its_copy_of_the_tokens(tmp_path, monkeypatch):
-    keys.generate(config := local.configure(tmp_path, 1, 1, 1))
+    keys.generate(config := one_host.configure(tmp_path, 1, 1, 1))
     monkeypatch.setattr(module, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
     monkeypatch.setattr(Tokens, "_keep_confirming", lambda _: None)
     store = CutOffStore()

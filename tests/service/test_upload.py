@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from bondchain.runtime import local
+from bondchain.launch import one_host
 from tests.command import BONDCHAIN
 from tests.etcd_cluster import eventually
 from tests.service.clusters import Cluster, bell, submission
@@ -24,12 +24,12 @@ def cluster(tmp_path_factory):
     subprocess.run(
         ["unshare", "--map-root-user", "--mount", "sh", "-c", script, BONDCHAIN], cwd=folder, check=True
     )
-    yield Cluster(folder, local.load_config(folder))
-    local.stop(folder)
+    yield Cluster(folder, one_host.load_config(folder))
+    one_host.stop(folder)
 
 
 def used_mib(cluster) -> float:
-    pid = local.processes(cluster.folder)[0].pid
+    pid = one_host.processes(cluster.folder)[0].pid
     return shutil.disk_usage(Path(f"/proc/{pid}/root{cluster.folder}/machines")).used / 2**20
 
 

@@ -17,8 +17,8 @@ from collections import Counter
 from multiprocessing import Pool
 from pathlib import Path
 
-from tests.simulation.simulation import node_count_of, play, simulate
-from tests.simulation.world import World
+from tests.simulation.harness.simulation import node_count_of, play, simulate
+from tests.simulation.harness.world import World
 
 
 def try_seed(seed):

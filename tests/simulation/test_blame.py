@@ -2,17 +2,17 @@
 
 import pytest
 
-from bondchain.mps.request import Request
-from bondchain.protocol import coordinator
-from bondchain.protocol.conductor import Conductor
-from bondchain.protocol.dispatch import Dispatcher
+from bondchain.protocol.leader import coordinator
+from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.ledger import Draft, Run, Tuning
-from tests.simulation.harm import DEATHS, HARMS, Poison, Poisoner
-from tests.simulation.people import Researcher
-from tests.simulation.processes import NodeProcess
-from tests.simulation.scripted import scene
-from tests.simulation.simulation import finish
-from tests.simulation.workloads import Workload, brickwork
+from bondchain.protocol.run.controller import Conductor
+from bondchain.readout.request import Request
+from tests.simulation.harness.harm import DEATHS, HARMS, Poison, Poisoner
+from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import finish
+from tests.simulation.harness.workloads import Workload, brickwork
 
 
 def begin(cluster, researcher):
@@ -164,7 +164,7 @@ LEADERS_STEPS = [
     *((Conductor, name) for name in ("__init__", "claim", "observe", "decide")),
     (Dispatcher, "_assign"),
     (coordinator, "estimate_claim"),
-    (coordinator.custody, "review"),
+    (coordinator.replication, "review"),
 ]
 
 

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.simulation import LADDERS_FROM, simulate
+from tests.simulation.harness.simulation import LADDERS_FROM, simulate
 
 
 @pytest.mark.parametrize("first_seed", range(LADDERS_FROM, LADDERS_FROM + 45, 15))

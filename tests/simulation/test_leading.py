@@ -2,13 +2,13 @@
 
 import pytest
 
-from bondchain.mps.request import Request
-from bondchain.protocol.commands import Retune
-from bondchain.protocol.succession import Standing
-from tests.simulation.kept_runs import fail_over_with_kept_runs
-from tests.simulation.people import Researcher, insist
-from tests.simulation.scripted import scene
-from tests.simulation.workloads import Workload, brickwork
+from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.leader.handover import Standing
+from bondchain.readout.request import Request
+from tests.simulation.harness.kept_runs import fail_over_with_kept_runs
+from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
 
 GRACE_S = 10.0
 LONG_RUN = {"depth": 3000, "checkpoint_every_s": 5.0}

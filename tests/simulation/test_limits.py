@@ -7,10 +7,10 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.mps.program import Program
-from tests.simulation import limits, network, simulation, workloads
-from tests.simulation.simulation import SMALL_LIMITS_FROM, simulate
-from tests.simulation.store import Store
-from tests.simulation.world import World
+from tests.simulation.harness import limits, network, simulation, workloads
+from tests.simulation.harness.simulation import SMALL_LIMITS_FROM, simulate
+from tests.simulation.harness.store import Store
+from tests.simulation.harness.world import World
 
 SEEDS = range(SMALL_LIMITS_FROM, SMALL_LIMITS_FROM + 300)
 NAMES = [*(name for name, _ in limits.DRAWN.values()), *limits.FIXED]

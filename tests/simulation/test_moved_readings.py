@@ -2,14 +2,14 @@
 
 import pytest
 
-from bondchain.mps.request import Request
-from bondchain.protocol.commands import Declare
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.messages import Envelope
-from tests.simulation.network import encode
-from tests.simulation.people import insist
-from tests.simulation.scripted import scene
-from tests.simulation.workloads import Workload, brickwork
+from bondchain.readout.request import Request
+from tests.simulation.harness.network import encode
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
 
 QUBITS, BOND, SHOTS = 18, 32, 4096  # So many shots are drawn in many lanes.
 
@@ -41,7 +41,7 @@ def parcels_of_a_run(workload, drained=None):
 
 @pytest.mark.parametrize("drained", ["m0", "m1", "m2"])
 def test_a_move_during_a_reading_sends_each_site_once(monkeypatch, drained):
-    monkeypatch.setattr("tests.simulation.processes.READING_S", 0.2)
+    monkeypatch.setattr("tests.simulation.harness.processes.READING_S", 0.2)
     workload = Workload(QUBITS, brickwork(QUBITS, 8), Request(shots=SHOTS, seed=1), BOND)
     sites = [site.tensor.data.tobytes() for site in workload.final_sites]
     parcels = parcels_of_a_run(workload, drained)

@@ -1,15 +1,15 @@
-"""One scripted test for each bug that a seed found. journal/bugs-found.md tells of them."""
+"""One scripted test for each bug that a seed found. journal/testing/bugs-found.md tells of them."""
 
 import pytest
 
-from bondchain.mps.ladder import Ladder
-from bondchain.mps.request import Request
-from bondchain.protocol.commands import Declare, Retune
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.tasks import JudgeLadder, OpenProgram
-from tests.simulation.people import insist
-from tests.simulation.scripted import scene
-from tests.simulation.workloads import LadderWorkload, brickwork
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
 
 def test_a_point_that_rots_before_it_is_copied_is_written_again():
@@ -164,7 +164,7 @@ def test_a_file_whose_first_read_never_returns_is_read_again(kind):
 
 
 def test_a_drain_does_not_wait_for_an_earlier_move_to_settle(monkeypatch):
-    monkeypatch.setattr("bondchain.protocol.link.Link.has_delivered", lambda *_: False)
+    monkeypatch.setattr("bondchain.protocol.node.link.Link.has_delivered", lambda *_: False)
     with scene(machine_count=4) as cluster:
         cluster.submit(depth=200)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)

@@ -6,25 +6,27 @@ import textwrap
 
 import pytest
 
-from bondchain.protocol import gates, retirement, status
-from bondchain.protocol.blame import Blame
-from bondchain.protocol.climbing import Judge
-from bondchain.protocol.conductor import Conductor
-from bondchain.protocol.custody import Errands
-from bondchain.protocol.gates import Gates
-from bondchain.protocol.link import Link, Links
-from bondchain.protocol.node import Node
-from bondchain.protocol.retained import RetainedSites
-from bondchain.protocol.roster import Roster
-from bondchain.protocol.segment import Segment
-from bondchain.protocol.snapshots import Saver
-from bondchain.protocol.succession import Succession
+from bondchain.protocol.cluster.replication import Errands
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.leader import status
+from bondchain.protocol.leader.handover import Succession
+from bondchain.protocol.leader.jobs import Judge
+from bondchain.protocol.node import gates
+from bondchain.protocol.node.gates import Gates
+from bondchain.protocol.node.link import Link, Links
+from bondchain.protocol.node.node import Node
+from bondchain.protocol.node.retained import RetainedSites
+from bondchain.protocol.node.saving import Saver
+from bondchain.protocol.node.sites import Segment
+from bondchain.protocol.run import fallback
+from bondchain.protocol.run.controller import Conductor
+from bondchain.protocol.run.quarantine import Blame
 from bondchain.runtime.disk import Disk
-from tests.simulation.scripted import scene
-from tests.simulation.simulation import LADDERS_FROM, node_count_of, simulate
-from tests.simulation.store import Store
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import LADDERS_FROM, node_count_of, simulate
+from tests.simulation.harness.store import Store
+from tests.simulation.harness.world import Breach
 from tests.simulation.test_saving import holders_without_the_leader, switch_off
-from tests.simulation.world import Breach
 
 MOST_SEEDS = 400
 
@@ -128,7 +130,7 @@ BUGS = {
     ),
     "a checkpoint retired as soon as it is out of reach": (
         "nothing saved is lost",
-        retirement.retire_if_overdue,
+        fallback.retire_if_overdue,
         "<= fallback.wait_s",
         "<= 0",
     ),

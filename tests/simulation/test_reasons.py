@@ -2,13 +2,13 @@
 
 import pytest
 
-from bondchain.protocol.backoff import Why
-from bondchain.protocol.commands import Declare
-from bondchain.protocol.part import Part
-from bondchain.protocol.watch import Watch
-from tests.simulation.people import insist
-from tests.simulation.processes import NodeProcess
-from tests.simulation.scripted import scene
+from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.node.share import Part
+from bondchain.protocol.run.health import Watch
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
 
 
 @pytest.fixture

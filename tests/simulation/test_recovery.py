@@ -2,9 +2,9 @@
 
 import pytest
 
-from bondchain.protocol.commands import Declare
-from tests.simulation.people import insist
-from tests.simulation.scripted import scene
+from bondchain.protocol.leader.commands import Declare
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.scripted import scene
 
 
 def test_a_torn_checkpoint_is_never_loaded():

@@ -2,17 +2,17 @@
 
 import pytest
 
-from bondchain.mps.request import Request
-from bondchain.protocol.checkpoints import Checkpoints
-from bondchain.protocol.commands import Declare
-from bondchain.protocol.conductor import reports_on
+from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.ledger import Tuning
-from bondchain.protocol.retained import RetainedSites
+from bondchain.protocol.node.retained import RetainedSites
+from bondchain.protocol.run.checkpoints import Checkpoints
+from bondchain.protocol.run.controller import reports_on
 from bondchain.protocol.tasks import WriteShard
-from tests.simulation.observer import Observer
-from tests.simulation.people import insist
-from tests.simulation.scripted import scene
-from tests.simulation.workloads import Workload, brickwork
+from bondchain.readout.request import Request
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.promises.observer import Observer
 
 
 def holders_without_the_leader(cluster):

@@ -8,11 +8,11 @@ from pathlib import Path
 import pytest
 
 from bondchain.protocol import layout
-from tests.simulation import handicaps
-from tests.simulation.simulation import LADDERS_FROM, SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
+from tests.simulation.harness import handicaps
+from tests.simulation.harness.simulation import LADDERS_FROM, SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
 
-# journal/bugs-found.md says what they found. A seed tells another story once the code has changed, so each
-# bug also has a scripted test.
+# journal/testing/bugs-found.md says what they found. A seed tells another story once the code has changed, so
+# each bug also has a scripted test.
 ONCE_FAILED = [
     389, 1036, 1062, 1090, 1091, 1103, 1104, 1127, 1157, 1175, 1180, 1201, 1290, 1300, 1305, 1313, 1324,
     1334, 1343, 1344, 1441, 1553, 1659, 1692, 1845, 1872, 2077, 2079, 2089, 2165, 2477, 2512, 2513, 2815,
@@ -55,7 +55,7 @@ def test_faults_change_only_the_speed_when_all_cuts_swing(seed, monkeypatch):
 
 @pytest.mark.parametrize("seed", range(8_100, 8_140))
 def test_faults_change_only_the_speed_when_a_step_of_a_reading_has_four_sites(seed, monkeypatch):
-    monkeypatch.setattr("tests.simulation.simulation.WINDOW_SITES", (4,))
+    monkeypatch.setattr("tests.simulation.harness.simulation.WINDOW_SITES", (4,))
     simulate(seed)
 
 
@@ -70,7 +70,7 @@ def test_a_run_ends_although_moves_are_wanted_faster_than_messages_travel(latenc
 
 
 def test_a_seed_tells_the_same_story_in_any_process():
-    script = "from tests.simulation.simulation import simulate\nfor seed in {}: simulate(seed, print)"
+    script = "from tests.simulation.harness.simulation import simulate\nfor seed in {}: simulate(seed, print)"
 
     def stories(seeds, hash_seed):
         told = subprocess.run(

@@ -4,15 +4,15 @@ from unittest.mock import patch
 
 import pytest
 
-from bondchain.mps.request import Request
-from bondchain.protocol.commands import Retune
+from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
-from tests.simulation.limits import constants_set_to
-from tests.simulation.people import Researcher, insist
-from tests.simulation.processes import NodeProcess
-from tests.simulation.scripted import scene
-from tests.simulation.workloads import Workload, brickwork
+from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
 
 GRACE_S = 10.0
 

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from bondchain.mps.sweep import Sweep
-from tests.simulation.simulation import STRETCHES_FROM, simulate
+from bondchain.readout.stretches import Sweep
+from tests.simulation.harness.simulation import STRETCHES_FROM, simulate
 
 
 @pytest.mark.parametrize("first_seed", range(STRETCHES_FROM, STRETCHES_FROM + 60, 15))

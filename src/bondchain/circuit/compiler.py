@@ -10,14 +10,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.circuit import library
-from bondchain.circuit.cuts import place_barriers
+from bondchain.circuit.barriers import place_barriers
 from bondchain.circuit.operations import NONE, Gates, Operations, fuse, join
 from bondchain.circuit.options import Options, partial_path
 from bondchain.circuit.precompiled import copy_program
-from bondchain.circuit.qasm import read_qasm
+from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.routing import route
-from bondchain.circuit.symmetry import expose_symmetry
+from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
 
@@ -51,7 +51,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     if data is not None and is_program(data):
         return _with_cuts_as_asked(copy_program(data, file), options)
     if data is None or data.startswith(b"QISKIT"):
-        from bondchain.circuit.from_qiskit import load_qpy, read_circuit
+        from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
 
         circuit = source if data is None else load_qpy(data)
         qubit_count, pieces, wiring, standard_names = read_circuit(circuit, options)

@@ -7,7 +7,8 @@ from msgspec import Struct
 
 class Options(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Make each barrier a cut through the whole program, rather than ignore it.
-    every_layers: int | None = None  # Also cut the circuit after every so many of its layers. See cuts.py.
+    # Also cut the circuit after every so many of its layers. See barriers.py.
+    every_layers: int | None = None
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
     start_axes: tuple[tuple[float, float, float], ...] = ()  # Of a saved start state: see state.start_axes.
     max_bond: int | None = (
@@ -19,7 +20,7 @@ class Options(Struct, frozen=True, kw_only=True):
 
     @property
     def counts_layers(self) -> bool:
-        """If so, the circuit must stay as it was written until cuts.py has seen it."""
+        """If so, the circuit must stay as it was written until barriers.py has seen it."""
         return self.every_layers is not None or (self.may_stop and not self.keep_barriers)
 
     @property

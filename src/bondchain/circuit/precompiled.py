@@ -13,7 +13,7 @@ import numpy as np
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import are_unitary
 from bondchain.errors import Corrupt
-from bondchain.mps.frames import USERS_AXIS, are_axes
+from bondchain.mps.basis import USERS_AXIS, are_axes
 from bondchain.mps.pages import history_after
 from bondchain.mps.program import Header, Program, ProgramWriter
 from bondchain.mps.site import Array

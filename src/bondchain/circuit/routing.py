@@ -3,7 +3,7 @@
 One qubit of a distant gate travels to the other. *Tethered*, it goes on from there to its next partner, but
 returns home as soon as it is in another gate's way; so the chain keeps the order that its author chose, which
 is usually the one with the smallest bonds. *Untethered*, qubits stay where they arrive. That can scramble the
-order and cost much accuracy, so it is used only where it halves the swaps. See journal/routing.md.
+order and cost much accuracy, so it is used only where it halves the swaps. See journal/compiler/routing.md.
 """
 
 from array import array

@@ -1,12 +1,28 @@
-"""The `bondchain` command. Progress goes to stderr, results to stdout, and bad input ends with exit 2."""
+"""The `bondchain` command. Progress goes to stderr, results to stdout, and bad input ends with exit 2.
+
+    app.py       the list of commands
+    options.py   the options that several commands share
+    groups.py    options that several commands take together
+    connect.py   how a command finds its cluster
+    run.py       `run` and `reference`
+    example.py   `example`
+    queue.py     what researchers do on a shared cluster
+    inspect.py   `status`, `history`, `verify` and `trace`
+    report.py    `report`
+    operate.py   what operators do
+    machines.py  a cluster of separate machines
+    slurm.py     a cluster as a Slurm job
+
+It may import every other folder, and none may import it.
+"""
 
 import gc
 import os
 import signal
 import sys
 
-from bondchain import children
 from bondchain.errors import BadInput, RunFailed, Unreachable
+from bondchain.system import children
 
 _LIKELY_CHILDREN = {"run": [children.SUPERVISOR, children.COMPILER], "reference": [children.COMPILER]}
 

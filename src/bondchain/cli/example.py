@@ -5,8 +5,8 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from bondchain.api import examples
 from bondchain.cli.options import check_writable
+from bondchain.frontend import examples
 
 
 def example(

@@ -8,15 +8,15 @@ from typing import Annotated
 import msgspec
 from typer import Argument, Exit, Option
 
-from bondchain.api.inspection import history_in, status_in
-from bondchain.api.progress import describe_phase, where_saved
-from bondchain.cli.reach import ConfigFile, Folder, Json, connect, print_json, print_table
+from bondchain.cli.connect import ConfigFile, Folder, Json, connect, print_json, print_table
 from bondchain.errors import BadInput
+from bondchain.frontend.display import describe_phase, where_saved
+from bondchain.launch import one_host
+from bondchain.launch.inspection import history_in, status_in
+from bondchain.launch.verify import verify as verify_cluster
 from bondchain.mps.fidelity import format_fidelity
-from bondchain.mps.tables import TextTable, describe_climb
-from bondchain.protocol.status import Status
-from bondchain.runtime import local
-from bondchain.runtime.verify import verify as verify_cluster
+from bondchain.protocol.leader.status import Status
+from bondchain.results.tables import TextTable, describe_climb
 
 AnyRun = Annotated[
     str | None, Argument(help="With --dir, the default is the newest run.", show_default=False)
@@ -50,8 +50,8 @@ def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile =
 
 def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or a cluster.")]) -> None:
     """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
-    config = local.load_config(folder)
-    verdicts = verify_cluster(config, partial(local.read_store, folder))
+    config = one_host.load_config(folder)
+    verdicts = verify_cluster(config, partial(one_host.read_store, folder))
     if not verdicts and not (config.coordinators[0].data_dir / "store.sqlite").exists():
         raise BadInput(f"{folder} has no store, so there is nothing to check against.")
     for verdict in verdicts:

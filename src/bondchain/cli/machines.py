@@ -7,10 +7,10 @@ from typing import Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from bondchain.cli.host import run_coordinator_host, run_nodes
-from bondchain.mps.fingerprint import fingerprint
-from bondchain.runtime.config import Config
-from bondchain.runtime.keys import generate
+from bondchain.config.cluster import Config
+from bondchain.config.keys import generate
+from bondchain.launch.processes import run_coordinator_host, run_nodes
+from bondchain.reference.fingerprint import fingerprint
 
 ConfigFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 

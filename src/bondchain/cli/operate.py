@@ -7,14 +7,14 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from bondchain.api.host import start_in_background
 from bondchain.cli import machines
+from bondchain.cli.connect import ConfigFile, Connected, Folder, Json, connect, print_json, print_table
 from bondchain.cli.options import GivenHost
-from bondchain.cli.reach import ConfigFile, Connected, Folder, Json, connect, print_json, print_table
+from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
-from bondchain.protocol.status import MachineStatus
-from bondchain.runtime import local
-from bondchain.runtime.config import Config
+from bondchain.launch import one_host
+from bondchain.launch.host import start_in_background
+from bondchain.protocol.leader.status import MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -37,8 +37,8 @@ def up(folder: OwnFolder, host: GivenHost) -> None:
 @cluster.command()
 def down(folder: OwnFolder) -> None:
     """Stop the cluster. At the next `up`, unfinished runs go on from their last checkpoints."""
-    local.load_config(folder)
-    local.stop(folder)
+    one_host.load_config(folder)
+    one_host.stop(folder)
 
 
 @token.command()
@@ -156,12 +156,13 @@ def accept_loss(
     yes: Annotated[bool, Option("--yes", help="Do it. Without this, only say what is at risk.")] = False,
 ) -> None:
     """Restart a store that waits for disks which will never return. Confirmed writes may be lost."""
-    from bondchain.runtime import etcd_guard_port  # Here, so that other commands start sooner.
+    # Here, so that other commands start sooner.
+    from bondchain.runtime.store.etcd import survey as etcd_survey
 
     config = Config.load(config_file)
     if config.store != "etcd":
         raise BadInput("this cluster's store is one SQLite file, which waits for nobody.")
-    print((etcd_guard_port.accept_loss if yes else etcd_guard_port.describe_loss)(config, gone or ()))
+    print((etcd_survey.accept_loss if yes else etcd_survey.describe_loss)(config, gone or ()))
     if not yes:
         print("Nothing was changed. To go ahead, add --yes.", file=sys.stderr)
 

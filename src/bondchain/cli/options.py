@@ -11,15 +11,15 @@ from typing import Annotated, get_args
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from bondchain.api.host import Host
-from bondchain.api.job import Job
-from bondchain.api.options import ACCURACY, JOB_OPTIONS, WHAT, Declared, JobOptions
-from bondchain.api.progress import Display
 from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
-from bondchain.mps.result import Result
-from bondchain.mps.tables import describe, series_table
+from bondchain.frontend.display import Display
+from bondchain.frontend.job import Job
+from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, WHAT, Declared, JobOptions
+from bondchain.launch.host import Host
 from bondchain.protocol.ledger import MAX_UNSAVED_S, Tuning
+from bondchain.results.result import Result
+from bondchain.results.tables import describe, series_table
 
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 

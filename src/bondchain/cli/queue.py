@@ -7,13 +7,13 @@ from typing import Annotated
 from msgspec.structs import replace
 from typer import Argument, Option
 
-from bondchain.api import remote
-from bondchain.api.front import as_ladder
-from bondchain.api.progress import Display
 from bondchain.cli import options
-from bondchain.cli.reach import Connected, Json, print_json, print_table
-from bondchain.mps.state import check_destination
-from bondchain.service.submission import Submission
+from bondchain.cli.connect import Connected, Json, print_json, print_table
+from bondchain.frontend import remote
+from bondchain.frontend.display import Display
+from bondchain.frontend.run import as_ladder
+from bondchain.reference.state import check_destination
+from bondchain.schemas.submission import Submission
 
 Run = Annotated[str, Argument(help="The id that `submit` printed.", show_default=False)]
 Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.", show_default=False)]

@@ -5,14 +5,14 @@ from typing import Annotated, Literal
 
 from typer import Argument, Option
 
-from bondchain.api.front import as_ladder, load
-from bondchain.api.host import RESULT_FILE
-from bondchain.api.remote import with_history
+from bondchain.cli.connect import ConfigFile, connect
 from bondchain.cli.options import check_writable
-from bondchain.cli.reach import ConfigFile, connect
 from bondchain.errors import BadInput
-from bondchain.mps.result import Result
-from bondchain.runtime import local
+from bondchain.frontend.remote import with_history
+from bondchain.frontend.run import as_ladder, load
+from bondchain.launch import one_host
+from bondchain.launch.host import RESULT_FILE
+from bondchain.results.result import Result
 
 
 def report(
@@ -52,7 +52,7 @@ def _find(source: str, folder: Path | None, config_file: Path | None) -> Result:
         return load(source)
     if not source and not folder:
         raise BadInput("which run?", "give a file that --out wrote, a run's id, or its folder with --dir.")
-    if not source and folder and not local.is_running(folder):
+    if not source and folder and not one_host.is_running(folder):
         if not (folder / RESULT_FILE).exists():
             raise BadInput(f"{folder} holds no finished run, and none is under way.", "run or resume it.")
         return load(folder / RESULT_FILE)

@@ -7,9 +7,9 @@ from typing import Annotated
 
 from typer import Option
 
-from bondchain.api.execution import Execution
-from bondchain.api.progress import Display
 from bondchain.cli import options
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
 
 
 def run(

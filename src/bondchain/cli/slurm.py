@@ -6,11 +6,10 @@ from typing import Annotated
 
 from typer import Argument, Option, Typer
 
-from bondchain.cli import slurm_jobs
-from bondchain.cli.reach import ConfigFile, Folder
-from bondchain.cli.slurm_jobs import Allocation
+from bondchain.cli.connect import ConfigFile, Folder
 from bondchain.errors import BadInput
-from bondchain.runtime import local
+from bondchain.launch import one_host, slurm
+from bondchain.launch.slurm import Allocation
 
 app = Typer(help="Run a cluster as a Slurm job, or lend one more cores.", no_args_is_help=True)
 
@@ -43,13 +42,13 @@ def up(
 ) -> None:
     """Submit a cluster. Before each time limit it saves its runs and requeues itself, and they go on."""
     folder = folder.resolve()
-    job_id = slurm_jobs.submit_cluster(
+    job_id = slurm.submit_cluster(
         folder, Allocation(machines, cores, threads, notice_s, sbatch_options or ())
     )
     _say(f"Submitted job {job_id}. Whenever it starts, it writes how to reach it into {folder / 'env'}")
     if wait:
-        config = slurm_jobs.wait_for_cluster(folder, _say)
-        _say(f"{slurm_jobs.environment(config)}Next: bondchain token create USER --dir {folder}")
+        config = slurm.wait_for_cluster(folder, _say)
+        _say(f"{slurm.environment(config)}Next: bondchain token create USER --dir {folder}")
         print(config.api_url(config.coordinators[0]))
 
 
@@ -68,9 +67,7 @@ def add(
     path = _config_path(folder, config_file)
     allocation = Allocation(machines, cores, threads, notice_s, sbatch_options or ())
     print(
-        slurm_jobs.submit_guests(
-            path, allocation, certificate, path.with_name("guests.log") if folder else None
-        )
+        slurm.submit_guests(path, allocation, certificate, path.with_name("guests.log") if folder else None)
     )
 
 
@@ -81,13 +78,13 @@ def down(
     guests: Annotated[bool, Option("--guests", help="End only the jobs that `add` submitted.")] = False,
 ) -> None:
     """End a cluster's jobs, once they have saved its runs. At the next `up`, the runs go on."""
-    slurm_jobs.end_jobs(_config_path(folder, config_file), only_guests=guests)
+    slurm.end_jobs(_config_path(folder, config_file), only_guests=guests)
 
 
 @app.command(hidden=True)
 def head(folder: SharedFolder, srun: list[str], notice_s: NoticeSeconds = 600) -> None:
     """The batch script: the coordinator, and the srun that starts its machines."""
-    slurm_jobs.run_head(folder, srun, notice_s)
+    slurm.run_head(folder, srun, notice_s)
 
 
 @app.command(hidden=True)
@@ -95,12 +92,12 @@ def task(
     config_file: Path, threads: Threads = ALL_CORES, notice_s: NoticeSeconds = 600, guest: str = ""
 ) -> None:
     """One host's nodes. A guest is given the name of its certificate."""
-    slurm_jobs.run_task(config_file, threads, notice_s, guest)
+    slurm.run_task(config_file, threads, notice_s, guest)
 
 
 def _config_path(folder: Path | None, config_file: Path | None) -> Path:
     if folder and not config_file:
-        return local.config_path(folder.resolve())
+        return one_host.config_path(folder.resolve())
     if config_file and not folder:
         return config_file.resolve()
     raise BadInput("which cluster?", "give either its --dir or its --config.")

@@ -1,1 +1,19 @@
-"""The numerics: program, site, gate, readout and the one-node reference. No cluster code, no Qiskit."""
+"""The matrix product state, and the gate that changes it. There is no cluster code here, and no Qiskit.
+
+    site.py      one qubit's share of the state
+    tensor.py    a site's tensor, stored in blocks
+    gate.py      the gate, a pure function of two sites
+    update.py    the same rule in plain NumPy, to read and to test against
+    basis.py     the basis in which a site is stored
+    charges.py   which charges the gates conserve
+    program.py   the compiled circuit, as layers of two-site gates
+    pages.py     the part of a program that one site needs next
+    wiring.py    how the program's qubits relate to the user's
+    cost.py      what a gate costs in time and memory
+    fidelity.py  how much truncation has taken
+    travel.py    how far an error can travel along the chain
+    tiles.py     the loop that runs a node's small gates
+    native.py    loading the compiled kernel, whose C is in kernel/
+
+It may import only system/.
+"""

@@ -34,7 +34,7 @@ class Page(Struct, frozen=True, gc=False):
     bonds: Array  # uint32
     slots: Array  # uint32: where the step's matrix is in `matrices`. Only for steps on the right bond.
     matrices: Array  # complex128[:, 4, 4], row 2p+q and column 2s+t, the left site most significant.
-    axes: Array | None = None  # Of the site's basis, before the first step and after each. See frames.py.
+    axes: Array | None = None  # Of the site's basis, before the first step and after each. See basis.py.
 
 
 def history_after(history: int, layers: Array, bonds: Array) -> int:

@@ -21,8 +21,8 @@ from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
 from bondchain.mps import pages
+from bondchain.mps.basis import USERS_AXIS, Axis, Frames, frame_matrices
 from bondchain.mps.charges import Symmetry
-from bondchain.mps.frames import USERS_AXIS, Axis, Frames, frame_matrices
 from bondchain.mps.pages import Page, history_after
 from bondchain.mps.site import Array, Site
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds

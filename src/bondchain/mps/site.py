@@ -14,8 +14,8 @@ from typing import IO, Any
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.code_digest import despite_parser_race
 from bondchain.mps.tensor import TABLE_TYPE, BlockTensor
+from bondchain.reference.code_digest import despite_parser_race
 
 Array = np.ndarray
 

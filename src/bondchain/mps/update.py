@@ -20,7 +20,7 @@ far below the *weight* that the bond has discarded.
 A *warm* gate has no eigenproblem. A weak gate hardly moves the pair's singular vectors, so one step of
 subspace iteration from the old left ones finds V, and the norms of the new left site's columns serve as
 Schmidt values. Any orthonormal V gives a true projection, so the weight that it loses is known exactly.
-Three things make it about as good as the SVD's choice (journal/warm-gates.md):
+Three things make it about as good as the SVD's choice (journal/gate/warm-gates.md):
 
 - The heaviest states, the *head*, start half a step earlier, from their old right vectors.
 - Later gates take the bond's states for Schmidt vectors, and an observable feels in first order how far the
@@ -35,7 +35,7 @@ another half step would win that weight back. The gate stands only if the lag is
 
 Rounding is in proportion to each row of the pair, and most rows are *light*. A warm gate multiplies those in
 single precision, and only the heavy ones in double. That moves its lost weight by about 1% either way, and
-the state by far less than the loss does (journal/cheaper-warm-gates.md).
+the state by far less than the loss does (journal/gate/cheaper-warm-gates.md).
 """
 
 from itertools import combinations

@@ -1,1 +1,15 @@
-"""Every decision of nodes and coordinators, as state machines with no sockets, files or clocks."""
+"""Every decision of nodes and coordinators, as state machines with no sockets, files or clocks.
+
+Each subfolder is one actor. node/ computes, and placement/ plans where. cluster/ tracks machines and files,
+run/ controls one run, and leader/ drives those three. The files here are what they all share.
+
+    messages.py  what crosses the network
+    effects.py   what a state machine hears, and what it asks for
+    tasks.py     the work that they ask for, as plain data
+    ledger.py    what the store holds
+    layout.py    which node has which sites
+    failures.py  the ways in which a node's work can fail
+    files.py     how a machine's files are named
+
+It may import schemas/ and the numerical folders, but nothing that does I/O for a cluster.
+"""

@@ -1,7 +1,7 @@
 """The ways in which a node's work can fail, as plain data that travels to the leader and into the store.
 
 A node says what happened and where. It does not say whose fault that was, since one failure seldom tells:
-the leader decides from the pattern of several (blame.py).
+the leader decides from the pattern of several (quarantine.py).
 """
 
 from typing import Literal

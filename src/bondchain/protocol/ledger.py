@@ -11,10 +11,10 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.ladder import Climb, Ladder
 from bondchain.protocol.failures import Suspicion
 from bondchain.protocol.files import content_of, input_name, size_of
 from bondchain.protocol.layout import Layout
+from bondchain.results.ladder import Climb, Ladder
 
 HISTORY_LENGTH = 10_000  # Events kept for each run; older ones are dropped.
 HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
@@ -86,7 +86,7 @@ class Spec(Struct, frozen=True):
     keep_state: bool = False
     compile_s: float = 0.0
     ladder: Ladder | None = (
-        None  # With one, the cap in `inputs` is that of the present rung: see climbing.py.
+        None  # With one, the cap in `inputs` is that of the present rung: see protocol/leader/jobs.py.
     )
 
 
@@ -120,7 +120,8 @@ class Plan(Struct, frozen=True):
     layout: Layout
     members: dict[str, Member]
     mark: Mark | None = None
-    suspect_layers: tuple[int, int] = (0, 0)  # Start and stop. Gates there run one at a time; see blame.py.
+    # Start and stop. Gates there run one at a time; see quarantine.py.
+    suspect_layers: tuple[int, int] = (0, 0)
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]

@@ -10,16 +10,16 @@ from typing import Any, NamedTuple
 from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
-from bondchain.mps.ladder import Climber
-from bondchain.mps.point import Point
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Reader
 from bondchain.mps.site import Site
-from bondchain.mps.steps import Step
 from bondchain.mps.tiles import Pace, Spent, TileLoop
 from bondchain.protocol.failures import Spot
 from bondchain.protocol.files import Listing, Want
 from bondchain.protocol.ledger import Inputs, Shard
+from bondchain.readout.point import Point
+from bondchain.readout.reading import Reader
+from bondchain.readout.steps import Step
+from bondchain.results.ladder import Climber
 
 
 class Job(Struct, eq=False, kw_only=True):

@@ -1,1 +1,8 @@
-"""A run as one self-contained page (page.py), and as figures for a paper (figures.py)."""
+"""Showing a finished run to people.
+
+    page.py     one self-contained HTML page
+    figures.py  figures for a paper
+    trace.py    where the nodes' time went
+
+It may import every folder but cli/.
+"""

@@ -18,10 +18,10 @@ from matplotlib.rcsetup import cycler
 from matplotlib.ticker import MaxNLocator, NullLocator
 from numpy.typing import ArrayLike
 
-from bondchain.mps.request import observable_name, parse_observable
-from bondchain.mps.result import Frame, Result, Series
 from bondchain.mps.site import Array
-from bondchain.mps.tables import first_layer_not_converged
+from bondchain.readout.request import observable_name, parse_observable
+from bondchain.results.result import Frame, Result, Series
+from bondchain.results.tables import first_layer_not_converged
 
 INK, MUTED, RULE = "#1c2430", "#667085", "#d9dde4"
 COLOURS = ["#2456a6", "#d9622b", "#1f8a70", "#9b3d8f", "#b8920f", "#3aa0c9", "#c23b4e", "#667085"]

@@ -10,11 +10,11 @@ from importlib.resources import files
 
 from msgspec.structs import asdict
 
-from bondchain.api.options import JOB_OPTIONS
-from bondchain.mps import tables
-from bondchain.mps.result import Result
-from bondchain.mps.tables import TextTable
+from bondchain.frontend.options import JOB_OPTIONS
 from bondchain.report.figures import Plate, group_observables
+from bondchain.results import tables
+from bondchain.results.result import Result
+from bondchain.results.tables import TextTable
 
 OPEN_ROWS = 16  # A longer table is folded away.
 MOST_ROWS = 5000

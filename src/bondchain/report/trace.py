@@ -16,7 +16,7 @@ from typing import Any, TypeVar
 from msgspec.structs import asdict
 
 from bondchain.errors import BadInput
-from bondchain.mps.tables import TextTable
+from bondchain.results.tables import TextTable
 from bondchain.runtime import trace
 from bondchain.runtime.trace import Event, Passed, Started, Used, Waiting, Worked, kind_of_thread
 

@@ -1,1 +1,13 @@
-"""All the I/O: processes, sockets, disks and stores. It carries out what the protocol decides."""
+"""The processes that carry out what protocol/ decides.
+
+All of a cluster's I/O is here, with the sockets in net/ and the database in store/.
+
+    node.py         a node's process
+    coordinator.py  a coordinator's process
+    tasks.py        doing the work that a state machine asks for
+    disk.py         a machine's folder, where a file appears whole or not at all
+    recorder.py     which tasks were under way when a node died
+    trace.py        recording what a node's cores and links do
+
+It may import protocol/, config/, schemas/, system/ and the numerical folders. It never loads the compiler.
+"""

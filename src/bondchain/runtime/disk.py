@@ -18,9 +18,9 @@ import xxhash
 from blake3 import blake3
 
 from bondchain.errors import Corrupt
-from bondchain.files import sync
+from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
 from bondchain.protocol.files import PARTIAL, FetchError, Want, content_of, folder_of, is_old_name
-from bondchain.protocol.slowness import SLOW_SYNC_S
+from bondchain.system.files import sync
 
 NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20

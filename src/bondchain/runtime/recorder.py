@@ -13,9 +13,9 @@ from collections.abc import Iterator
 
 import msgspec
 
-from bondchain.mps.memory import oom_kill_count
 from bondchain.protocol.failures import Death, Spot
-from bondchain.runtime.supervisor import Inheritance
+from bondchain.system.memory import oom_kill_count
+from bondchain.system.supervisor import Inheritance
 
 SLOT_BYTES = 128  # A byte for the note's length, 0 if there is none; then the note.
 _INCARNATION, _OOM_KILLS = slice(0, 8), slice(8, 16)  # In the first slot.

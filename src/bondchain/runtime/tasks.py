@@ -9,13 +9,13 @@ from xxhash import xxh3_64_intdigest
 
 from bondchain.mps.cost import pair_cost_s
 from bondchain.mps.gate import advance
-from bondchain.mps.point import Point
 from bondchain.mps.program import Program
-from bondchain.mps.readout import Reader, Request
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import Listing, checkpoint_folder, work_name
+from bondchain.readout.point import Point
+from bondchain.readout.reading import Reader, Request
 from bondchain.runtime.disk import Disk
 
 

@@ -15,8 +15,8 @@ import msgspec
 from msgspec import Struct
 
 from bondchain.protocol.failures import Spot
-from bondchain.protocol.link import size_bytes
 from bondchain.protocol.messages import Envelope, Identity, travellers_in
+from bondchain.protocol.node.link import size_bytes
 from bondchain.protocol.tasks import Job
 
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"

@@ -1,1 +1,13 @@
-"""What coordinators serve over HTTP: the API, tokens, the dashboard and metrics."""
+"""What a coordinator serves to people: the API, the dashboard/ and metrics. Plain HTTP is in http/.
+
+    server.py      starting the API beside a coordinator
+    endpoints.py   each path of the API
+    queries.py     answering about runs, and acting on them
+    submitting.py  from an upload to a confirmed run
+    upload.py      receiving files
+    phases.py      waiting for a run to be confirmed or to end
+    tokens.py      who is asking
+    metrics.py     figures for Prometheus
+
+It may import runtime/ and all that is below it.
+"""

@@ -9,10 +9,10 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from bondchain.protocol.commands import NotLeader
-from bondchain.runtime.coordinator_process import CoordinatorProcess
-from bondchain.service.desk import Desk
-from bondchain.service.schemas import Caller
+from bondchain.protocol.leader.commands import NotLeader
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.schemas.answers import Caller
+from bondchain.service.queries import Desk
 
 
 class Metrics(Collector):

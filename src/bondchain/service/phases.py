@@ -7,7 +7,7 @@ from contextlib import suppress
 from weakref import WeakValueDictionary
 
 from bondchain.protocol.ledger import Changes, Phase, run_key
-from bondchain.runtime.coordinator_process import CoordinatorProcess
+from bondchain.runtime.coordinator import CoordinatorProcess
 
 DOUBT_EVERY_S = 0.5  # A leader that is deposed commits nothing, so nothing else would wake its waiters.
 

@@ -6,13 +6,13 @@ from typing import NoReturn
 
 import uvicorn
 
-from bondchain.runtime.config import Config
-from bondchain.runtime.coordinator_process import CoordinatorProcess
-from bondchain.runtime.keys import load_tls
-from bondchain.runtime.stream import listen
-from bondchain.runtime.supervisor import Notice, start_thread
-from bondchain.service.api import make_app
-from bondchain.service.connections import Listener
+from bondchain.config.cluster import Config
+from bondchain.config.keys import load_tls
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.net.stream import listen
+from bondchain.service.endpoints import make_app
+from bondchain.service.http.connections import Listener
+from bondchain.system.supervisor import Notice, start_thread
 
 
 def run_coordinator(config: Config, name: str, notice: Notice | None = None) -> NoReturn:

@@ -7,14 +7,14 @@ from contextlib import suppress
 
 import msgspec
 
-from bondchain.protocol.commands import NotLeader, Put, Refused
+from bondchain.config.keys import load_operator_token
+from bondchain.protocol.leader.commands import NotLeader, Put, Refused
 from bondchain.protocol.ledger import note_key
-from bondchain.runtime.coordinator_process import CoordinatorProcess
-from bondchain.runtime.keys import load_operator_token
-from bondchain.runtime.store import StoreError
-from bondchain.runtime.supervisor import start_thread
-from bondchain.service.refusals import NotFound, Unauthorised
-from bondchain.service.schemas import Caller, Token
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.store.store import StoreError
+from bondchain.schemas.answers import Caller, Token
+from bondchain.schemas.refusals import NotFound, Unauthorised
+from bondchain.system.supervisor import start_thread
 
 OPERATOR = Caller("operator", operator=True)  # Whoever has the token in the cluster's folder of keys.
 ID_LENGTH = 12

@@ -11,7 +11,7 @@ from multipart import MultipartError, MultipartSegment, PushMultipartParser, par
 from starlette.requests import Request
 
 from bondchain.errors import BadInput
-from bondchain.service.refusals import Busy, TooLarge
+from bondchain.schemas.refusals import Busy, TooLarge
 
 MOST_PARTS = 20_000
 COPIES_OF_UPLOAD = 3  # On the leader's disk at one time: as sent, as checked, and in the run's folder.

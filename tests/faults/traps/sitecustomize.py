@@ -123,7 +123,7 @@ def oom_kills(count):
     return count() + (played.stat().st_size if played.exists() else 0)
 
 
-@wrap("bondchain.protocol.gates", "Gates.next_task")
+@wrap("bondchain.protocol.node.gates", "Gates.next_task")
 def gate_task_is_made(next_task, gates, *args):
     if task := next_task(gates, *args):
         MAKERS[task] = gates
@@ -157,7 +157,7 @@ def harm(perform, task, disk):
     return advanced
 
 
-@wrap("bondchain.protocol.gates", "TileLoop.advance")
+@wrap("bondchain.protocol.node.gates", "TileLoop.advance")
 def harm_is_seen(advance, loop, pace, spent, most_sites):
     """A task of jobs.HARMFUL_JOB returns site 6, so that the trap sees each of that site's gates."""
     sites = advance(loop, pace, spent, most_sites)
@@ -167,13 +167,13 @@ def harm_is_seen(advance, loop, pace, spent, most_sites):
     return sites
 
 
-@wrap("bondchain.protocol.gates", "Gates.take")
+@wrap("bondchain.protocol.node.gates", "Gates.take")
 def harm_is_not_hidden(take, gates):
     """Nor does another thread take those sites out first."""
     return [] if gates._program.site_count == 13 and gates._threads_in_loop else take(gates)
 
 
-@wrap("bondchain.protocol.segment", "Segment.adopt")
+@wrap("bondchain.protocol.node.sites", "Segment.adopt")
 def migration(adopt, segment, plan):
     """The node has given up sites that rested with it, and they are not yet sent."""
     before = len(list(segment.travellers()))
@@ -188,7 +188,7 @@ def restart(read_sites, *args, **kwargs):
     return read_sites(*args, **kwargs)
 
 
-@wrap("bondchain.mps.readout", "Reader.run")
+@wrap("bondchain.readout.reading", "Reader.run")
 def readout(run, *args, **kwargs):
     outcome = run(*args, **kwargs)
     reach("readout")
@@ -218,8 +218,8 @@ def slow_fsync(original, handle):
     original(handle)
 
 
-@wrap("bondchain.runtime.etcd_store", "EtcdStore.commit")
-@wrap("bondchain.runtime.sqlite_store", "SqliteStore.commit")
+@wrap("bondchain.runtime.store.etcd.store", "EtcdStore.commit")
+@wrap("bondchain.runtime.store.sqlite", "SqliteStore.commit")
 def commit(original, store, term, changes):
     """The details are the history's new lines."""
     lines = b" ".join(
@@ -231,7 +231,7 @@ def commit(original, store, term, changes):
     return revision
 
 
-@wrap("bondchain.protocol.progress", "Progress.advance_horizon")
+@wrap("bondchain.protocol.run.progress", "Progress.advance_horizon")
 def hold(advance_horizon, progress, *args, **kwargs):
     before = progress.horizon
     advance_horizon(progress, *args, **kwargs)
@@ -239,7 +239,7 @@ def hold(advance_horizon, progress, *args, **kwargs):
         progress.horizon = max(before, min(progress.horizon, held["layer"]))
 
 
-@wrap("bondchain.protocol.watch", "Watch.check")
+@wrap("bondchain.protocol.run.health", "Watch.check")
 def excuse_the_hold(check, watch, plan, reports, progress, excused):
     held = setting("hold")
     loaded = len(reports) == len(plan.members) and all(report.loaded for report in reports.values())
@@ -248,16 +248,16 @@ def excuse_the_hold(check, watch, plan, reports, progress, excused):
     )
 
 
-@wrap("bondchain.protocol.balancer", "Balancer.useful_threads")
+@wrap("bondchain.protocol.placement.balancer", "Balancer.useful_threads")
 def use_every_node(*_):
     """The tests' circuits are too small to be worth spreading."""
     return 64
 
 
-@wrap("bondchain.protocol.balancer", "Balancer.propose")
+@wrap("bondchain.protocol.placement.balancer", "Balancer.propose")
 def shuffle(propose, balancer, now_s, chain, workers, current):
-    from bondchain.protocol.balancer import Move
     from bondchain.protocol.layout import Layout, Range
+    from bondchain.protocol.placement.balancer import Move
 
     if setting("shuffle") is None:
         return propose(balancer, now_s, chain, workers, current)
@@ -274,7 +274,7 @@ def shuffle(propose, balancer, now_s, chain, workers, current):
 os.fsync = bind(slow_fsync, os.fsync)
 
 
-@wrap("bondchain.protocol.conductor", "Balancer.propose")
+@wrap("bondchain.protocol.run.controller", "Balancer.propose")
 def drawn_swings(propose, *args):
     from msgspec.structs import replace
 
@@ -284,7 +284,7 @@ def drawn_swings(propose, *args):
     return replace(move, layout=replace(move.layout, swings=swings))
 
 
-@wrap("bondchain.protocol.gates", "Gates._pace")
+@wrap("bondchain.protocol.node.gates", "Gates._pace")
 def drawn_tiles(pace_of, gates, may_wait):
     pace = pace_of(gates, may_wait)
     if setting("sizes") is not None:

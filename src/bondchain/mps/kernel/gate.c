@@ -16,11 +16,11 @@
 #include "product.c"
 #include "orthogonal.c"
 #if !IS_SINGLE
-#include "eigen.c"
+#include "eigen/eigen.c"
 #endif
-#include "reflector.c"
-#include "band.c"
-#include "tridiagonal.c"
+#include "eigen/reflector.c"
+#include "eigen/band.c"
+#include "eigen/tridiagonal.c"
 #include "split.c"
 #include "warm.c"
 #include "blocks.c"

@@ -1,0 +1,97 @@
+# Short runs keep an even first layout, and a move waits for the one before
+
+This continues [measured-links.md](measured-links.md).
+
+## Balancing made short runs slower
+On 8 and 24 machines of 8 cores, runs of one or two seconds took up to 70% longer with balancing than with `--no-balance`.
+We suspected too few machines, or the horizon. The histories of those runs showed three other causes.
+
+| Seen in the histories | Cause | Now |
+|---|---|---|
+| `fsim` made no move, and took 2.2 s against 1.7. One range had 22 to 26 sites, where the mean was 62 | A node was judged by its timings in earlier runs. That one had been slow, so it got a narrow range, whose cuts could swing only 8 layers. But these runs wait for the cuts, and their cores are busy for a third of the time | Timings from before a run do not count. That removes a constant |
+| `lab` at cap 8 began on 16, 8 and 11 of 24 machines, in three runs in a row | The same timings corrected the cost of a gate, so the circuits that ran before chose the number of machines | The same cure. It begins on 8 every time |
+| `windows` and `hotspot` moved most of the chain after 0.6 s, expecting to save 50 to 70%. Even cuts were done after 0.75 to 0.85 s | The forecast expects a hot spot to last. Moving once staying has cost as much is a good rule for a long run, but it can double the time of a short one | A run is not balanced while a move's fixed price is over a tenth of its expected length |
+| Those two also left a node "for a slow link" after 0.15 s | That move counted as forced, so it had no price | The same cure |
+
+The fixed price grows with the links' delay. So the rule holds back runs of under about 2 s on those machines, and of under 0.3 s on one host.
+Draining and shortage of memory are not held back. A run's length is expected from the pace of its slowest site so far.
+
+Seconds of gates on 24 virtual machines of 8 cores, with seed 41 and all variants in turn on one running cluster. Every run is shown, and all runs of a circuit
+gave the same bits. The links measured 0.3 to 1.7 Gbit/s and round trips of 1.2 to 3.4 ms, and gates took up to 1.4 times as long as on the machines above.
+
+| | `--no-balance` | Both old rules | An even first layout | **And no move in a short run** |
+|---|---|---|---|---|
+| `windows`, 120 layers | 1.45, 1.07, 1.11 | 1.55, 1.62, 1.23 | 1.42, 1.91, 1.19 | 1.17, 1.12, 1.02 |
+| `hotspot`, 80 layers | 1.12, 1.10, 1.14; 1.13, 1.10, 1.11, 1.15 | 1.87, 1.52, 1.21 | 1.42, 1.16, 1.22 | **1.58**, 1.12, 1.17; **1.41, 1.60**, 1.05, 1.15 |
+| `fsim` | 2.38, 2.16, 2.45 | 2.20, 2.13, 2.00 | | 2.22, 2.06, 2.41; 2.15, 2.07, 1.92, 2.01 |
+| `lab`, cap 8 | 0.93, 0.88, 0.77 | 0.79, 0.66, 0.67 | | 0.45, 0.42, 0.42 |
+| `front`, 800 layers | 1.45, 1.43 | | 1.39, 1.36 | 1.51, 1.46 |
+| `disordered`, 3 million gates | 7.50, 7.79 | 8.05, 6.13 | | 7.26, 6.44 |
+
+`fsim` did not show its old loss with the old rules either, so the cause given above for it is not proven.
+
+**`hotspot` still loses in three runs of seven.** Its first hot spot holds the slowest site back from the start, so after 0.65 s the run seems to be a long one.
+It then moves most of the chain, and whether that pays is luck. Expecting the length from halfway between the slowest site and the mean stops that move in the model. But it also gives up most
+of what balancing gains in two seconds, so we did not take it. **Modelled** seconds on 24 machines, at 2 Gbit/s and a round trip of 1 ms; means of five seeds:
+
+| `benchmarks/balance_model.py` | `jump` | `front` | `windows`, 200 layers |
+|---|---|---|---|
+| Before | 21.0 | 1.63 | 1.67 |
+| **By the slowest site** | 21.7 | 1.96 | 1.79 |
+| Halfway to the mean | 22.7 | 2.15 | 2.04 |
+| Even cuts | | 2.30 | 2.16 |
+
+**What it costs.** As that table shows, a run of about two seconds now moves later, also where an early move was right. Real runs agree. On one host, as eight nodes of 4 threads with
+`BONDCHAIN_LINK=1.5,1`, three seeds in turn with 7d6cd4f:
+
+| | `front`, 800 layers | `windows`, 600 qubits, 240 layers | `hotspot`, 600 qubits, 200 layers | `disordered`, 500 qubits, 2,000 layers |
+|---|---|---|---|---|
+| Before | 1.75, 2.09, 1.74 | 4.33, 3.78, 3.94 | 4.45, 4.52, 4.80 | 3.57, 2.87, 4.45 |
+| Now | **2.18, 2.31, 2.25** | 4.37, 3.71, 3.91 | 4.56, 4.40, 4.66 | 3.72, 2.94, 4.39 |
+
+A machine that is really slow now gets an even share until it has been timed. And the rule leaves out the time that sites travel, which would hold `jump` back for many seconds.
+
+**Tried on the 24 machines, and dropped,** since none gained beyond the noise:
+
+| | With | Without |
+|---|---|---|
+| A first horizon as far as the run would get in a second with every bond at the cap: `fsim`, medians of seven | 2.04 | 2.07 |
+| ... `disordered` | 7.48, 6.80 | 7.26, 6.44 |
+| Swings of at most 16, as even cuts have: `fsim` | 2.25, 2.19, 2.35 | 2.22, 2.06, 2.41 |
+| Handling of 7 ms at a crossing, not 3: `fsim` | 2.05, 2.18, 2.09 | The same |
+
+**Tried without, and kept.** In the model, with four seeds, `front` on 32 nodes of one core took 11% longer without `Fronts`, and 9% longer without
+the reserve for spare nodes.
+
+## `front` on 32 nodes of one core
+It had become 9 to 14% slower than at 23a2faa. The planner counted 3 ms of handling for every crossing, so it gave the hot region ranges of 5 to 7 sites, where 23a2faa
+gave 3 or 4, and left the other nodes nearly idle. But a node of one thread that holds a few hot sites has no queue for its interpreter or its cores. Handling is now 0.5 ms
+for each thread, up to the 3 ms. Seconds of gates on 32 quiet cores (EPYC), with the variants in turn on one running cluster:
+
+| | Three runs | Layouts |
+|---|---|---|
+| 23a2faa, the better of two each time | 3.07, 3.23, 2.99 | 19 or 20 |
+| Handling of 3 ms | 3.07, 3.03, 2.83 | 8 to 10 |
+| ... and moves that do not wait for the one before | 3.10, 2.96, 3.10 | 8 or 9 |
+| ... or moves at a third of the price | 2.88, 2.65, 2.97 | 11 to 13 |
+| **Handling of 0.5 ms** | 2.72, 2.69, 2.61 | 8 to 10 |
+| ... and moves at a third of the price | 2.82, 2.65, 2.69 | 10 to 13 |
+| ... or swings as wide as a range | 3.21, 3.30, 3.10 | 8 or 9 |
+
+Our first guess, that the cuts moved too seldom, explains little. Then whole jobs on 32 nodes of one core, in turn with 23a2faa, on three fresh seeds.
+The new code also has quicker gates. The host withheld some of its time during the first runs of 23a2faa.
+
+| Seconds of gates | 23a2faa | f540483 |
+|---|---|---|
+| `front`, 800 layers, each seed twice | 4.13, 3.61; 2.73, 3.10; 2.67, 2.48 | 2.75, 2.74; 2.52, 2.79; 2.59, 2.58 |
+| `hotspot`, 160 layers | 11.6, 8.1, 8.2 | 6.8, 6.8, 6.9 |
+| `windows`, 120 layers | 5.2, 5.5, 4.4 | 4.4, 4.5, 3.7 |
+| `lab`, 512 qubits, cap 64 | 4.59, 4.43, 4.47 | 4.51, 4.50, 4.47 |
+
+## A move waits for the one before
+[The simulator](../testing/bugs-found.md#layouts-that-changed-faster-than-messages) showed that a run crawls if layouts change faster than a message travels. Now each node reports when
+it follows the newest layout and the parcels that it sent on adopting it have been acknowledged. Until all have, the balancer is not asked, unless a node has
+to be emptied. Waiting only until the nodes had heard of the layout would have been simpler, but large sites travel for seconds after that. The table above shows no cost.
+
+**Sites that are handed to a node that has just died** still cause a rollback, and we see no cheap way round. The sender still has them, but cannot tell whether
+the dead node ran a gate on them and passed them on. Asking the node first would cost every move a round of orders, and a death just after its answer would roll back all the same.

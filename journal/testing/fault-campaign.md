@@ -1,0 +1,109 @@
+# Checking the promises on real processes
+
+The simulator runs the protocol, but not sockets, etcd, HTTP, the file system or the kernel's signals. Faults on
+real processes cover those. [docs/guarantees.md](../../docs/guarantees.md) says which check guards which promise.
+
+## Choices
+
+- **Scenes are led by events.** A `sitecustomize` on the tests' `PYTHONPATH` springs traps inside the real
+  processes, and holds the leader's horizon at a layer until the test lets go. So "save at layer 40, then die in
+  the next gate across a cut" needs no sleep and no long circuit, and the package has no hooks. The price is that
+  the traps name a dozen private functions; a rename fails at import. All 43 scenes of the time took 4.5
+  CPU-minutes on two cores of a host with a load above 100.
+- **A witness loads shards as they appear.** Checkpoints are deleted within seconds, so a checker that came
+  afterwards would find none. Looking ten times a second caught 6,916 of 7,111 whole. One pass of the reference
+  gives every site's digest at every layer; a sample is held against `reference --until`.
+- **Only recorded damage excuses a loss.** The nemesis damages a disk only when every circuit and saved reading on
+  it is intact elsewhere, and gives repairs 120 s to get there. That limit is what found the slow scrub.
+- **Everything runs under `unshare`**, with its own network, mounts and process ids, so nothing is left behind.
+  Disks are tmpfs: they can be full for real, but they cannot lose unsynced writes.
+
+## Wrong turns
+
+- The first wait for copies wanted two of every `.point` file on any disk. An abandoned attempt leaves readings
+  that were never saved, and nobody owes them a copy. It now counts against the readings that status calls saved.
+- The second wanted all runs to pass in one sweep, which never came: with a hundred runs and a sweep of several
+  seconds, one was always being deleted or staged. Each run now passes by itself.
+- The first circuits ended in seconds, and only 23 of 108 restarts loaded a checkpoint. They are now several times
+  as long.
+
+## What the campaign found
+
+At 32068a9, seeds 0 to 4: 475 faults, 2,590 confirmed runs, 1,841 results, 335 restarts, 15,964 layouts and
+128,537 calls, in 22 minutes. No answer, checkpoint, layout or history was wrong, and nothing confirmed was lost.
+But two of the five clusters were stopped because damaged copies stayed unrepaired beyond the limit. That was
+[the slow scrub](bugs-found.md), since fixed.
+
+Time lost is the longest that any run showed no gate beyond its best so far, as a client saw it. It takes in the
+fault itself, and work that is done again. The grace period is 3 s. Faults last 0.2 to 5 s, and one in 25 lasts
+35 s longer, which explains the figures above 30 s. Five clusters shared 10 cores of a host whose load was about
+70 on 32, so read each row beside "no fault". With some 15 of a kind, the 99th percentile is nearly the worst.
+
+| Fault | Count | Lasted, median | Time lost, median | 99th percentile | Worst |
+|---|---|---|---|---|---|
+| coordinator's corrupt disk | 16 | 3.5 s | 0.8 s | 5.1 s | 5.6 s |
+| coordinator's empty disk | 15 | 2.6 s | 0.5 s | 3.9 s | 4.2 s |
+| coordinator's full disk | 15 | 2.2 s | 0.4 s | 1.3 s | 1.4 s |
+| coordinator's old disk | 15 | 4.0 s | 1.2 s | 2.3 s | 2.3 s |
+| corrupt disk | 14 | 3.2 s | 4.8 s | 6.8 s | 6.9 s |
+| cut off a machine | 16 | 3.3 s | 3.3 s | 13.6 s | 14.0 s |
+| cut off the leader | 14 | 2.9 s | 3.6 s | 6.1 s | 6.3 s |
+| cut one link | 16 | 3.4 s | 2.1 s | 6.0 s | 6.2 s |
+| cut the leader from the nodes | 16 | 3.7 s | 7.7 s | 40.2 s | 44.7 s |
+| drain a machine | 14 | 3.7 s | 0.5 s | 2.1 s | 2.2 s |
+| empty disk | 15 | 3.1 s | 3.9 s | 13.1 s | 13.5 s |
+| full disk | 17 | 3.2 s | 0.6 s | 8.4 s | 9.2 s |
+| kill a machine | 15 | 3.2 s | 4.0 s | 11.6 s | 11.6 s |
+| kill a node | 17 | 2.4 s | 2.1 s | 8.0 s | 8.2 s |
+| kill a store member | 16 | 2.6 s | 0.9 s | 4.0 s | 4.1 s |
+| kill everything | 14 | 2.7 s | 13.9 s | 48.8 s | 52.8 s |
+| kill the leader | 16 | 2.3 s | 1.8 s | 13.5 s | 14.4 s |
+| kill the leader's machine | 15 | 2.4 s | 1.6 s | 2.6 s | 2.6 s |
+| kill two coordinators | 14 | 2.6 s | 6.4 s | 38.6 s | 42.2 s |
+| lose a fifth of the packets | 16 | 1.6 s | 0.6 s | 4.5 s | 4.9 s |
+| no fault | 15 | 3.7 s | 0.4 s | 8.5 s | 9.4 s |
+| old disk | 15 | 2.5 s | 3.4 s | 7.4 s | 7.5 s |
+| one-way cut at a machine | 18 | 2.0 s | 2.2 s | 11.0 s | 11.0 s |
+| one-way cut at the leader | 16 | 3.4 s | 4.8 s | 11.8 s | 11.9 s |
+| pause a machine | 15 | 2.2 s | 1.8 s | 10.2 s | 10.8 s |
+| pause a node | 15 | 2.8 s | 2.8 s | 12.8 s | 13.6 s |
+| pause a store member | 15 | 2.9 s | 0.9 s | 3.2 s | 3.3 s |
+| pause the leader | 16 | 2.1 s | 1.9 s | 4.4 s | 4.7 s |
+| pause the leader's machine | 15 | 3.6 s | 1.9 s | 4.3 s | 4.5 s |
+| several at once | 15 | 4.3 s | 7.1 s | 14.1 s | 14.3 s |
+| split the cluster | 15 | 4.0 s | 6.6 s | 16.0 s | 16.3 s |
+| the store's worst case | 14 | 7.3 s | 9.0 s | 13.6 s | 13.7 s |
+
+Two things cost more than they need to. A leader that reaches the store but no node keeps its lease, so such a cut
+stops every run for as long as it lasts. And a reading that cannot be written to one full disk is only noticed
+as "no node has anything to do", after twice the grace period.
+
+## After the scrub was mended
+
+| Code | Seeds | Faults | Confirmed runs | Results | Checkpoints | Restarts | Layouts | Calls | Took | Breaches |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `d0469b6` | 0 to 4, as in the run that failed | 500 | 2,212 | 1,572 | 5,847 | 353 | 13,758 | 126,472 | 20 min | 0 |
+| `0dbd148` | 9100 to 9114, fresh | 500 | 1,694 | 1,320 | 5,573 | 321 | 12,089 | 77,944 | 7 min | 0 |
+| `1815ffa`, the release | 9500 to 9514, fresh | 500 | 1,792 | 1,418 | 5,178 | 334 | 11,317 | 84,020 | 7 min | 0 |
+
+Each was run once. The first is the test of the scrub: its five clusters live three times as long as the others'
+fifteen, and so gather more files. At the release, time lost had a median of 2.3 s, a 99th percentile of 15.8 s and a worst
+of 44.9 s, on a host with a load of up to about 195. The table for each kind is in
+[the guarantees](../../docs/guarantees.md#the-last-full-check).
+
+The checker now takes the names of saved readings from the store. Before that it only counted those with two copies, so a stray one could hide
+a saved one that is short of a copy. Of the 553 results that were kept to the end of the campaign at `0dbd148`, one had a
+stray reading beside it. That lay on the one machine that had been cut off before the run restarted, and the run's
+other reading was on four. At `1815ffa` it was 8 of 597. Each of those runs had restarted, and had as many readings
+with a single copy as it had readings to spare, which is what abandoned attempts would leave.
+
+## Recovery with 96 nodes
+
+`benchmarks/recovery.py`: 1,500 qubits at bond 64, etcd, a grace period of 10 s, three of each fault. The nodes
+shared 32 cores with other work (load 40 to 110). The targets were 5 s, 15 s, and no restart.
+
+| Fault | Gates flow, median | Worst | Lost work made good, median | Restarts |
+|---|---|---|---|---|
+| a node dies | 0.9 s | 1.4 s | 4.9 s | 3 in 3 |
+| a node goes silent | 10.6 s | 10.6 s | 14.8 s | 3 in 3 |
+| the leader's machine dies | 2.4 s | 2.5 s | 2.4 s | 0 in 3 |

@@ -1,0 +1,9 @@
+"""The compiler's readers, which turn a file or a QuantumCircuit into operations.
+
+    qasm.py         chooses the reader for an OpenQASM file
+    qiskit.py       reads anything that Qiskit can. New syntax goes here alone
+    bulk.py         a shortcut for large files with plain syntax
+    expressions.py  the angles of many gate calls at once
+
+They may import the files of circuit/, and whatever that folder may.
+"""

@@ -1,0 +1,345 @@
+"""Read plain OpenQASM 2 and 3 in bulk: registers, definitions, calls, barriers and measurements.
+
+A long circuit has millions of statements but few *shapes*, a shape being a statement with its numbers taken
+out: `rz(#) q[#];`. Each shape is parsed once and then applied to its columns of numbers. This reader does not
+explain errors. At anything wrong or unusual it stops, and qasm.py asks Qiskit.
+"""
+
+import functools
+import re
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.circuit import library, loops, refusals
+from bondchain.circuit.operations import (
+    BARRIER,
+    BATCH,
+    NO_MATRICES,
+    NONE,
+    NOTHING,
+    Gate,
+    Operations,
+    Parsed,
+    composite_gate,
+    join,
+    place,
+    shrink,
+    weave,
+)
+from bondchain.circuit.options import Options
+from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
+from bondchain.mps.site import Array
+from bondchain.mps.wiring import Wiring
+
+_NAME = r"[^\W\d]\w*"
+_SIZE = rf" ?\[ ?{INTEGER} ?\] ?"
+_HEADER = re.compile(rf'OPENQASM [{INTEGER}{REAL}] ?;|include ?"(?:qelib1|stdgates)\.inc" ?;')
+_OLD_REGISTER = re.compile(rf"(qreg|creg) ({_NAME})({_SIZE});")
+_NEW_REGISTER = re.compile(rf"(qubit|bit)(?:({_SIZE})| )({_NAME}) ?;")
+_DEFINITION = re.compile(rf"gate ({_NAME}) ?(?:\(([\w, ]*)\)| )([\w, ]+)\{{(.*)\}}")
+_OPAQUE = re.compile(rf"opaque ({_NAME})\b[\w (),]*;")
+_DELAY = re.compile(  # In OpenQASM 2, Qiskit gives each length of delay a name of its own.
+    rf"(delay|delay_\d+|u0) ?(?:\([{INTEGER}{REAL}]\)|\[[{INTEGER}{REAL}](?:dt|[mnuµ]?s)\])([^()]+);"
+)
+_CALL = re.compile(rf"({_NAME})\b ?(?:\((.*)\))?([^();]*);")
+_OPERAND = re.compile(rf" ?(?:({_NAME})({_SIZE})?|\${INTEGER}) ?")
+_OLD_MEASURE = re.compile(r"measure ([^-]+)->([^;]+);")
+_NEW_MEASURE = re.compile(r"([^=]+)= ?measure ([^;]+);")
+_WIDE_GATES = {"ccx", "cswap", "rccx", "rc3x", "c3x", "c3sqrtx", "c4x"}  # Qiskit knows their definitions.
+_BRAKET_NAMES = {  # Amazon Braket writes OpenQASM 3 with no include, and has its own names for these.
+    **{"i": "id", "si": "sdg", "ti": "tdg", "v": "sx", "vi": "sxdg", "phaseshift": "p", "cnot": "cx"},
+    **{"cv": "csx", "cphaseshift": "cp", "xx": "rxx", "yy": "ryy", "zz": "rzz", "ccnot": "ccx"},
+}
+_KEYWORDS = {"barrier", "measure", "reset", "if", "while", "gphase", "gate", "qubit", "bit", "pi"}
+_MEASURED = -2  # A measurement into classical bit b has _MEASURED - b in place of a second qubit.
+_MEASURE = Gate(
+    0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), np.zeros((1, 4, 4), complex))
+)
+
+
+class NotPlain(Exception):
+    """The reader stopped at a statement. `excerpt` has only that and the declarations before it."""
+
+    def __init__(self, excerpt: bytes, line: int) -> None:
+        self.excerpt, self.line = excerpt, line
+
+
+class _Register(NamedTuple):
+    is_quantum: bool
+    first: int
+    size: int
+
+
+class _Step(NamedTuple):
+    """One call in the body of a definition."""
+
+    gate: Gate
+    angles: Angles
+    numbers: Array
+    qubits: list[int]
+
+
+def read_plain(text: bytes, version: int, options: Options) -> Parsed:
+    reader, pieces, row_count = _Reader(text, version, options), [NOTHING], 0
+    for shapes, statements, numbers in loops.scan(text, BATCH):
+        batch = reader.read(shapes, statements, numbers)
+        pieces.append(shrink(batch, reader.qubit_count, options))
+        refusals.check_gate_count(row_count := row_count + len(batch.rows))
+    return reader.qubit_count, pieces, reader.wiring(), reader.standard_names
+
+
+class _Reader:
+    def __init__(self, text: bytes, version: int, options: Options) -> None:
+        self.qubit_count = 0
+        self.standard_names: set[str] = set()
+        self._text, self._version, self._options = text, version, options
+        self._gates: dict[str, Gate] = {}  # Those defined, and the standard ones that were used.
+        self._delays: set[str] = set()  # The names that have been taken for delays.
+        self._registers: dict[str, _Register] = {}
+        self._bit_count = 0
+        self._bit_register_sizes: list[int] = []
+        self._qubit_of_bit: dict[int, int] = {}
+        self._has_include = False
+        self._is_physical = False  # Are qubits written $0, $1, ...?
+        self._declarations: list[tuple[int, int]] = []  # Where they are in the text.
+        self._measured = np.zeros(refusals.MAX_QUBITS + 1, bool)  # The last entry stands for NONE.
+
+    def wiring(self) -> Wiring:
+        return Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
+
+    def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> Operations:
+        """Read one batch. Shapes come in order of first appearance, so declarations precede their uses."""
+        order = np.argsort(statements[:, 0].astype(np.min_scalar_type(len(shapes))), kind="stable")
+        edges = np.cumsum([0, *np.bincount(statements[:, 0])])
+        groups, row_count = [], 0
+        for shape, start, stop in zip(shapes, edges, edges[1:], strict=False):
+            positions, text = order[start:stop], shape.decode(errors="replace")
+            columns = numbers[statements[positions, 1, None] + np.arange(_number_count(text))]
+            try:
+                if self._declare(text, columns):
+                    self._declarations.append(tuple(statements[positions[0], 2:].tolist()))
+                    if len(positions) > 1:
+                        raise Unusual(1)
+                elif text != ";" and (group := self._apply(text, columns)):
+                    groups.append((positions, group))
+                    refusals.check_gate_count(row_count := row_count + group.rows.size // 3)
+            except Unusual as unusual:
+                raise self._stop_at(statements[positions[unusual.call]]) from None
+        batch, ends = weave(groups, len(statements))
+
+        is_finite = np.isfinite(batch.matrices).all(axis=(1, 2))
+        if not is_finite.all():
+            raise self._stop_at(
+                statements[np.searchsorted(ends, is_finite[batch.rows[:, 2]].argmin(), "right")]
+            )
+        is_measurement = batch.rows[:, 1] <= _MEASURED
+        if not (is_measurement.any() or self._measured.any()):
+            return batch
+        qubits, marks = batch.rows[is_measurement, :2].T
+        self._qubit_of_bit.update(zip((_MEASURED - marks).tolist(), qubits.tolist(), strict=True))
+        batch.rows[is_measurement, 1] = NONE
+        if late := self._first_after_measurement(batch.rows, is_measurement):
+            statement = statements[np.searchsorted(ends, late[0], "right")]
+            name = re.split(r"\W", shapes[statement[0]].decode())[0]
+            if name == "gphase":
+                raise self._stop_at(statement)
+            raise refusals.measured_early(name, late[1], refusals.line_at(self._text, statement[2]))
+        return Operations(batch.rows[~is_measurement], batch.matrices)
+
+    def _first_after_measurement(self, rows: Array, is_measurement: Array) -> tuple[int, int] | None:
+        """The row and qubit of the first gate on a qubit that was measured."""
+        when = np.where(self._measured, -1, len(rows))
+        np.minimum.at(when, rows[is_measurement, 0], np.flatnonzero(is_measurement))
+        self._measured = when < len(rows)
+        is_late = (when[rows[:, :2]] < np.arange(len(rows))[:, None]) & ~is_measurement[:, None]
+        return next(((int(row), int(rows[row, side])) for row, side in np.argwhere(is_late)), None)
+
+    def _stop_at(self, statement: Array) -> NotPlain:
+        start, stop = statement[2:].tolist()
+        parts, end = [], 0
+        for first, last in [*(span for span in self._declarations if span[0] < start), (start, stop)]:
+            parts += [b"\n" * self._text.count(b"\n", end, first), self._text[first:last]]
+            end = last
+        return NotPlain(b"".join(parts), refusals.line_at(self._text, start))
+
+    def _declare(self, shape: str, numbers: Array) -> bool:
+        if _HEADER.fullmatch(shape):
+            if ((numbers < self._version) | (numbers > self._version + 0.5)).any():
+                raise Unusual
+            self._has_include |= shape.startswith("include")
+            return True
+        if match := _DEFINITION.fullmatch(shape):
+            self._claim(match[1])
+            self._gates[match[1]] = self._define(_names(match[2] or ""), _names(match[3]), match[4], numbers)
+        elif self._version == 2 and (match := _OPAQUE.fullmatch(shape)):
+            if match[1] in library.GATES:
+                raise Unusual
+        elif match := _OLD_REGISTER.fullmatch(shape):
+            self._add_register(match[2], match[1] == "qreg", numbers[0, 0])
+        elif self._version == 3 and (match := _NEW_REGISTER.fullmatch(shape)):
+            self._add_register(match[3], match[1] == "qubit", numbers[0, 0] if match[2] else None)
+        else:
+            return False
+        return True
+
+    def _claim(self, name: str) -> None:
+        if any(name in taken for taken in (self._gates, self._delays, self._registers, _KEYWORDS)):
+            raise Unusual
+
+    def _add_register(self, name: str, is_quantum: bool, size: float | None) -> None:
+        """With no size, it is a lone qubit or bit."""
+        self._claim(name)
+        is_lone, size = size is None, 1 if size is None else size
+        first = self.qubit_count if is_quantum else self._bit_count
+        if first + size > refusals.MAX_QUBITS or (is_quantum and self._is_physical):
+            raise Unusual
+        self._registers[name] = _Register(is_quantum, first, int(size))
+        if is_quantum:
+            self.qubit_count += int(size)
+        else:
+            self._bit_count += int(size)
+            self._bit_register_sizes += [] if is_lone else [int(size)]
+
+    def _define(self, parameters: list[str], wires: list[str], body: str, numbers: Array) -> Gate:
+        *calls, rest = body.split(";")
+        if rest.strip() or not wires or len({*parameters, *wires}) < len(parameters) + len(wires):
+            raise Unusual
+        wire_numbers, steps = {wire: number for number, wire in enumerate(wires)}, []
+        for call in calls:
+            gate, angles, operands = self._parse_call(call.lstrip() + ";")
+            qubits = [wire_numbers.get(name, NONE) for name in _names(operands)]
+            if NONE in qubits or not angles.names.issubset(parameters):
+                raise Unusual
+            if gate is library.GLOBAL_PHASE and not qubits:
+                qubits = [0]
+            if gate is BARRIER:
+                qubits = []  # It cuts the whole chain, whichever qubits it names.
+            if not len(qubits) == len(set(qubits)) == gate.qubit_count:
+                raise Unusual
+            if gate is not BARRIER or self._options.reads_barriers:
+                steps.append(_Step(gate, angles, numbers[:1, : angles.number_count], qubits))
+            numbers = numbers[:, angles.number_count :]
+        size = sum(step.gate.size for step in steps) or 1
+        if size > refusals.MAX_GROWTH + len(self._text):
+            raise Unusual
+        return composite_gate(
+            len(parameters), len(wires), functools.partial(_unfold, parameters, steps), size, self._options
+        )
+
+    def _parse_call(self, shape: str) -> tuple[Gate, Angles, str]:
+        if not (match := _CALL.fullmatch(shape)):
+            raise Unusual
+        name, angles = match[1], parse_angles(match[2] or "", self._version)
+        if name not in self._gates:
+            self._gates[name] = self._standard_gate(name)
+        if len(angles) != self._gates[name].angle_count:
+            raise Unusual
+        return self._gates[name], angles, match[3]
+
+    def _standard_gate(self, name: str) -> Gate:
+        if name == "barrier":
+            return BARRIER
+        self.standard_names.add(name)
+        if name == "gphase":  # PennyLane writes it in OpenQASM 2 as well.
+            return library.GLOBAL_PHASE
+        if self._version == 3 and not self._has_include and name not in self._registers:
+            name = _BRAKET_NAMES.get(name, name)
+        if name in _WIDE_GATES:
+            from bondchain.circuit.readers.qiskit import legacy_gate
+
+            return legacy_gate(name, self._options)
+        if name not in library.GATES or name in self._registers:
+            raise Unusual
+        return library.GATES[name]
+
+    def _apply(self, shape: str, numbers: Array) -> Operations | None:
+        """The rows[statement, :, 3] of all statements of one shape."""
+        if match := _OLD_MEASURE.fullmatch(shape):
+            return self._measure(self._operands([match[1], match[2]], [True, False], numbers))
+        if self._version == 3 and (match := _NEW_MEASURE.fullmatch(shape)):
+            return self._measure(self._operands([match[1], match[2]], [False, True], numbers)[::-1])
+        if (match := _DELAY.fullmatch(shape)) and match[1] not in self._gates:
+            self._operands([match[2]], [True], numbers[:, 1:])
+            self._delays.add(match[1])
+            return None
+        gate, angles, rest = self._parse_call(shape)
+        texts = rest.split(",") if rest.strip() else []
+        operands = self._operands(texts, [True] * len(texts), numbers[:, angles.number_count :])
+        values = angles.evaluate(numbers, {}, len(numbers))
+        if gate is BARRIER:
+            return place(gate, values, np.empty((len(numbers), 0))) if self._options.reads_barriers else None
+        if gate is library.GLOBAL_PHASE and not operands and self.qubit_count:
+            operands = [np.zeros((len(numbers), 1), np.int32)]
+        if len(operands) != gate.qubit_count:
+            raise Unusual
+        return _broadcast(gate, values, operands)
+
+    def _measure(self, operands: list[Array]) -> Operations:
+        qubits, bits = operands
+        if qubits.shape != bits.shape:
+            raise Unusual
+        group = _broadcast(_MEASURE, np.empty((len(qubits), 0)), [qubits])
+        group.rows[:, :, 1] = _MEASURED - bits
+        return group
+
+    def _operands(self, texts: list[str], are_quantum: list[bool], numbers: Array) -> list[Array]:
+        """For each operand, indices[statement, :]: one of them, or a whole register."""
+        operands, columns = [], iter(numbers.T)
+        for text, is_quantum in zip(texts, are_quantum, strict=True):
+            if not (match := _OPERAND.fullmatch(text)):
+                raise Unusual
+            register = self._registers.get(match[1]) if match[1] else self._physical_qubits()
+            if register is None or register.is_quantum != is_quantum or register.size == 0:
+                raise Unusual
+            if match[1] and not match[2]:
+                whole = np.arange(register.first, register.first + register.size)
+                operands.append(np.broadcast_to(whole, (len(numbers), register.size)))
+                continue
+            indices = next(columns)
+            if (largest := indices.max()) >= register.size:
+                raise Unusual(int((indices >= register.size).argmax()))
+            if not match[1]:
+                self.qubit_count = max(self.qubit_count, int(largest) + 1)
+            operands.append(indices.astype(np.int32)[:, None] + register.first)
+        return operands
+
+    def _physical_qubits(self) -> _Register | None:
+        self._is_physical |= self._version == 3 and self.qubit_count == 0
+        return _Register(True, 0, refusals.MAX_QUBITS) if self._is_physical else None
+
+
+def _broadcast(gate: Gate, angles: Array, operands: list[Array]) -> Operations:
+    """Place a gate once for each qubit of the whole registers among its operands."""
+    count, width = len(angles), max(operand.shape[1] for operand in operands)
+    if any(operand.shape[1] not in (1, width) for operand in operands):
+        raise Unusual
+    refusals.check_gate_count(count * width)
+    qubits = np.empty((count, width, len(operands)), np.int32)
+    for column, operand in enumerate(operands):
+        qubits[:, :, column] = operand
+    ordered = np.sort(qubits) if len(operands) > 2 else qubits
+    if (is_doubled := ordered[:, :, 1:] == ordered[:, :, :-1]).any():
+        raise Unusual(int(is_doubled.any(axis=(1, 2)).argmax()))
+    placed = place(gate, np.repeat(angles, width, axis=0), qubits.reshape(-1, len(operands)))
+    return Operations(placed.rows.reshape(count, width * placed.rows.shape[1], 3), placed.matrices)
+
+
+def _unfold(parameters: list[str], steps: list[_Step], angles: Array) -> Operations:
+    count, values = len(angles), dict(zip(parameters, angles.T, strict=True))
+    parts = [Operations(np.empty((count, 0, 3), np.int32), NO_MATRICES)]
+    for step in steps:
+        qubits = np.array([step.qubits]).repeat(count, axis=0)
+        parts.append(place(step.gate, step.angles.evaluate(step.numbers, values, count), qubits))
+    return join(parts)
+
+
+def _names(text: str) -> list[str]:
+    names = [name.strip() for name in text.split(",")] if text.strip() else []
+    if not all(name.isidentifier() for name in names):
+        raise Unusual
+    return names
+
+
+def _number_count(shape: str) -> int:
+    return shape.count(INTEGER) + shape.count(REAL)

@@ -1,0 +1,212 @@
+"""Read an OpenQASM file: in bulk if it is plain, and otherwise with Qiskit, once it is safe to hand over."""
+
+import re
+from contextlib import suppress
+from pathlib import Path
+
+from bondchain.circuit import refusals
+from bondchain.circuit.operations import Parsed
+from bondchain.circuit.options import Options
+from bondchain.circuit.readers.bulk import NotPlain, read_plain
+from bondchain.circuit.refusals import Refusal, line_at
+
+MAX_INCLUDES = 100
+MAX_OPERATORS = 500  # In a statement for Qiskit, whose parsers recurse and slow down with the square of it.
+MAX_UNUSUAL_3 = 200_000  # Statements for Qiskit's OpenQASM 3 loader, which takes 2 to 4 ms for each.
+MAX_WRITTEN_OUT_BYTES = 2**29  # Of a file whose loops are written out. Longer loops are left to Qiskit.
+MAX_NESTED_LOOPS = 3
+
+_BLANKS = rb"(?:\s++|//[^\n]*+|/\*.*?\*/)*+"
+_LONE_RETURN = re.compile(rb"\r(?!\n)")
+_VERSION = re.compile(_BLANKS + rb"OPENQASM\s+(\d)", re.DOTALL)
+_ONLY_BLANKS = re.compile(_BLANKS, re.DOTALL)
+_ONLY_IN_3 = re.compile(rb"^\s*(?:include\s*.stdgates\.inc|qubit\b)", re.MULTILINE)
+_COMMENT = re.compile(rb"//[^\n]*|/\*(?:.*?\*/)?|(\"[^\"\n]*\")", re.DOTALL)
+_INCLUDE = re.compile(rb"""include\s*["'](?!(?:qelib1|stdgates)\.inc["'])([^"'\n]*)["']\s*;""")
+_REGISTER = re.compile(rb"\b(?:(q)reg\s+\w+|creg\s+\w+|(qu)?bit)\s*\[\s*(\d+)\s*\]|\$(\d+)")
+_DEFINITION = re.compile(rb"\bgate\s+([^\s({]++)[^{};]*+\{([^{}]*+)\}")
+_INPUT = re.compile(rb"\binput\s+\w+(?:\s*\[\s*\d+\s*\]\s*|\s+)([^\s;]+)\s*;")
+_LONG_EXPRESSION = re.compile(rb"(?:^|;)(?:[^-+*/^~!(;]*+[^;]){%d}" % (MAX_OPERATORS + 1))
+_LOOP = re.compile(  # Its variable, its first and last value, and a body with no other loop in it.
+    rb"\bfor\s++u?int\s++(\w++)\s++in\s*+\[\s*+(\d{1,9})\s*+:\s*+(\d{1,9})\s*+\]\s*+\{([^{}]*+)\}"
+)
+_NOT_UNITARY = {  # By version: what is a keyword in one may be a gate's name in the other.
+    version: re.compile(rb"(?:^|[;{}])\s*+(%b)(?![\w\x80-\xff])" % keywords)
+    for version, keywords in [(2, b"reset|if"), (3, b"reset|if|while|switch")]
+}
+
+
+def read_qasm(text: bytes, folder: Path | None, options: Options) -> Parsed:
+    """Includes may come from `folder` and below."""
+    as_written, text = text, _with_plain_lines(text)
+    if _ONLY_BLANKS.fullmatch(text):
+        raise Refusal("the file holds no circuit.", "check that it was written completely.")
+    if b"\0" in text[:4096]:
+        raise Refusal(
+            "this is not OpenQASM, QPY or a bondchain program.",
+            "save it as one, uncompressed; text as UTF-8.",
+        )
+    if _INCLUDE.search(text):
+        text = _with_includes(text, folder, [])
+    header = _VERSION.match(text)
+    version = 3 if (header[1] == b"3" if header else _ONLY_IN_3.search(text[:65536])) else 2
+    if version == 2:
+        _check_comment_ends(as_written)
+    try:
+        return read_plain(text, version, options)
+    except NotPlain as stop:
+        excerpt, line = stop.excerpt, stop.line
+    if version == 3 and _LOOP.search(text):
+        with suppress(NotPlain):
+            return read_plain(_with_loops_written_out(text), version, options)
+    try:  # Most often the statement is simply wrong, and Qiskit can say why without reading a million others.
+        _read_with_qiskit(excerpt, version, options, len(text))
+    except Refusal as refusal:
+        raise Refusal(refusal.problem, refusal.fix, refusal.line or line) from None
+    if version == 3 and text.count(b";") > MAX_UNUSUAL_3:
+        raise Refusal(
+            "this statement needs Qiskit's full OpenQASM 3 loader, which is too slow for so long a file.",
+            "rewrite it with plain calls of gates, or save the circuit as QPY or OpenQASM 2.",
+            line,
+        )
+    return _read_with_qiskit(text, version, options, len(text))
+
+
+def _with_plain_lines(text: bytes) -> bytes:
+    """Drop a byte order mark, and end every line with a line feed, which is all that the readers look for."""
+    text = text.removeprefix("\N{BYTE ORDER MARK}".encode())
+    return _LONE_RETURN.sub(b"\n", text) if b"\r" in text else text
+
+
+def _with_loops_written_out(text: bytes) -> bytes:
+    """Repeat the body of each loop that does not use its variable: the bulk reader is far faster than Qiskit.
+
+    The repeats go on one line, so that line numbers stay true.
+    """
+    room = MAX_WRITTEN_OUT_BYTES
+
+    def write_out(loop: re.Match[bytes]) -> bytes:
+        nonlocal room
+        variable, repeats, body = loop[1], int(loop[3]) - int(loop[2]), loop[4]
+        is_plain = body.rstrip().endswith(b";") and not re.search(rb"\b%b\b" % variable, body)
+        if not (is_plain and 0 <= repeats * len(body) <= room):
+            return loop[0]
+        room -= repeats * len(body)
+        line_ends = b"\n" * (loop[0].count(b"\n") - body.count(b"\n"))
+        return line_ends + body + body.replace(b"\n", b" ") * repeats
+
+    text = _without_comments(text)
+    for _ in range(MAX_NESTED_LOOPS):
+        text = _LOOP.sub(write_out, text) if b"for" in text else text
+    return text
+
+
+def _check_comment_ends(text: bytes) -> None:
+    """Qiskit's OpenQASM 2 loader does not end a comment at a carriage return, though editors show a new line.
+
+    So a file that ends its lines both ways may have two meanings, and we do not guess.
+    """
+    if not (b"\r" in text and b"\n" in text and _LONE_RETURN.search(text)):
+        return
+    for comment in _COMMENT.finditer(text):
+        _, *later_lines = comment[0].split(b"\r")
+        if comment[0].startswith(b"//") and not _ONLY_BLANKS.fullmatch(b"\n".join(later_lines)):
+            raise Refusal(
+                "this comment ends with a lone carriage return, which only some tools take for a line's end.",
+                "save the file with one kind of line ending.",
+                line_at(_with_plain_lines(text[: comment.start()]), len(text)),
+            )
+
+
+def _read_with_qiskit(text: bytes, version: int, options: Options, file_size: int) -> Parsed:
+    text = _without_comments(text)
+    if match := _LONG_EXPRESSION.search(text):
+        problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."
+        raise Refusal(problem, "work out its angles beforehand.", line_at(text, match.end()))
+    _check_registers(text)
+    defined = _check_definitions(text, refusals.MAX_GROWTH + file_size)
+    if match := _NOT_UNITARY[version].search(text):
+        raise refusals.not_unitary(match[1].decode(), line_at(text, match.start(1)))
+    if version == 3 and (match := _INPUT.search(text)):
+        raise refusals.unbound("input", match[1].decode(errors="replace"), line_at(text, match.start(1)))
+    try:
+        source = text.decode()
+    except UnicodeDecodeError as error:
+        raise Refusal(
+            "this is not UTF-8 text.", "save the file as UTF-8.", line_at(text, error.start)
+        ) from None
+
+    # Importing Qiskit takes longer than most plain files.
+    from bondchain.circuit.readers import qiskit as qiskit_reader
+
+    circuit = qiskit_reader.load_qasm(source, version, defined)
+    return qiskit_reader.read_circuit(circuit, options, is_one_file=True)
+
+
+def _check_registers(text: bytes) -> None:
+    """Qiskit makes an object for each bit that is declared."""
+    totals = {True: 0.0, False: 0.0}
+    for match in _REGISTER.finditer(text):
+        totals[bool(match[1] or match[2])] += float(match[3] or 0)
+        if (largest := max(*totals.values(), float(match[4] or 0) + 1)) > refusals.MAX_QUBITS:
+            refusals.check_qubit_count(largest, line_at(text, match.start()))
+
+
+def _check_definitions(text: bytes, max_size: int) -> set[str]:
+    """Sixty definitions that each call the one before twice never finish. Returns the names defined."""
+    sizes: dict[bytes, int] = {}
+    for match in _DEFINITION.finditer(text):
+        callees = (re.split(rb"[\s(]", call.rpartition(b"@")[2].strip())[0] for call in match[2].split(b";"))
+        sizes[match[1]] = sum(sizes.get(callee, 1) for callee in callees if callee) or 1
+        if sizes[match[1]] > max_size:
+            raise refusals.oversized_definition(
+                match[1].decode(errors="replace"), line_at(text, match.start())
+            )
+    return {name.decode(errors="replace") for name in sizes}
+
+
+def _without_comments(text: bytes) -> bytes:
+    def blank(match: re.Match[bytes]) -> bytes:
+        if match[0] == b"/*":
+            raise Refusal("this comment never ends.", "close it with */.", line_at(text, match.start()))
+        return match[1] or b" " + b"\n" * match[0].count(b"\n")
+
+    return _COMMENT.sub(blank, text)
+
+
+def _with_includes(text: bytes, folder: Path | None, seen: list[Path]) -> bytes:
+    """Paste each included file onto the line that includes it, so that line numbers stay true."""
+    text = _without_comments(text)
+
+    def paste(match: re.Match[bytes]) -> bytes:
+        try:
+            included = _with_includes(
+                _read_include(match[1].decode(errors="replace"), folder, seen), folder, seen
+            )
+        except Refusal as refusal:
+            raise Refusal(refusal.problem, refusal.fix, line_at(text, match.start())) from None
+        return included.replace(b"\n", b" ") + b"\n" * match[0].count(b"\n")
+
+    return _INCLUDE.sub(paste, text)
+
+
+def _read_include(name: str, folder: Path | None, seen: list[Path]) -> bytes:
+    fix = "put the included file beside the circuit, or paste its definitions in."
+    if folder is None:
+        raise Refusal(
+            f"cannot include {name!r}: this circuit has to be one file.", "paste its definitions in."
+        )
+    try:
+        path = (folder / name).resolve()
+        if not path.is_relative_to(folder.resolve()):
+            raise Refusal(f"cannot include {name!r}: it is outside the circuit's folder.", fix)
+        if path in seen or len(seen) == MAX_INCLUDES:
+            raise Refusal(
+                f"cannot include {name!r} again.", f"include each file once, and at most {MAX_INCLUDES}."
+            )
+        seen.append(path)
+        if path.is_file():
+            return _with_plain_lines(path.read_bytes())
+    except (OSError, ValueError, RuntimeError):
+        pass
+    raise Refusal(f"cannot include {name!r}: there is no such readable file.", fix)

@@ -1,0 +1,76 @@
+"""Keeps the process that parses an upload away from the cluster's keys and from other users' files.
+
+It uses Landlock (`man 7 landlock`), with which a process gives up rights for good and needs no privilege.
+Linux 5.13 can take away files, 6.7 also TCP, and 6.12 also signals. Other kernels take away nothing.
+"""
+
+import ctypes
+import os
+import struct
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+_CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # System calls, the same on every processor.
+_ASK_VERSION, _RULE_PATH_BENEATH, _PR_SET_NO_NEW_PRIVS = 1, 1, 38
+_WRITE_FILE, _READ_FILE, _READ_FOLDER, _REMOVE_FILE, _MAKE_FILE, _TRUNCATE = (
+    1 << k for k in (1, 2, 3, 5, 8, 14)
+)
+# Python's modules come from sys.path. These are for native libraries, and for asking how much memory is left.
+_SYSTEM_PATHS = (
+    *("/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/etc/ld.so.cache", "/dev/urandom"),
+    *(
+        "/proc/self",
+        "/proc/meminfo",
+        "/proc/cpuinfo",
+        "/proc/stat",
+        "/sys/fs/cgroup",
+        "/sys/devices/system/cpu",
+    ),
+)
+
+_libc = ctypes.CDLL(None, use_errno=True)
+
+
+def landlock_version() -> int:
+    """0 if this kernel has none."""
+    if sys.platform != "linux":
+        return 0
+    return max(0, int(_libc.syscall(_CREATE_RULESET, None, ctypes.c_size_t(0), _ASK_VERSION)))
+
+
+def confine_to(folder: Path) -> None:
+    """From now on this thread can read and write plain files in `folder`, read our code, and nothing else.
+
+    It cannot make links, through which its parent could be led to read a secret for it.
+    """
+    if not (version := landlock_version()):
+        return
+    file_rights = 2 ** {1: 13, 2: 14}.get(version, 15) - 1  # All that this version knows of.
+    tcp_rights, signal_scopes = 0b11 * (version >= 4), 0b11 * (version >= 6)
+    denied = struct.pack("3Q", file_rights, tcp_rights, signal_scopes)
+    rules = _checked(_libc.syscall(_CREATE_RULESET, denied, ctypes.c_size_t(len(denied)), 0))
+
+    def allow(path: Path, rights: int) -> None:
+        handle = os.open(path, os.O_PATH)
+        rule = struct.pack("=Qi", (rights | _READ_FOLDER * path.is_dir()) & file_rights, handle)
+        _checked(_libc.syscall(_ADD_RULE, rules, _RULE_PATH_BENEATH, rule, 0))
+        os.close(handle)
+
+    libraries = Path(__file__).parents[2], Path(sys.prefix, "lib"), Path(sys.base_prefix, "lib")
+    for path in [*libraries, *map(Path, filter(None, sys.path)), *map(Path, _SYSTEM_PATHS)]:
+        with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
+            allow(path, _READ_FILE)
+    allow(Path(os.devnull), _READ_FILE | _WRITE_FILE)
+    allow(folder, _READ_FILE | _WRITE_FILE | _MAKE_FILE | _REMOVE_FILE | _TRUNCATE)
+    _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+    _checked(_libc.syscall(_RESTRICT_SELF, rules, 0))
+    os.close(rules)
+    tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
+
+
+def _checked(result: int) -> int:
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result

@@ -1,0 +1,157 @@
+"""Compile in a child process under limits of time and memory, so that a hostile file harms nobody.
+
+The children are forked from one helper process (worker.py), which is started on first use and ends with us.
+Each request has a socket of its own, and its child dies when we close that socket, or die ourselves.
+This module imports no Qiskit, and may be called from several threads at once.
+"""
+
+import atexit
+import os
+import pickle
+import socket
+import threading
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from bondchain.circuit.options import Limits, Options, partial_path
+from bondchain.errors import BadInput
+from bondchain.mps.basis import Axis
+from bondchain.mps.program import MAGIC, Header, is_program
+from bondchain.readout.request import Request
+from bondchain.system import children
+
+START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
+# What a child is wanted for. The helper imports Qiskit when the second circuit comes.
+CIRCUIT, NO_QISKIT = b"c", b"n"
+
+
+class Reply(Struct):
+    """One of these is set. None of them: the child crashed, or ran out of memory."""
+
+    answer: Any = None
+    refusal: str = ""
+    os_error: tuple[int | None, str | None] | None = None
+    traceback: str = ""
+
+
+def compile_file(
+    path: Path, out: Path, options: Options, limits: Limits | None = None, readout: Request | None = None
+) -> Header:
+    """As compiler.compile_circuit. A crash of the compiler, or a limit that is reached, is a BadInput too.
+
+    So is a `readout` that does not suit the circuit: finding that out can take seconds.
+    """
+    limits, name = limits or Limits(), options.name or str(path)
+    arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout
+    try:
+        reply = _ask("compile", arguments, limits, _kind_of(path))
+    except TimeoutError:
+        fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
+        raise BadInput(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
+    finally:
+        partial_path(out).unlink(missing_ok=True)
+    return msgspec.convert(_answer(reply, name, out, limits), Header)
+
+
+def check_state(paths: list[Path], header: Header, limits: Limits) -> list[tuple[int, ...]]:
+    """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
+    try:
+        reply = _ask("rewrite_shards", ([path.absolute() for path in paths], header), limits)
+    except TimeoutError:
+        raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
+    return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
+
+
+def find_start_axes(circuit: Path, paths: list[Path], limits: Limits) -> tuple[Axis, ...]:
+    """As state.start_axes, but in a child. A circuit that is a program already has no use for them."""
+    with suppress(TimeoutError):
+        if paths and _kind_of(circuit) == CIRCUIT:
+            reply = _ask("start_axes", ([path.absolute() for path in paths],), limits)
+            return msgspec.convert(reply.answer or (), tuple[Axis, ...])
+    return ()
+
+
+def _answer(reply: Reply, name: str, out: Path, limits: Limits) -> Any:
+    if reply.answer is not None:
+        return reply.answer
+    if reply.refusal:
+        raise BadInput(reply.refusal)
+    if reply.os_error:
+        raise OSError(*reply.os_error, str(out))
+    if reply.traceback:
+        raise RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
+    raise BadInput(
+        f"{name}: reading it crashed, or needed more than {limits.memory_bytes / 2**30:.3g} GiB of memory.",
+        "check that the file is whole, and look for huge registers, definitions or expressions.",
+    )
+
+
+def warm_up(with_qiskit: bool) -> None:
+    """Start the helper now, so that the first file does not wait for its imports."""
+    for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [NO_QISKIT]:
+        _helper.fork(kind).close()
+
+
+def _kind_of(path: Path) -> bytes:
+    """Only a hint: the child reads the file itself, and says what is wrong with it."""
+    with suppress(OSError):
+        if path.is_file():  # A pipe can be read only once.
+            with path.open("rb") as file:
+                return NO_QISKIT if is_program(file.read(len(MAGIC))) else CIRCUIT
+    return CIRCUIT
+
+
+def _ask(task: str, arguments: tuple[object, ...], limits: Limits, kind: bytes = NO_QISKIT) -> Reply:
+    """Have a child do one of worker.TASKS. It trusts us, and gets a pickle. We take only JSON from it."""
+    with _helper.fork(kind) as child:
+        child.settimeout(limits.time_s)
+        try:
+            child.sendall(pickle.dumps((task, arguments, limits)))
+            with child.makefile("rb") as stream:
+                return msgspec.json.decode(stream.readline(), type=Reply)
+        except (ConnectionError, msgspec.DecodeError):
+            return Reply()
+
+
+class _Helper:
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._running: children.Child | None = None
+
+    def fork(self, kind: bytes) -> socket.socket:
+        """A socket to a fresh child. A helper that has died is replaced: that is not the file's fault."""
+        for _ in range(3):
+            ours, theirs = socket.socketpair()
+            with self._lock, theirs:
+                self._running = self._running or children.start(children.COMPILER)
+                try:
+                    socket.send_fds(self._running.control, [kind], [theirs.fileno()])
+                    theirs.close()
+                    ours.settimeout(START_S)
+                    if ours.recv(1):
+                        return ours
+                except (ConnectionError, TimeoutError):
+                    pass
+                ours.close()
+                self.stop()
+        raise RuntimeError(
+            "the compiler does not start; see why with `python -m bondchain.circuit.sandbox.worker`"
+        )
+
+    def stop(self) -> None:
+        if self._running:
+            child, self._running = self._running, None
+            child.kill()
+
+    def disown(self) -> None:
+        """In a fork of this process, the helper is somebody else's."""
+        self._lock, self._running = threading.Lock(), None
+
+
+_helper = _Helper()
+atexit.register(_helper.stop)
+os.register_at_fork(after_in_child=_helper.disown)

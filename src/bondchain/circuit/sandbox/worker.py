@@ -1,0 +1,102 @@
+"""The helper process behind parent.py. It forks a child for each socket sent to its standard input."""
+
+import fcntl
+import importlib
+import os
+import pickle
+import resource
+import signal
+import socket
+import traceback
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import psutil
+
+from bondchain.circuit.compiler import compile_circuit
+from bondchain.circuit.options import Options
+from bondchain.circuit.sandbox.confinement import confine_to
+from bondchain.circuit.sandbox.parent import CIRCUIT, Reply
+from bondchain.errors import BadInput
+from bondchain.mps.program import Header, Program
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request
+from bondchain.reference.state import rewrite_shards, start_axes
+from bondchain.system.children import die_when_closed
+from bondchain.system.memory import total_bytes
+
+
+def _compile(path: Path, out: Path, options: Options, readout: Request | None) -> Header:
+    header = compile_circuit(path, out, options)
+    if readout is not None:
+        with out.open("rb") as file:
+            Reader(Program(file), readout)  # This raises BadInput if the two do not suit each other.
+    return header
+
+
+TASKS: dict[str, Callable[..., object]] = {
+    "compile": _compile,
+    "rewrite_shards": rewrite_shards,
+    "start_axes": start_axes,
+}
+
+
+def main() -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
+    control = socket.socket(fileno=0)
+    circuit_count = 0
+    while True:
+        kind, descriptors, _, _ = socket.recv_fds(control, 1, 1)
+        if not descriptors:
+            return
+        circuit_count += kind == CIRCUIT
+        # A caller that comes back is long-lived. One that does not need never wait for Qiskit.
+        if circuit_count == 2:
+            importlib.import_module("bondchain.circuit.readers.qiskit")
+            importlib.import_module("qiskit_qasm3_import")
+        with socket.socket(fileno=descriptors[0]) as caller:
+            if os.fork() == 0:
+                try:
+                    control.close()
+                    _serve(caller)
+                finally:
+                    os._exit(0)
+
+
+def _serve(caller: socket.socket) -> None:
+    caller.sendall(b".")
+    task, arguments, limits = pickle.load(caller.makefile("rb"))
+    die_when_closed(caller)
+    _limit_memory(limits.memory_bytes)
+    if limits.file_bytes is not None:
+        _lower_limit(resource.RLIMIT_FSIZE, limits.file_bytes)
+    try:
+        if limits.folder is not None:
+            confine_to(Path(os.fsdecode(limits.folder)))
+        reply = Reply(TASKS[task](*arguments))
+    except BadInput as error:
+        reply = Reply(refusal=str(error))
+    except MemoryError:
+        reply = Reply()
+    except OSError as error:
+        reply = Reply(os_error=(error.errno, error.strerror))
+    except Exception:
+        reply = Reply(traceback=traceback.format_exc())
+    fcntl.fcntl(caller, fcntl.F_SETFL, 0)
+    caller.sendall(msgspec.json.encode(reply) + b"\n")
+
+
+def _limit_memory(extra_bytes: int) -> None:
+    wanted = psutil.Process().memory_info().vms + min(extra_bytes, total_bytes() * 3 // 4)
+    _lower_limit(resource.RLIMIT_AS, wanted)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+
+
+def _lower_limit(kind: int, wanted: int) -> None:
+    _, hard = resource.getrlimit(kind)
+    resource.setrlimit(kind, (wanted if hard < 0 else min(wanted, hard), hard))
+
+
+if __name__ == "__main__":
+    main()

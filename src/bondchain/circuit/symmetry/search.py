@@ -1,0 +1,231 @@
+"""Find a conserved charge in whatever basis the circuit was written, and make it show as exact zeros.
+
+The kernel splits a gate into blocks wherever its matrix has exact zeros (mps/update.py). A symmetric circuit
+seldom has them as it comes: rounding leaves 1e-16 where 0 was meant, the charge may lie along another axis
+than Z, and a transpiler turns each wire as it likes between two gates. So the compiler
+
+1. chooses a basis for each wire, its *frame* (axes.py),
+2. rewrites Pauli strings that conserve a count only together (strings.py),
+3. clears the noise from the matrices, and
+4. names the charges, for the result (charges.py).
+
+Only the clearing can move an answer. All arithmetic is on real numbers or by `multiply`, because NumPy's
+complex products round differently on different processors, and a program must not.
+See journal/compiler/finding-symmetries.md and journal/compiler/lasting-symmetries.md.
+"""
+
+from contextlib import suppress
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.circuit.operations import Gates
+from bondchain.circuit.options import Options
+from bondchain.circuit.symmetry import strings
+from bondchain.circuit.symmetry.axes import BATCH, LARGEST_NOISE, WAYS, Framed, NotWorthIt, Walk
+from bondchain.circuit.symmetry.charges import conserves_count, conserves_parity, find_charges, patterns_of
+from bondchain.mps.basis import USERS_AXIS, Frames
+from bondchain.mps.charges import Symmetry, name_of
+from bondchain.mps.cost import gate_cost_s
+from bondchain.mps.site import Array
+
+# Clearing entries of norm d moves an expectation value by at most 2 d. Unless the circuit was transpiled, so
+# that its noise may be far larger than that and is no physics, d adds up over all gates to at most:
+DROPPED_IN_ALL = 2e-9
+# Up to this norm a gate's cleared entries do not count: our own fusing of gates leaves as much in any entry.
+OWN_ROUNDING = 1e-15
+TRIAL_GATES_PER_SITE = 8  # Each guess at the frames is tried on so many of the circuit's first gates,
+TRIAL_LAYERS = 32  # as far as they lie in so many layers.
+PREPARING_GATES_PER_SITE = 2  # So many gates may prepare a state in the user's basis.
+MOST_ENTRIES = 8  # A unitary matrix with no more falls apart into blocks.
+# The time of a gate that conserves a count, or a parity, as a share of that of a dense gate.
+COUNT_COST, PARITY_COST = 0.1, 0.3
+_ALL_ENTRIES = 2**16 - 1  # The pattern of a dense matrix.
+
+
+class _Choice(Struct, frozen=True):
+    """Gates in some frames, and the zeros that they would have without their noise."""
+
+    gates: Gates
+    frames: Frames | None
+    is_alive: Array  # This and the next are as in axes.Framed.
+    has_axes: Array
+    is_preparing: Array  # For each gate: it need not conserve the charge, since it makes the start state.
+    patterns: Array  # For each matrix: see charges.py.
+    noise: Array  # For each matrix: the norm of its tiny entries, beyond OWN_ROUNDING.
+    has_strings: bool = False  # As the circuit was written: see strings.py.
+
+    def is_count(self) -> Array:
+        """For each gate: it conserves a count."""
+        return np.asarray(conserves_count(self.patterns)[self.gates.numbers] & self.has_axes)
+
+    def cost(self) -> float:
+        """Of all the gates, in dense gates."""
+        has_blocks = self.is_alive & (self.patterns != _ALL_ENTRIES)[self.gates.numbers]
+        count_gates, block_gates = np.sum(self.is_count()), np.sum(has_blocks)
+        return float(
+            COUNT_COST * count_gates + PARITY_COST * (block_gates - count_gates) + np.sum(~has_blocks)
+        )
+
+    def lasts(self, site_count: int) -> bool:
+        """A symmetry that is gone after two layers has only met bonds too small to gain from it."""
+        return bool(self.has_axes.all() or np.sum(self.has_axes & ~self.is_preparing) >= site_count)
+
+
+def expose_symmetry(
+    gates: Gates, site_count: int, is_transpiled: bool, options: Options
+) -> tuple[Gates, Frames | None, Symmetry]:
+    """The same circuit with exact zeros where it conserves a charge, and the frames it is now written in."""
+    if len(gates.numbers) == 0:
+        return gates, None, Symmetry()
+    # A saved state that does not suit the circuit is refused when it is loaded.
+    start_axes = options.start_axes if len(options.start_axes) == site_count else ()
+    unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
+    if unturned is None or start_axes or _may_gain_from_frames(unturned, site_count):
+        starts = np.array(start_axes or [USERS_AXIS] * site_count)
+        savings_s = _savings_s(site_count, options.max_bond)
+        with suppress(NotWorthIt):
+            if turned := _in_best_frames(gates, starts, savings_s, is_transpiled):
+                choices.append(turned)
+    if unturned and _is_symmetric(unturned, site_count):
+        choices.append(unturned)
+    if not choices:
+        return gates, None, Symmetry()
+    return _without_noise(min(choices, key=_Choice.cost), site_count, is_transpiled)
+
+
+def _in_users_basis(gates: Gates, site_count: int) -> _Choice | None:
+    """The gates as they stand, if all fall apart into blocks."""
+    first_matrices = gates.matrices[gates.numbers[: TRIAL_GATES_PER_SITE * site_count]]
+    if _ALL_ENTRIES in _find_noise(first_matrices)[0]:
+        return None
+    gates = gates.with_used_matrices()
+    patterns, noise = _find_noise(gates.matrices)
+    if _ALL_ENTRIES in patterns:
+        return None
+    everywhere = np.ones(len(gates.numbers), bool)
+    return _Choice(
+        gates, None, everywhere, everywhere, ~conserves_parity(patterns)[gates.numbers], patterns, noise
+    )
+
+
+def _is_symmetric(unturned: _Choice, site_count: int) -> bool:
+    """Are the gates that conserve no parity so few, and so early, that they only prepare the state?"""
+    (places,) = np.nonzero(unturned.is_preparing)
+    is_few = len(places) <= min(PREPARING_GATES_PER_SITE * site_count, len(unturned.is_preparing) / 2)
+    return bool(is_few and np.all(places < TRIAL_GATES_PER_SITE * site_count))
+
+
+def _may_gain_from_frames(unturned: _Choice, site_count: int) -> bool:
+    """Not if all gates conserve parity already, or if those after the first only permute the basis states."""
+    if not unturned.is_preparing.any():
+        return False
+    is_mixing = (np.bitwise_count(unturned.patterns) > 4)[unturned.gates.numbers]
+    return bool(np.any(is_mixing & ~unturned.gates.fresh_sides(site_count).any(axis=1)))
+
+
+def _savings_s(site_count: int, max_bond: int | None) -> Array:
+    """For each bond, what a parity would save on a gate, if the bonds were as large as they can be."""
+    from_the_end = np.minimum(np.arange(site_count + 1), np.arange(site_count, -1, -1))
+    bonds = np.minimum(2 ** np.minimum(from_the_end, 12), max_bond or 2**12).astype(float)
+    return np.asarray(gate_cost_s(bonds[:-2], bonds[2:]) - gate_cost_s(bonds[:-2], bonds[2:], 0.5))
+
+
+def _in_best_frames(gates: Gates, start_axes: Array, savings_s: Array, is_transpiled: bool) -> _Choice | None:
+    site_count = len(start_axes)
+    trial = gates.first(TRIAL_GATES_PER_SITE * site_count)
+    layers, _ = replace(trial, barriers=trial.barriers[:0]).layers(site_count)
+    trial = trial.only(layers < TRIAL_LAYERS)
+
+    walk = Walk(trial, start_axes, savings_s)
+    tried = {WAYS[0]: _with_hops(walk.framed(), is_transpiled)}
+    for way in WAYS[1:] if walk.has_other_ways() else ():
+        tried[way] = _with_hops(Walk(trial, start_axes, savings_s, way).framed(), is_transpiled)
+    way = min(tried, key=lambda way: tried[way].cost())
+    best = tried[way]
+    if not best.lasts(len(np.unique(trial.bonds))):
+        return None
+    if len(trial.bonds) < len(gates.bonds):
+        best = _with_hops(Walk(gates, start_axes, savings_s, way).framed(), is_transpiled)
+    return best if best.lasts(site_count) else None
+
+
+def _with_hops(framed: Framed, is_transpiled: bool) -> _Choice:
+    choice = _as_choice(framed)
+    tolerance = LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
+    if not strings.has_strings(choice.gates, choice.is_count()):
+        return choice
+    for _ in range(2):
+        if (rewritten := strings.rewrite_hops(framed, choice.is_count(), tolerance)) is None:
+            break
+        framed, choice = rewritten, _as_choice(rewritten)
+    return replace(choice, has_strings=True)
+
+
+def _as_choice(framed: Framed) -> _Choice:
+    patterns, noise = _find_noise(framed.gates.matrices)
+    is_fresh = framed.gates.fresh_sides(len(framed.frames.start_axes)).any(axis=1)
+    is_preparing = is_fresh & ~conserves_count(patterns)[framed.gates.numbers]
+    return _Choice(
+        framed.gates, framed.frames, framed.is_alive, framed.has_axes, is_preparing, patterns, noise
+    )
+
+
+def _find_noise(matrices: Array, largest: float = LARGEST_NOISE) -> tuple[Array, Array]:
+    """Each matrix's pattern without its tiny entries, and their norm. A dense matrix keeps them all."""
+    patterns, noise = np.empty(len(matrices), np.uint16), np.empty(len(matrices))
+    for first in range(0, len(matrices), BATCH):
+        batch = slice(first, first + BATCH)
+        weights = (matrices[batch].real ** 2 + matrices[batch].imag ** 2).reshape(-1, 16)
+        is_entry = weights > largest**2
+        patterns[batch], noise[batch] = patterns_of(is_entry), np.where(is_entry, 0, weights).sum(axis=1)
+    is_dense = np.bitwise_count(patterns) > MOST_ENTRIES
+    patterns[is_dense], noise[is_dense] = _ALL_ENTRIES, 0
+    return patterns, np.maximum(np.sqrt(noise) - OWN_ROUNDING, 0)
+
+
+def _without_noise(
+    choice: _Choice, site_count: int, is_transpiled: bool
+) -> tuple[Gates, Frames | None, Symmetry]:
+    gates, patterns, noise = choice.gates, choice.patterns, choice.noise[choice.gates.numbers]
+    layers, _ = gates.layers(site_count)
+    is_alive = choice.is_alive
+    if not is_transpiled and noise.sum() > DROPPED_IN_ALL:
+        # So much noise may be a weak field after all. Once the allowance is used up, gates keep theirs.
+        is_late = (np.cumsum(np.bincount(layers, noise)) > DROPPED_IN_ALL)[layers] & (noise > 0)
+        late, which = np.unique(gates.numbers[is_late], return_inverse=True)
+        late_patterns, late_noise = _find_noise(gates.matrices[late], OWN_ROUNDING)
+        late_patterns[late_noise > 0] = _ALL_ENTRIES
+        numbers = gates.numbers.copy()
+        numbers[is_late], noise[is_late] = len(patterns) + which, 0
+        patterns = np.append(patterns, late_patterns)
+        gates = replace(
+            gates, numbers=numbers, matrices=np.concatenate([gates.matrices, gates.matrices[late]])
+        )
+        is_alive = is_alive & ~(is_late & (patterns[numbers] == _ALL_ENTRIES))
+
+    gates.matrices.reshape(-1)[np.unpackbits(~patterns.astype(">u2").view(np.uint8)).view(bool)] = 0
+    is_steady = is_alive & ~choice.is_preparing
+    as_seen = np.where(
+        choice.has_axes, patterns[gates.numbers], _ALL_ENTRIES
+    )  # Inside a ladder, only parity.
+    charges = find_charges(gates.bonds[is_steady], as_seen[is_steady], site_count)
+    by_bond = np.bincount(gates.bonds, noise, site_count)
+    symmetry = Symmetry(
+        name=name_of(charges),
+        gate_count=int(np.sum(is_alive)),
+        broken_at=min(_first_gates(layers, gates.bonds, ~is_alive), default=None),
+        charges=charges,
+        cleared=float(np.max(by_bond + np.roll(by_bond, 1))),
+        has_strings=choice.has_strings,
+    )
+    frames = choice.frames
+    is_turned = frames and (np.any(frames.axes != USERS_AXIS) or np.any(frames.start_axes != USERS_AXIS))
+    return gates, frames if is_turned else None, symmetry
+
+
+def _first_gates(layers: Array, bonds: Array, is_chosen: Array) -> list[tuple[int, int]]:
+    """The layer and the bond of each chosen gate in the lowest layer that has one."""
+    layer = int(layers.min(where=is_chosen, initial=layers.max()))
+    return [(layer, bond) for bond in bonds[is_chosen & (layers == layer)].tolist()]

@@ -1,0 +1,267 @@
+"""The one file that describes a cluster. Every machine reads the same file.
+
+    store = "etcd"
+
+    [defaults]                        # For every machine, listed or not.
+    data_dir = "/scratch/bondchain"   # Each machine and coordinator gets a folder in it, under its name.
+    threads = 8                       # One node with all the cores is fastest.
+
+    [[coordinators]]                  # Three or five of these with etcd.
+    name = "c0"
+    machine = "rack1-01"
+
+    [[machines]]                      # Only those that differ from the defaults need an entry.
+    name = "rack1-01"
+    host = "10.0.1.1"
+    threads = 6
+
+    [racks]                           # Names of machines, or shell patterns. The first that matches counts.
+    rack1 = ["rack1-*"]
+    rack2 = ["rack2-*", "big1"]
+
+Relative paths are relative to the file.
+"""
+
+import ipaddress
+import re
+import tomllib
+from collections import Counter
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from bondchain.errors import BadInput
+from bondchain.system.files import write_whole
+
+_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"  # Names become folder names.
+Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
+Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+\Z")]
+Port = Annotated[int, Meta(ge=0, le=65535)]
+Count = Annotated[int, Meta(ge=0, le=4096)]
+Threads = Annotated[int, Meta(ge=1, le=4096)]
+Amount = Annotated[int, Meta(ge=1)]
+Seconds = Annotated[float, Meta(gt=0, le=86400)]
+
+
+class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Defaults(_Section, frozen=True, kw_only=True):
+    """What a machine gets when it has no entry, or its entry leaves something out."""
+
+    data_dir: Path = Path("data")  # The parent of each machine's and each coordinator's folder.
+    nodes: Count = 1
+    threads: Threads = 1
+    first_node_port: Port = 0
+
+
+class Machine(_Section, frozen=True, kw_only=True):
+    """What fails as one: the two copies of a checkpoint go to different machines."""
+
+    name: Name
+    host: Host  # The address that others use. In the file it defaults to the name.
+    data_dir: Path
+    nodes: Count
+    threads: Threads
+    first_node_port: Port = 0  # Each node takes a port from here on. With 0, any that are free.
+    guest: bool = False  # It may leave with its disk at any time, so it computes but no copy there counts.
+    rack: Name | None = None  # Machines that may fail together. The two copies go to different racks.
+
+    def node_port(self, node_index: int) -> int:
+        return self.first_node_port + node_index if self.first_node_port else 0
+
+
+class Coordinator(_Section, frozen=True, kw_only=True):
+    name: Name
+    machine: Name  # In the file it defaults to the name,
+    host: Host  # and this to the machine's host.
+    data_dir: Path
+    port: Port = 7400  # Nodes connect here.
+    api_port: Port = 7401  # Researchers connect here.
+    etcd_client_port: Port = 7402
+    etcd_peer_port: Port = 7403
+    etcd_guard_port: Port = 7404
+
+
+class Limits(_Section, frozen=True, kw_only=True):
+    """What one researcher may ask of the cluster. Operators are bound only by those of compiling."""
+
+    upload_bytes: Amount = 4 * 2**30  # One submission: its circuit, and the state that it starts from.
+    kept_runs: Amount = 1000  # At this many, or at so many bytes of files, a researcher must delete some.
+    kept_bytes: Amount = 256 * 2**30
+    compile_s: Seconds = 900.0
+    compile_bytes: Amount = 12 * 2**30
+    compile_count: Amount = 2  # At once on the leader, and as many again for those who have none compiling.
+
+
+class Config(_Section, frozen=True, kw_only=True):
+    coordinators: tuple[Coordinator, ...]
+    machines: tuple[Machine, ...] = ()
+    defaults: Defaults = Defaults()
+    racks: dict[Name, tuple[str, ...]] = {}  # Patterns for the machines whose entry names no rack.
+    limits: Limits = Limits()
+    store: Literal["sqlite", "etcd"] = "sqlite"
+    keys_dir: Path = Path("keys")
+    listen: Host | None = None  # The address to bind, such as 0.0.0.0, where it is not one's own `host`.
+    grace_s: Seconds = 10.0  # How long a silent node is waited for before the run restarts without it.
+    one_file_system: bool = False  # The machines' folders fail together, and every status says so.
+    lease_s: Seconds = 2.0  # How long a silent leader is waited for before another takes over.
+
+    def __post_init__(self) -> None:
+        _check(self)
+
+    def machine(self, name: str, host: str | None = None, rack: str | None = None) -> Machine:
+        """The entry with this name, or else the defaults. `host` and `rack` override what the file says."""
+        if rack and not re.match(_NAME_PATTERN, rack):
+            raise BadInput(f"{rack!r} cannot name a rack.", "use letters, digits, `_`, `.` and `-`.")
+        if not re.match(_NAME_PATTERN, name):
+            raise BadInput(f"{name!r} cannot name a machine.", "use letters, digits, `_`, `.` and `-`.")
+        listed = next((machine for machine in self.machines if machine.name == name), None)
+        machine = listed or Machine(**_machine_entry({"name": name}, self.defaults))
+        matching = (
+            each for each, patterns in self.racks.items() if any(fnmatchcase(name, p) for p in patterns)
+        )
+        rack = rack or machine.rack or next(matching, None)
+        return msgspec.structs.replace(machine, host=host or machine.host, rack=rack)
+
+    def coordinator(self, name: str) -> Coordinator:
+        for coordinator in self.coordinators:
+            if coordinator.name == name:
+                return coordinator
+        names = ", ".join(coordinator.name for coordinator in self.coordinators)
+        raise BadInput(f"The cluster has no coordinator named {name!r}.", f"choose one of {names}.")
+
+    def bind_address(self, host: str) -> str:
+        """The IP address to listen on, for a process that others reach at `host`."""
+        address = self.listen or host
+        if _parse_ip(address):
+            return address
+        return "127.0.0.1" if address == "localhost" else "0.0.0.0"
+
+    @property
+    def api_needs_tls(self) -> bool:
+        return not all(is_loopback(self.bind_address(each.host)) for each in self.coordinators)
+
+    @property
+    def ca_path(self) -> Path | None:
+        """What a client of the API must trust."""
+        return self.keys_dir / "ca.crt" if self.api_needs_tls else None
+
+    def api_url(self, coordinator: Coordinator) -> str:
+        return f"http{'s' * self.api_needs_tls}://{host_port(coordinator.host, coordinator.api_port)}"
+
+    @property
+    def copy_count(self) -> int:
+        """On how many machines everything is saved: two, unless the file knows of only one."""
+        return min(
+            2, len({each.name for each in self.machines} | {each.machine for each in self.coordinators})
+        )
+
+    def save(self, path: Path) -> None:
+        """Replace the file in one step. Paths inside its folder are written relative, so it can be moved."""
+        folder = path.absolute().parent
+
+        def relative(target: Path) -> str:
+            target = target.absolute()
+            return str(target.relative_to(folder) if target.is_relative_to(folder) else target)
+
+        folder.mkdir(parents=True, exist_ok=True)
+        write_whole(path, msgspec.toml.encode(self, enc_hook=relative))
+
+    @staticmethod
+    def load(path: Path) -> "Config":
+        """Read and check a file. All paths in the result are absolute."""
+        try:
+            return _from_table(tomllib.loads(path.read_text()), path.absolute().parent)
+        except OSError as error:
+            raise BadInput(f"{path}: cannot read the cluster's configuration: {error.strerror}.") from None
+        except (ValueError, msgspec.ValidationError) as error:
+            raise BadInput(f"{path}: {error}") from None
+
+
+def is_loopback(host: str) -> bool:
+    address = _parse_ip(host)
+    return address.is_loopback if address else host == "localhost"
+
+
+def host_port(host: str, port: int) -> str:
+    """As written in a URL."""
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def _parse_ip(host: str) -> ipaddress.IPv4Address | ipaddress.IPv6Address | None:
+    try:
+        return ipaddress.ip_address(host)
+    except ValueError:
+        return None
+
+
+class _Outline(Struct):
+    """The parts of the file that defaults are filled into."""
+
+    defaults: dict[str, Any] = {}
+    machines: list[dict[str, Any]] = []
+    coordinators: list[dict[str, Any]] = []
+
+
+def _from_table(table: dict[str, Any], folder: Path) -> Config:
+    def to_path(_: type, text: Any) -> Path:
+        if not isinstance(text, str | Path):
+            raise TypeError("Expected a path")
+        return folder / Path(text).expanduser()
+
+    outline = msgspec.convert(table, _Outline)
+    defaults = msgspec.convert({"data_dir": "data"} | outline.defaults, Defaults, dec_hook=to_path)
+    machines = [_machine_entry(entry, defaults) for entry in outline.machines]
+    hosts = {str(entry.get("name")): entry["host"] for entry in machines}
+    coordinators = []
+    for entry in outline.coordinators:
+        name = str(entry.get("name"))
+        machine = str(entry.get("machine", name))
+        data_dir = defaults.data_dir / f"coordinator-{name}"
+        implied = {"machine": machine, "host": hosts.get(machine, machine), "data_dir": data_dir}
+        coordinators.append(implied | entry)
+    filled = {"defaults": defaults, "machines": machines, "coordinators": coordinators}
+    return msgspec.convert({"keys_dir": "keys"} | table | filled, Config, dec_hook=to_path)
+
+
+def _machine_entry(entry: dict[str, Any], defaults: Defaults) -> dict[str, Any]:
+    name = str(entry.get("name"))
+    implied = {"name": entry.get("name"), "host": name, "data_dir": defaults.data_dir / name}
+    return msgspec.structs.asdict(defaults) | implied | entry
+
+
+def _check(config: Config) -> None:
+    count = len(config.coordinators)
+    if count == 0:
+        raise BadInput("The cluster has no coordinator.", "add a [[coordinators]] entry.")
+    if config.store == "etcd" and count not in (3, 5):
+        raise BadInput(f"etcd needs 3 or 5 coordinators, not {count}.", 'on one host, use store = "sqlite".')
+    if config.store == "sqlite" and len({each.host for each in config.coordinators}) > 1:
+        raise BadInput("Coordinators on several hosts cannot share SQLite.", 'set store = "etcd".')
+
+    ports = [(each.host, port) for each in config.coordinators for port in (each.port, each.api_port)]
+    for each in config.coordinators if config.store == "etcd" else ():
+        etcd_ports = (each.etcd_client_port, each.etcd_peer_port, each.etcd_guard_port)
+        if 0 in etcd_ports:
+            raise BadInput(f"Coordinator {each.name} needs fixed etcd ports, not 0.")
+        ports += [(each.host, port) for port in etcd_ports]
+    for machine in config.machines:
+        ports += [(machine.host, machine.node_port(index)) for index in range(machine.nodes)]
+        if machine.node_port(machine.nodes - 1) > 65535:
+            raise BadInput(f"The nodes of {machine.name} run out of ports.", "lower first_node_port.")
+
+    entries: list[Machine | Coordinator] = [*config.machines, *config.coordinators]
+    uses = Counter(
+        [f"The machine name {machine.name}" for machine in config.machines]
+        + [f"The coordinator name {each.name}" for each in config.coordinators]
+        + [f"The address {host_port(host, port)}" for host, port in ports if port]
+        + [f"The folder {entry.data_dir} on {entry.host}" for entry in entries]
+    )
+    for what, use_count in uses.items():
+        if use_count > 1:
+            raise BadInput(f"{what} is used {use_count} times.", "give each its own.")

@@ -1,0 +1,176 @@
+"""The cluster's secrets: files in `keys_dir` that only their owner can read.
+
+    machine-NAME.pem       that machine     its key and certificate, and the certificate of their authority
+    operator.token         coordinators     may do anything through the API
+    store.key, store.crt   coordinators     mutual TLS between etcd's members, their guards and their clients
+    api.key, api.crt       coordinators     the HTTPS API
+    ca.crt                 everyone         public: what researchers' clients trust
+    ca.key                 the operator     signs the certificates of the store and the API
+    authority.pem          the operator     signs those of machines
+
+On one host and under Slurm every process can read all of these, and makes its own certificate as it starts.
+After changing a coordinator's host, delete store.crt and api.crt and generate again.
+
+A client needs only the token, so the functions that need certificates.py import it late.
+"""
+
+import logging
+import os
+import secrets
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, Literal, NamedTuple
+
+from bondchain.config.cluster import Config, Machine
+from bondchain.errors import BadInput
+from bondchain.system.files import write_whole
+
+if TYPE_CHECKING:
+    from bondchain.config.certificates import Credentials, Holder
+
+AUTHORITY = "authority.pem"
+WARN_OF_EXPIRY_DAYS = 2 * 365
+_NEW_KEYS = "check this machine's date. If it is right, give the cluster new keys: see docs/operating.md."
+
+log = logging.getLogger(__name__)
+
+
+class TlsFiles(NamedTuple):
+    ca: Path
+    certificate: Path
+    key: Path
+
+
+def generate_token(config: Config) -> list[Path]:
+    return _ensure(config.keys_dir / "operator.token", lambda: secrets.token_urlsafe(32).encode() + b"\n")
+
+
+def generate(config: Config, machines: Iterable[Machine] = ()) -> list[Path]:
+    """Write the keys that this cluster and these machines do not have yet, and return their paths."""
+    from bondchain.config import certificates
+
+    folder = config.keys_dir
+
+    def for_servers(name: str) -> bytes:
+        key, signer = (
+            certificates.key_from_pem(_private(folder / f"{x}.key").read_bytes()) for x in (name, "ca")
+        )
+        hosts = {"localhost", "127.0.0.1", "::1"} | {each.host for each in config.coordinators}
+        return certificates.to_pem(certificates.for_servers(name, key, signer, hosts))
+
+    def for_machine(machine: Machine) -> bytes:
+        return certificates.issue(_credentials_in(folder / AUTHORITY), _holder(config, machine)).to_pem()
+
+    if not (folder / AUTHORITY).exists() and any(folder.glob("machine-*.pem")):
+        raise BadInput(
+            f"{folder} has certificates of machines, but not the {AUTHORITY} that signed them.",
+            "run this where the cluster's keys were first made.",
+        )
+    written = generate_token(config)
+    written += _ensure(folder / AUTHORITY, lambda: certificates.new_machine_authority().to_pem())
+    has_etcd = config.store == "etcd"
+    for name in ["ca", "api"] * (has_etcd or config.api_needs_tls) + ["store"] * has_etcd:
+        if not (folder / f"{name}.crt").exists():
+            written += _ensure(
+                folder / f"{name}.key", lambda: certificates.key_to_pem(certificates.new_key())
+            )
+            written += _ensure(folder / f"{name}.crt", partial(for_servers, name))
+    for machine in machines:
+        written += _ensure(folder / f"machine-{machine.name}.pem", partial(for_machine, machine))
+    return written
+
+
+def load_credentials(config: Config, machine: Machine, node: str = "") -> "Credentials":
+    """What a process on this machine shows to the others."""
+    from bondchain.config import certificates
+
+    path, holder = config.keys_dir / AUTHORITY, _holder(config, machine, node)
+    if os.access(path, os.R_OK):
+        return certificates.issue(_credentials_in(path), holder)
+    path = config.keys_dir / f"machine-{machine.name}.pem"
+    if machine.guest and not os.access(path, os.R_OK):
+        path = config.keys_dir / f"machine-{machine.name.rpartition('.')[2]}.pem"  # See Holder.is_machine.
+    name = path.stem.removeprefix("machine-")
+    command = f"bondchain keys --machine {name}{' --guest' * machine.guest}"
+    fix = f"where the cluster's keys were made, run `{command}`"
+    if not os.access(path, os.R_OK):
+        raise BadInput(f"{path} is missing or cannot be read.", f"{fix}, and copy that file here.")
+    found = certificates.holder_of((credentials := _credentials_in(path)).certificate)
+    if not found.is_machine(machine.name) or (holder.role == "coordinator" and found.role != "coordinator"):
+        raise BadInput(
+            f"{path} is for the {found.role} {found.machine}, and this is the {holder.role} {machine.name}.",
+            f"delete it everywhere; {fix}, and copy the new file here.",
+        )
+    return credentials
+
+
+def load_store_credentials(config: Config) -> "Credentials":
+    files = load_tls(config, "store")
+    return _credentials_in(files.key, files.certificate, files.ca)
+
+
+def _holder(config: Config, machine: Machine, node: str = "") -> "Holder":
+    from bondchain.config.certificates import Holder
+
+    if any(each.machine == machine.name for each in config.coordinators):
+        return Holder(machine.name, "coordinator", node)
+    return Holder(machine.name, "guest" if machine.guest else "node", node)
+
+
+def _credentials_in(path: Path, *public_parts: Path) -> "Credentials":
+    from bondchain.config.certificates import Credentials
+
+    pem = b"".join(each.read_bytes() for each in (_private(path), *public_parts))
+    try:
+        credentials = Credentials.from_pem(pem)
+    except (ValueError, TypeError):
+        raise BadInput(f"{path} is damaged.", "copy it again from where it was made.") from None
+    if (days_left := credentials.time_left.days) < 0:
+        raise BadInput(f"{path} expired {-days_left} days ago.", _NEW_KEYS)
+    if days_left < WARN_OF_EXPIRY_DAYS:
+        log.warning("%s expires in %d days; %s", path, days_left, _NEW_KEYS)
+    return credentials
+
+
+def load_operator_token(config: Config) -> str:
+    return _private(config.keys_dir / "operator.token").read_text().strip()
+
+
+def load_tls(config: Config, purpose: Literal["store", "api"]) -> TlsFiles:
+    folder = config.keys_dir
+    return TlsFiles(
+        ca=_readable(folder / "ca.crt"),
+        certificate=_readable(folder / f"{purpose}.crt"),
+        key=_private(folder / f"{purpose}.key"),
+    )
+
+
+def _readable(path: Path) -> Path:
+    if not (path.is_file() and os.access(path, os.R_OK)):
+        raise BadInput(
+            f"{path} is missing or cannot be read.",
+            "generate the cluster's keys once, and copy them to each machine.",
+        )
+    return path
+
+
+def _private(path: Path) -> Path:
+    if _readable(path).stat().st_mode & 0o077:
+        raise BadInput(f"{path} is a secret, but is open to other users.", f"chmod 600 {path}")
+    return path
+
+
+def _ensure(path: Path, make: Callable[[], bytes]) -> list[Path]:
+    """Write the file unless it exists. The list holds it if we did."""
+    try:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if path.exists():
+            return []
+        with suppress(FileExistsError):  # Another process was quicker, and its key must stay.
+            write_whole(path, make(), replace=False)
+            return [path]
+        return []
+    except OSError as error:
+        raise BadInput(f"{path.parent}: cannot write the cluster's keys: {error.strerror}.") from None

@@ -1,0 +1,13 @@
+"""Running circuits for a person: the one path behind `bondchain run`, `bondchain.run` and the primitives.
+
+    run.py        `bondchain.run` and `bondchain.load`
+    job.py        what to run, checked and compiled
+    execution.py  running it in this process, on a new cluster, or on a shared one
+    options.py    the options of a job, each declared once
+    remote.py     submitting to a shared cluster, and following the run
+    operators.py  Qiskit's operators as observables
+    display.py    the progress display
+    examples.py   the circuits that `bondchain example` writes
+
+It may import Qiskit, launch/, client.py and all that is below them.
+"""

@@ -1,0 +1,202 @@
+"""The progress display: live on a terminal or in a notebook, and plain lines anywhere else."""
+
+import math
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from datetime import timedelta
+from importlib import import_module
+from itertools import pairwise
+from typing import Any, Self
+
+from rich.console import Console, RenderableType
+from rich.live import Live
+from rich.progress_bar import ProgressBar
+from rich.table import Table
+from rich.text import Text
+
+from bondchain.mps.fidelity import is_doubtful
+from bondchain.protocol.leader.status import Status
+from bondchain.results.ladder import Climb, Ladder
+from bondchain.results.tables import describe_climb
+from bondchain.system.rate import MovingRate
+
+DRAW_EVERY_S = 0.1
+LINE_EVERY_S = 5.0
+RATE_WINDOW_S = 30.0
+QUIET_START_S = 3.0  # A new run that waits no longer than this is not worth a line.
+BARS = "▁▂▃▄▅▆▇█"
+
+
+class Display:
+    """Draws nothing until it has something to show."""
+
+    def __init__(self, quiet: bool = False) -> None:
+        self._quiet = quiet
+        self._console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True, quiet=quiet)
+        self._live = Live(console=self._console, auto_refresh=False)
+        self._cell: Any = None  # The notebook's output that is being redrawn.
+        self._gate_rate = MovingRate(RATE_WINDOW_S)
+        self._drawn_s = -math.inf
+        self._said: set[str] = set()
+        self._restarts: dict[str, int] = {}
+        self._climbs: dict[str, list[str]] = {}
+        self._warned = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._live.stop()
+
+    def say(self, line: str, style: str = "") -> None:
+        self._console.print(line, style=style)
+
+    @contextmanager
+    def compiling(self) -> Iterator[None]:
+        """Only a terminal is told: compiling takes seconds at most, and has no progress to show."""
+        if self._console.is_terminal and not self._quiet:
+            self._draw(Text("compiling"))
+        yield
+        self._live.update("")
+
+    def show(self, *statuses: Status, others: tuple[int, int] = (0, 0)) -> None:
+        """One bar for all. `others` is the gates done, and the gates in all, of runs that are not listed."""
+        self._tell_news(statuses)
+        done_by_others, total_of_others = others
+        done = done_by_others + sum(status.gates_done for status in statuses)
+        total = total_of_others + sum(status.gate_count for status in statuses)
+        main = max(statuses, key=lambda status: status.max_bond)
+        is_alone = len(statuses) == 1 and not total_of_others  # The leader's time left is that of one run.
+        outlook = describe_phase(main) if is_alone else None
+        note, picture = _describe_placement(main, statuses), _draw_bonds(main, self._width)
+        self.update(done, total, main.largest_bond, main.truncation_error, note, picture, outlook)
+        if done < total and not main.ladder:
+            self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
+
+    def _tell_news(self, statuses: Sequence[Status]) -> None:
+        """Each restart, and each warning or reason to wait when it first appears."""
+        news = {f"warning: {warning}" for status in statuses for warning in status.warnings}
+        is_any_running = any(status.state == "running" for status in statuses)
+        for status in statuses:
+            is_held = status.state == "paused" or (status.state == "queued" and not is_any_running)
+            # Every run waits for a moment at its start, and a ladder does so before each rung.
+            was_interrupted = status.attempt and not status.ladder
+            if is_held and (was_interrupted or time.time() - status.submitted_at > QUIET_START_S):
+                news.add(f"{status.state}: {status.reason}")
+            self.tell_of_climb(status.run, status.ladder, status.climb)
+            if status.restart_count > self._restarts.get(status.run, 0):
+                self._restarts[status.run] = status.restart_count
+                self.say(f"resumed from gate {status.saved_gate_index or 0:,}", "yellow")
+        for line in sorted(news - self._said):
+            self.say(line, "yellow")
+        self._said = news
+
+    def tell_of_climb(self, run: str, ladder: Ladder | None, climb: Climb | None) -> None:
+        """The answer so far and the likely cost of going on, whenever a rung has ended."""
+        if ladder and ladder.tolerance and climb:
+            lines = describe_climb(climb)
+            for line in lines:
+                if line not in self._climbs.get(run, ()):
+                    self.say(line)
+            self._climbs[run] = lines
+
+    def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
+        """Once, and while there is still time to be saved by starting again."""
+        if not self._warned and is_doubtful(log_fidelity_pessimistic):
+            self._warned = True
+            self.say("warning: truncation may have taken most of the state; a larger bond cap may be needed")
+
+    def update(
+        self,
+        done: int,
+        total: int,
+        bond: int,
+        error: float,
+        note: str = "",
+        picture: str = "",
+        outlook: str | None = None,
+    ) -> None:
+        """Without an `outlook` from a leader, the time left is guessed from the rate of gates."""
+        now_s = time.monotonic()
+        self._gate_rate.add(now_s, done)
+        parts = [f"{done:,}/{total:,} gates"]
+        if left_s := self._gate_rate.time_for_s(total - done):
+            parts.append(f"{self._gate_rate.per_s:,.0f}/s")
+            outlook = f"about {_duration(left_s)} left" if outlook is None else outlook
+        parts += [outlook or "", f"bond {bond}", f"truncation error {error:.2e}", note]
+        line = ", ".join(filter(None, parts))
+        is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._quiet
+        if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:
+            self._drawn_s = now_s
+            self._draw(ProgressBar(total or 1, done), Text(picture, "cyan"), Text(line))
+        elif not is_live and now_s - self._drawn_s >= LINE_EVERY_S and done:
+            self._drawn_s = now_s
+            self.say(line)
+
+    def finish(self) -> None:
+        """Clear the bar away, as the result says it all."""
+        self._live.update("")
+        if self._cell:
+            self._cell.update(Text(""))
+
+    @property
+    def _width(self) -> int:
+        """With room for a ^C, which would otherwise push the picture down a line."""
+        return max(1, self._console.width - 2)
+
+    def _draw(self, *rows: RenderableType) -> None:
+        grid = Table.grid()
+        grid.width = self._width
+        for row in rows:
+            grid.add_row(row)
+        if not self._console.is_jupyter:
+            self._live.start()
+            self._live.update(grid, refresh=True)
+        elif self._cell:
+            self._cell.update(grid)
+        else:  # Rich's own live display would need ipywidgets.
+            self._cell = import_module("IPython.display").display(grid, display_id=True)
+
+
+def _describe_placement(main: Status, statuses: Sequence[Status]) -> str:
+    """Such as "4 nodes, gate 8,000 saved on two machines"."""
+    node_count = len({node for status in statuses for node in status.nodes})
+    parts = [{0: main.state, 1: "1 node"}.get(node_count, f"{node_count} nodes")]
+    if main.ladder:
+        parts.append(f"cap {main.max_bond}")
+    if len(statuses) > 1:
+        parts.append(f"{len(statuses)} runs")
+    elif main.saved_gate_index is not None:
+        parts.append(f"gate {main.saved_gate_index:,} saved on {where_saved(main)}")
+    return ", ".join(parts)
+
+
+def where_saved(status: Status) -> str:
+    return "two machines" if status.saved_on_machines > 1 else "one disk only"
+
+
+def describe_phase(status: Status) -> str:
+    """Such as "reading 40%, about 0:00:12 left". Gates are counted elsewhere, so their phase is not named."""
+    words = [] if status.phase in (None, "gates") else [f"{status.phase} {status.phase_done:.0%}"]
+    if status.time_left_s is not None:
+        words.append(f"{'at least' if status.is_slowing else 'about'} {_duration(status.time_left_s)} left")
+    return ", ".join(words)
+
+
+def _duration(seconds: float) -> timedelta:
+    return timedelta(seconds=round(min(seconds, 1e9)))
+
+
+def _draw_bonds(status: Status, width: int) -> str:
+    """The bond profile on a logarithmic scale, with a mark under each cut."""
+    if not (bonds := status.bonds):
+        return "\n"
+    columns = min(width, len(bonds))
+    edges = [column * len(bonds) // columns for column in range(columns + 1)]
+    heights = [max(bonds[start:stop]) for start, stop in pairwise(edges)]
+    full_height, top = max(2, min(status.max_bond, 2 * max(heights))), len(BARS) - 1
+    bars = [BARS[min(top, round(top * math.log(height, full_height)))] for height in heights]
+    marked = {min(columns - 1, (cut - 1) * columns // (status.site_count - 1)) for cut in status.cuts}
+    marks = ["╵" if column in marked else " " for column in range(columns)]
+    return "".join([*bars, "\n", *marks])

@@ -1,0 +1,112 @@
+"""What to run. Everything that can be wrong with a job is found here, before any gate is applied."""
+
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from msgspec import structs
+
+from bondchain.circuit.options import Options
+from bondchain.circuit.sandbox.parent import compile_file
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Header, Program
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request, check_truncation
+from bondchain.reference.state import check_destination, check_needs_no_state, start_axes, stream_state
+from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import check_can_keep_state
+
+if TYPE_CHECKING:
+    from qiskit import QuantumCircuit
+
+LARGE_FILE_BYTES = 200_000  # Each is about 10,000 two-site gates.
+LARGE_INSTRUCTION_COUNT = 30_000
+
+
+@dataclass(frozen=True, eq=False)
+class Job:
+    circuit: "Path | QuantumCircuit"
+    truncation: Truncation
+    request: Request = field(default_factory=Request)
+    start_state: Path | None = None
+    save_state: Path | None = None
+    warn_of_layout: bool = True  # Qiskit's primitives expect operators on a transpiled circuit's own qubits.
+    ladder: Ladder | None = None  # Its largest cap is the truncation's.
+
+    def __post_init__(self) -> None:
+        check_truncation(self.truncation)
+        if self.ladder:
+            self.ladder.check(self.truncation, self.request)
+        if self.request.start_bits and self.start_state:
+            raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
+        if self.save_state:
+            check_can_keep_state(self.request)
+            check_destination(self.save_state)
+
+    @property
+    def name(self) -> str:
+        return str(self.circuit.name) or "circuit"
+
+    @property
+    def is_large(self) -> bool:
+        """So large that it is not worth a try without a cluster."""
+        if isinstance(self.circuit, Path):
+            return self.circuit.is_file() and self.circuit.stat().st_size > LARGE_FILE_BYTES
+        return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
+
+
+def seeded(jobs: Sequence[Job], identity: str) -> list[Job]:
+    """Those that want samples and name no seed get one that follows from the identity."""
+    return [replace(job, request=job.request.seeded(identity)) for job in jobs]
+
+
+@dataclass(frozen=True)
+class Compiled:
+    path: Path
+    header: Header
+    compile_s: float
+
+
+def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
+    """One program for each job. Jobs that differ only in their cutoff or precision share theirs."""
+    known: dict[object, Compiled] = {}
+    keys = [
+        (id(job.circuit), job.request, job.start_state, job.ladder, job.truncation.max_bond) for job in jobs
+    ]
+    for key, job in zip(keys, jobs, strict=True):
+        if key not in known:
+            known[key] = _compile(job, scratch / f"{len(known)}.program")
+    return [known[key] for key in keys]
+
+
+def _compile(job: Job, path: Path) -> Compiled:
+    began_s = time.monotonic()
+    options = Options(
+        keep_barriers=job.request.at_barriers,
+        every_layers=job.request.every_layers,
+        may_stop=job.request.stop_below_fidelity is not None,
+        start_axes=start_axes(job.start_state.glob("*.npz")) if job.start_state else (),
+        max_bond=None if job.ladder else job.truncation.max_bond,
+        keep_layout=job.warn_of_layout,
+    )
+    if isinstance(job.circuit, Path):
+        header = compile_file(job.circuit, path, options)
+    else:
+        from bondchain.circuit.compiler import compile_circuit
+
+        header = compile_circuit(job.circuit, path, options)
+    compile_s = time.monotonic() - began_s
+
+    with path.open("rb") as file:
+        Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
+    if job.ladder:
+        job.ladder.check_size(job.request, header)
+    if job.start_state:
+        for _ in stream_state(job.start_state, header):
+            pass
+    else:
+        check_needs_no_state(header)
+    return Compiled(path, header, compile_s)

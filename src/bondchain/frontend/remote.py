@@ -1,0 +1,56 @@
+"""A run on a shared cluster that outlives the command which submits it: submitting it, and following it."""
+
+import tempfile
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from pathlib import Path
+
+from bondchain.client import Client
+from bondchain.errors import Unreachable
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import POINTS_TIME_SHARE, is_at_largest_cap
+from bondchain.frontend.job import Job, compile_jobs
+from bondchain.protocol.leader.status import Status
+from bondchain.results.result import Origin, Result
+from bondchain.schemas.submission import Submission
+
+COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluster's check of a program.
+
+
+def submit(client: Client, job: Job, submission: Submission) -> str:
+    """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller."""
+    path = Path(job.circuit)
+    with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
+        if path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
+            path = compile_jobs([replace(job, request=submission.request)], Path(scratch))[0].path
+        try:
+            return client.submit(path, submission, job.start_state)
+        except Unreachable as error:
+            raise Unreachable(
+                f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "
+                f"submit again with --key {submission.key}"
+            ) from None
+
+
+def follow(client: Client, run: str, display: Display, on_points: Callable[[Result], None]) -> Result:
+    """Show a run until it ends, through any outage. `on_points` gets its result whenever the series grows."""
+    point_count, due_s = 0, 0.0
+
+    def show(status: Status) -> None:
+        nonlocal point_count, due_s
+        display.show(status)
+        has_news = status.point_count > point_count and is_at_largest_cap(status)
+        if has_news and status.state == "running" and time.monotonic() >= due_s:
+            point_count, began_s = status.point_count, time.monotonic()
+            so_far = client.result(run, partial=True)
+            if so_far.max_bond == status.max_bond:
+                on_points(so_far)
+            due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+
+    return client.wait(run, show, lambda error: display.say(f"still waiting: {error}"))
+
+
+def with_history(client: Client, run: str, result: Result) -> Result:
+    """A cluster's result, with the run's name and timeline, which a report needs."""
+    return result.with_origin(Origin(client.status(run).name), client.timeline(run))

@@ -1,0 +1,147 @@
+"""`bondchain.run` and `bondchain.load`."""
+
+import inspect
+import os
+import warnings
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from inspect import Parameter
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import msgspec
+from msgspec.structs import replace
+
+from bondchain.client import Client
+from bondchain.errors import BadInput
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.operators import observable_texts
+from bondchain.frontend.options import JOB_OPTIONS, Caps, JobOptions, PathLike, optional_path
+from bondchain.launch.host import Host
+from bondchain.results.error_bars import ladder_with_error_bars
+from bondchain.results.result import Result, Series
+
+if TYPE_CHECKING:
+    from qiskit import QuantumCircuit
+
+__all__ = ["Destination", "Result", "Series", "load", "run"]
+
+
+def run(
+    circuit: "QuantumCircuit | PathLike",
+    max_bond: Caps,
+    observables: Any = None,
+    *,
+    on_series: Callable[[Series], object] | None = None,
+    save_state: PathLike | None = None,
+    nodes: int | None = None,
+    threads: int | None = None,
+    dir: PathLike | None = None,
+    server: str | None = None,
+    token: str | None = None,
+    progress: bool = True,
+    **options: Any,
+) -> Result:
+    """Run a circuit and wait for its result. Bad input raises `BadInput` before any gate is applied.
+
+    Character i of a bit string is qubit i, which is the reverse of Qiskit's order. Bond i joins qubits i
+    and i+1. Where an option takes a list, one item will do.
+
+    Args:
+        circuit: A Qiskit circuit, or the path of an OpenQASM 2, OpenQASM 3 or QPY file.
+        max_bond: The bond cap. Several make a ladder, which gives error bars: see `Result.ladder`.
+        observables: A string such as "X10 Y11" or "0.5 Z0 Z1 - X3", a `Pauli` or a `SparsePauliOp`; a list
+            of them; or a dictionary that names them. By default, Z on every qubit.
+        on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
+        save_state: Write the final state to this new folder.
+        nodes: Node processes on this host. By default one, or none if the circuit is tiny.
+        threads: Worker threads in each of them. By default one if `nodes` is given, or else one a core.
+        dir: Keep the run in this folder on this host. The same call then resumes it.
+        server: A shared cluster's URLs, comma-separated. By default BONDCHAIN_SERVER, if that is set and
+            none of `nodes`, `threads` and `dir` is.
+        token: For the server. By default BONDCHAIN_TOKEN.
+        progress: Show progress, on stderr or in the notebook.
+    """
+    source = _circuit_or_path(circuit)
+    texts = observable_texts(observables, getattr(source, "num_qubits", None))
+    job = JobOptions(**options).job(source, max_bond, texts, optional_path(save_state))
+    if on_series and not job.request.wants_series:
+        raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
+    destination = Destination.choose(Host(nodes, threads, folder=optional_path(dir)), server, token)
+
+    def on_points(so_far: Result) -> None:
+        if on_series and so_far.series:
+            on_series(so_far.series)
+
+    with Display(quiet=not progress) as display:
+        (result,) = destination.run(Execution([job], display, on_points=on_points if on_series else None))
+    for warning in result.warnings:
+        warnings.warn(warning, stacklevel=2)
+    return result
+
+
+def _document_job_options(function: Callable[..., object]) -> None:
+    """Show each of them in place of `**options`, for `help` and for a notebook's completion."""
+    signature = inspect.signature(function)
+    *own, _ = signature.parameters.values()
+    added = [Parameter(each.name, Parameter.KEYWORD_ONLY, default=each.default) for each in JOB_OPTIONS]
+    vars(function)["__signature__"] = signature.replace(parameters=own + added)
+    lines = [f"        {each.name}: {each.help.text}" for each in JOB_OPTIONS]
+    function.__doc__ = "\n".join([(function.__doc__ or "").rstrip(), *lines])
+
+
+_document_job_options(run)
+
+
+def load(path: PathLike) -> Result:
+    """Read the JSON that `--out` or `Result.save` wrote."""
+    try:
+        return msgspec.json.decode(Path(path).read_bytes(), type=Result)
+    except (OSError, msgspec.DecodeError) as error:
+        problem = error.strerror if isinstance(error, OSError) else error
+        raise BadInput(f"{path}: cannot read a result: {problem}.", "give a file that --out wrote.") from None
+
+
+def as_ladder(rungs: Sequence[Result]) -> Result:
+    """Separate runs side by side: the largest cap's result, with all of them in its ladder."""
+    if len(rungs) == 1:
+        return replace(rungs[0], probes=[])
+    if len({(rung.program_digest, replace(rung.settings.request, probes=False)) for rung in rungs}) > 1:
+        raise BadInput(
+            "these runs are not the rungs of one ladder: their circuits or observables differ.",
+            "name one run at a time.",
+        )
+    if not all(rung.observables for rung in rungs):
+        raise BadInput("a rung of this ladder has read nothing yet.", "wait, or name one run at a time.")
+    rungs = ladder_with_error_bars(rungs)
+    return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
+
+
+@dataclass(frozen=True)
+class Destination:
+    """Where jobs run: on a shared cluster if there is a client, and otherwise on this host."""
+
+    host: Host
+    client: Client | None
+
+    @classmethod
+    def choose(cls, host: Host, server: str | None, token: str | None) -> "Destination":
+        if server and host != Host():
+            raise BadInput("nodes, threads and dir are for this host, but a server is named.", "drop either.")
+        if host == Host() and (server or os.environ.get("BONDCHAIN_SERVER")):
+            return cls(host, Client.from_environment(server=server, token=token))
+        return cls(host, None)
+
+    def run(self, execution: Execution, keep: bool = True) -> list[Result]:
+        return execution.on_server(self.client, keep) if self.client else execution.on_this_host(self.host)
+
+
+def _circuit_or_path(circuit: "QuantumCircuit | PathLike") -> "QuantumCircuit | Path":
+    if isinstance(circuit, str) and circuit.rstrip().endswith(";"):
+        raise BadInput("the circuit is text, not a path.", "save it to a file, or pass qasm2.loads(text).")
+    if isinstance(circuit, str | os.PathLike):
+        return Path(circuit)
+    if not hasattr(circuit, "qubits"):
+        raise BadInput(f"a {type(circuit).__name__} is not a circuit.", "give a QuantumCircuit or a path.")
+    return circuit

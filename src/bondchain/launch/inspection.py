@@ -1,0 +1,77 @@
+"""Looking at the runs in the folder of a cluster on this host, whether or not that cluster is running."""
+
+import time
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from bondchain.client import Client
+from bondchain.errors import BadInput, Unreachable
+from bondchain.launch import one_host
+from bondchain.mps.gate import Truncation
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Clock
+from bondchain.protocol.leader.status import Status, on_one_file_system, run_status, with_last_frame
+from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
+from bondchain.runtime.store.store import read_frames, read_history, read_ledger
+
+
+def connect_to_folder(folder: Path, patience_s: float) -> Client:
+    """As the operator."""
+    config = one_host.load_config(folder)
+    if not one_host.is_running(folder):
+        raise Unreachable(f"no cluster is running in {folder}")
+    return Client.as_operator(config, patience_s)
+
+
+def history_in(folder: Path, run: str | None) -> bytes:
+    """JSON lines. With no run named, those of the newest."""
+    read = partial(one_host.read_store, folder)
+    run = _named_or_newest(read_ledger(read), run)
+    return read_history(read, run) if run else b""
+
+
+def status_in(folder: Path, run: str | None) -> Status:
+    """The leader's word if it answers at once, and otherwise what the store holds."""
+    ledger = read_ledger(partial(one_host.read_store, folder))
+    if (run := _named_or_newest(ledger, run)) is None:
+        return replace(_status_of_no_run(folder), processes=one_host.processes(folder))
+    found = None
+    with suppress(Unreachable):
+        found = connect_to_folder(folder, patience_s=0.0).status(run)
+    return replace(found or _stored_status(folder, run), processes=one_host.processes(folder))
+
+
+def _named_or_newest(ledger: Ledger, run: str | None) -> str | None:
+    if run is not None and run not in ledger.runs:
+        raise BadInput(f"there is no run {run}")
+    return run or max(ledger.runs, key=lambda name: ledger.runs[name].number, default=None)
+
+
+def _stored_status(folder: Path, run: str) -> Status:
+    if one_host.is_running(folder):
+        why_stale = "the coordinator does not answer: it is stopped, or is being started again"
+    else:
+        why_stale = "the cluster is not running. Start it again with the same command, and the run goes on"
+    read = partial(one_host.read_store, folder)
+    ledger = read_ledger(read)
+    found = run_status(ledger.runs[run], ledger.saved[run], _empty_roster(folder), None, stale=why_stale)
+    # An empty roster has heard of no node, but we can see which processes are alive.
+    alive = {process.name for process in one_host.processes(folder)}
+    unreachable = tuple(name for name in found.unreachable if name not in alive)
+    found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
+    if one_host.load_config(folder).one_file_system:
+        found = on_one_file_system(found)
+    return with_last_frame(found, read_frames(read, run))
+
+
+def _status_of_no_run(folder: Path) -> Status:
+    blank = Run("", Spec("", "", "", Inputs("", "", Truncation(1)), 0, 0), time.time())
+    found = run_status(blank, Saved(), _empty_roster(folder), None)
+    return replace(found, reason="no run has been submitted yet")
+
+
+def _empty_roster(folder: Path) -> Roster:
+    return Roster(Clock(), 0.0, one_host.load_config(folder).copy_count)

@@ -1,0 +1,202 @@
+"""Holding a one-host cluster's history and files to the promises. It changes nothing."""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import IO, Any
+
+import msgspec
+
+from bondchain.config.cluster import Config
+from bondchain.errors import BadInput
+from bondchain.mps.program import Program
+from bondchain.mps.site import read_sites
+from bondchain.protocol.cluster.replication import name_sites
+from bondchain.protocol.ledger import Manifest, Run, Saved, files_of
+from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
+from bondchain.readout.point import Point
+from bondchain.reference.state import ChainCheck
+from bondchain.runtime.disk import fits_name
+from bondchain.runtime.store.store import Read, read_history, read_ledger
+
+Event = dict[str, Any]
+
+
+@dataclass
+class Verdict:
+    run: str
+    event_count: int = 0
+    copy_count: int = 0
+    checkpoint_count: int = 0
+    breaches: list[str] = field(default_factory=list)
+
+
+def verify(config: Config, read: Read) -> list[Verdict]:
+    """The cluster may be running, so a file counts as missing only if the store still names it afterwards."""
+    ledger, verdicts = read_ledger(read), []
+    for run in sorted(ledger.runs.values(), key=lambda run: run.number):
+        events = [msgspec.json.decode(line) for line in read_history(read, run.id).splitlines()]
+        verdict = Verdict(run.id, len(events))
+        if len(events) < run.event - run.forgotten and run.id in read_ledger(read, run.id).runs:
+            verdict.breaches.append(f"the history lacks {run.event - run.forgotten - len(events)} events")
+        verdict.breaches += check_history(events, run.spec.site_count, run.spec.keep_state)
+        _check_files(config, read, run, ledger.saved[run.id], verdict)
+        verdicts.append(verdict)
+    return verdicts
+
+
+def check_history(events: Sequence[Event], site_count: int, keep_state: bool = False) -> Iterator[str]:
+    """A long history has lost its beginning, so each rule holds from the first event that it can know of."""
+    is_whole = bool(events) and events[0]["event"] == "submitted"
+    epoch, attempt = (0, 1) if is_whole else (None, None)
+    standing: list[int | None] = [0 if is_whole else None]  # What a restart could load, newest last.
+    computed_s = {0: 0.0}  # How long each checkpoint had taken to compute, by its gate index.
+    shared = None  # The checkpoint that a ladder keeps for its next rung, however old.
+    for event in events:
+        if "out_of_reach_s" in event:
+            yield from _check_retirement(event, computed_s, standing)
+        match event["event"]:
+            case "layout":
+                name, ranges = f"layout {event['epoch']}", event["ranges"]
+                owned = [site for part in ranges for site in range(part["start"], part["stop"])]
+                if owned != list(range(site_count)) or len({part["node"] for part in ranges}) < len(ranges):
+                    yield f"{name} does not give every site exactly one owner"
+                if epoch not in (None, event["epoch"] - 1):
+                    yield f"{name} follows layout {epoch}"
+                if attempt not in (None, event["attempt"]):
+                    yield f"{name} belongs to attempt {event['attempt']}, but came during attempt {attempt}"
+                epoch, attempt = event["epoch"], event["attempt"]
+            case "checkpoint":
+                yield from _check_checkpoint(event, site_count)
+                computed_s[event["gate_index"]] = event.get("computed_s", 0.0)
+                if event["gate_index"] < (standing[-1] or 0):
+                    yield f"the checkpoint at gate {event['gate_index']} is older than the one before it"
+                standing = [*standing, event["gate_index"]]
+                shared = event["gate_index"] if event.get("shared") else shared
+                if len(standing) > KEPT_MANIFESTS:
+                    newest = standing[-KEPT_MANIFESTS:]
+                    standing = [0, *(each for each in standing[1:] if each == shared not in newest), *newest]
+            case "rung":
+                if event["gate_index"] and None not in standing and event["gate_index"] not in standing:
+                    yield f"the rung at cap {event['max_bond']} began at a gate that was not saved"
+                standing, shared = [0, event["gate_index"]], event["gate_index"]
+            case "retired" if event["gate_index"] in standing[1:]:
+                del standing[standing.index(event["gate_index"], 1)]
+            case "restart":
+                if standing[-1] not in (None, event["gate_index"]):
+                    yield (
+                        f"attempt {event['attempt']} began at gate {event['gate_index']}, "
+                        f"but the newest checkpoint was at gate {standing[-1]}"
+                    )
+                if attempt not in (None, event["attempt"] - 1):
+                    yield f"attempt {event['attempt']} follows attempt {attempt}"
+                attempt = event["attempt"]
+            case "done":
+                standing = [0, standing[-1]] if keep_state else [0]
+
+
+def _check_retirement(
+    event: Event, computed_s: dict[int, float], standing: list[int | None]
+) -> Iterator[str]:
+    """A checkpoint that is only out of reach must be waited for as long as it would take to compute again."""
+    retired, fallback = event["gate_index"], event["fallback_gate_index"]
+    if fallback >= retired or (None not in standing and fallback not in standing):
+        yield f"the checkpoint at gate {retired} was retired for one at gate {fallback}, which was not saved"
+    cost_s = event["recompute_s"]
+    if retired in computed_s and fallback in computed_s:
+        cost_s = max(cost_s, computed_s[retired] - computed_s[fallback])
+    if event["out_of_reach_s"] <= cost_s:
+        yield (
+            f"the checkpoint at gate {retired} was retired after {event['out_of_reach_s']:.0f} s "
+            f"out of reach, though computing it again takes {cost_s:.0f} s"
+        )
+
+
+def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:
+    name, shards = f"the checkpoint at gate {event['gate_index']}", event["shards"]
+    if sorted(site for shard in shards for site in shard["sites"]) != list(range(site_count)):
+        yield f"{name} does not hold every site exactly once"
+    for shard in shards:
+        if shard["gate_index"] != event["gate_index"]:
+            yield f"{name} is torn: sites {name_sites(shard['sites'])} are at gate {shard['gate_index']}"
+        if len({copy["machine"] for copy in shard["copies"]}) < event.get("copy_count", 2):
+            yield f"{name} has sites {name_sites(shard['sites'])} on too few machines"
+
+
+def _check_files(config: Config, read: Read, run: Run, saved: Saved, verdict: Verdict) -> None:
+    sound: dict[str, Path] = {}
+    faults = []
+    inputs = run.input_names if run.phase in ("active", "done") else []
+    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
+        if len(machines := set(saved.copies.get(name, ()))) < config.copy_count:
+            verdict.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
+        for machine in sorted(machines):
+            path = config.machine(machine).data_dir / name
+            verdict.copy_count += 1
+            if fault := _fault_of(path):
+                faults.append((name, machine, f"{path} {fault}"))
+            else:
+                sound[name] = path
+    now = read_ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
+    verdict.breaches += [fault for name, machine, fault in faults if machine in now.get(name, ())]
+
+    with ExitStack() as stack:
+        try:
+            program = Program(stack.enter_context(sound[run.input_names[0]].open("rb")))
+        except (KeyError, FileNotFoundError):
+            return
+        for manifest in saved.manifests:
+            verdict.checkpoint_count += 1
+            verdict.breaches += _check_manifest(manifest, program, sound)
+        for point in saved.points:
+            with _open(sound.get(point.file)) as file:
+                found = msgspec.msgpack.decode(file.read(), type=Point) if file else None
+            if found and (found.layer, found.gate_index) != (point.layer, program.layer_starts[point.layer]):
+                verdict.breaches.append(f"{point.file} was not read at layer {point.layer}")
+    if run.phase == "done" and not (saved.points and saved.points[-1].final):
+        verdict.breaches.append("the run is done, but its result is not saved")
+
+
+def _check_manifest(manifest: Manifest, program: Program, sound: dict[str, Path]) -> Iterator[str]:
+    name = f"the checkpoint at gate {manifest.gate_index}"
+    chain, all_read = ChainCheck(name), True
+    if sorted(site for shard in manifest.shards for site in shard.sites) != list(range(program.site_count)):
+        yield f"{name} does not name every site exactly once"
+        return
+    if program.layer_starts[manifest.layer] != manifest.gate_index:
+        yield f"{name} is at layer {manifest.layer}, which begins at another gate"
+    for shard in manifest.shards:
+        with _open(sound.get(shard.file)) as file:
+            sites = read_sites(file) if file else []
+        if sorted(site.index for site in sites) != sorted(shard.sites):
+            all_read = False
+            if sites:
+                yield f"{shard.file} does not hold sites {name_sites(shard.sites)}"
+            continue
+        if wrong := [site.index for site in sites if not program.is_at(site, manifest.layer)]:
+            yield f"in {name}, sites {name_sites(wrong)} have not had exactly their gates, once and in order"
+        chain.add(sites)
+    try:
+        if all_read:
+            chain.finish()
+    except BadInput as error:
+        yield str(error).splitlines()[0]
+
+
+def _fault_of(path: Path) -> str:
+    try:
+        with path.open("rb") as file:
+            return "" if fits_name(file, path.name) else "is damaged"
+    except OSError as error:
+        return "is missing" if isinstance(error, FileNotFoundError) else f"cannot be read: {error.strerror}"
+
+
+@contextmanager
+def _open(path: Path | None) -> Iterator[IO[bytes] | None]:
+    """None if there is no sound copy, which has been told already, or the cluster has just removed it."""
+    with ExitStack() as stack:
+        file = None
+        with suppress(FileNotFoundError):
+            file = stack.enter_context(path.open("rb")) if path else None
+        yield file

@@ -1,0 +1,12 @@
+"""The leader's view of the machines, and its care of the files on them.
+
+    roster.py        what is known of each node and machine
+    replication.py   two copies of all that is saved
+    racks.py         which machines should hold those copies
+    scrubbing.py     looking over the files of runs that are not running
+    backoff.py       whom to avoid, why, and until when
+    broken_links.py  noticing that nodes cannot reach each other
+    slowness.py      noticing a starved machine or a slow disk
+
+It may import placement/ and the files of protocol/.
+"""

@@ -1,0 +1,56 @@
+"""Noticing that the workers cannot reach each other, though all of them answer the leader.
+
+One broken link, or one machine that is cut off, is dealt with by avoiding a machine. If most links are
+broken, as behind a wrong firewall rule, that would cost every run an attempt for each machine. So the leader
+pools what all runs have seen. The workers are *apart* if the broken links touch most of the busy machines,
+and no one machine explains them all. Each run then keeps to one machine, and files go by way of the leader's.
+
+No run tries a link after that. But second copies do, and so tell whether it is still broken.
+"""
+
+from collections.abc import Collection
+
+from bondchain.protocol.cluster.backoff import Backoff, Why
+
+LINK_GRACE_PERIODS = 4  # For so long one broken link is remembered.
+APART_GRACE_PERIODS = 12  # And all of them once the workers are apart: longer than between two checkpoints.
+
+
+class BrokenLinks:
+    def __init__(self, backoff: Backoff, grace_s: float) -> None:
+        self._backoff, self._grace_s = backoff, grace_s
+
+    @property
+    def are_workers_apart(self) -> bool:
+        return self._backoff.holds("", Why.WORKERS_APART)
+
+    def see_broken(self, one: str, other: str, busy_machines: Collection[str]) -> None:
+        """Sites that one machine has sent to another have gone unanswered."""
+        self._add(one, other)
+        links = self._links()
+        touched = set[str]().union(*links)
+        if not set.intersection(*links) and 2 * len(touched) > len(touched.union(busy_machines)):
+            self._keep_apart()
+
+    def see_copy(self, source: str, target: str, has_arrived: bool) -> None:
+        """An arrival counts only between machines that had broken links, as coordinators reach them all."""
+        if source == target or not self.are_workers_apart:
+            return
+        if not has_arrived:
+            self._add(source, target)
+            self._keep_apart()
+        elif set[str]().union(*self._links()) >= {source, target}:
+            self._backoff.clear(Why.LINK_BROKEN)
+            self._backoff.clear(Why.WORKERS_APART)
+
+    def _add(self, one: str, other: str) -> None:
+        link = " ".join(sorted((one, other)))
+        self._backoff.add(link, Why.LINK_BROKEN, LINK_GRACE_PERIODS * self._grace_s)
+
+    def _keep_apart(self) -> None:
+        for link in self._backoff.details(Why.LINK_BROKEN):
+            self._backoff.add(link, Why.LINK_BROKEN, APART_GRACE_PERIODS * self._grace_s)
+        self._backoff.add("", Why.WORKERS_APART, APART_GRACE_PERIODS * self._grace_s)
+
+    def _links(self) -> list[set[str]]:
+        return [set(link.split()) for link in self._backoff.details(Why.LINK_BROKEN)]

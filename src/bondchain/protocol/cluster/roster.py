@@ -1,0 +1,312 @@
+"""What a coordinator knows about nodes and machines, from their reports. None of it is in the store."""
+
+from collections.abc import Collection, Iterator
+from dataclasses import dataclass, field
+
+from bondchain.protocol.cluster.backoff import Backoff, Why
+from bondchain.protocol.cluster.broken_links import BrokenLinks
+from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
+from bondchain.protocol.effects import Clock
+from bondchain.protocol.files import Listing, Want, run_of
+from bondchain.protocol.ledger import MachineState
+from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, Stamp
+from bondchain.protocol.placement.balancer import Worker
+
+SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
+DISK_TROUBLE_S = 30.0  # How long a machine is spared after its disk has failed.
+FORGET_AFTER_S = 24 * 3600.0
+FORGET_GUEST_AFTER_S = 60.0
+
+
+@dataclass(slots=True)
+class KnownNode:
+    report: Report
+    runs: dict[str, RunReport]
+    answered_s: float  # When it last showed that it hears us, as well as we hear it.
+    earlier_lives: frozenset[int] = frozenset()
+    core_share: float | None = None  # The last that it has reported, however long ago.
+
+    @property
+    def identity(self) -> Identity:
+        return self.report.identity
+
+    @property
+    def memory_bytes(self) -> int:
+        measured = self.report.memory_bytes
+        return self.identity.memory_bytes if measured is None else measured
+
+    def as_worker(self) -> Worker:
+        who, report = self.identity, self.report
+        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings, report.link)
+
+
+@dataclass(slots=True)
+class Machine:
+    data_dir: str
+    keeper: Identity | None = None
+    appointment: Stamp = (0, 0)
+    inventory_serial: int = 0
+    files: Listing = field(default_factory=Listing)
+    is_listed: bool = False  # Its keeper answers, and vouches for `files`.
+    is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
+    listed_s: float = 0.0  # When it last was listed.
+    unswept_runs: dict[str, None] = field(default_factory=dict)  # Their folders here may have died.
+    dead_folders: dict[str, tuple[str, ...]] = field(default_factory=dict)  # By run.
+    backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
+    guest: bool = False
+    rack: str = ""
+
+
+@dataclass
+class Roster:
+    clock: Clock
+    grace_s: float
+    copy_count: int  # 2, unless the cluster is a single machine.
+    own_machine: str = ""  # This coordinator's.
+    term: int = 0  # 0 on a follower.
+    led_since_s: float = 0.0
+    has_rivals: bool = False  # There are other coordinators, which could lead.
+    declared: dict[str, MachineState] = field(default_factory=dict)
+    closing: bool = False  # The whole cluster is about to be stopped, so no node gets work.
+    nodes: dict[str, KnownNode] = field(default_factory=dict)
+    machines: dict[str, Machine] = field(default_factory=dict)
+    files_version: int = 0  # Rises whenever what is known about files changes.
+    highest_term: int = 0  # That any node has had orders from.
+    isolated: frozenset[str] = frozenset()  # The runs that may share no node with another.
+    runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the patrol takes them.
+    _arithmetics: tuple[float, set[str]] = field(default_factory=lambda: (-1.0, set()))
+    _serial: int = 0
+
+    def __post_init__(self) -> None:
+        self.backoff = Backoff(self.clock)
+        self.links = BrokenLinks(self.backoff, self.grace_s)
+
+    def next_stamp(self) -> Stamp:
+        """Serials never start again: a leader that lost touch with the store may get the same term back."""
+        self._serial += 1
+        return self.term, self._serial
+
+    def begin_term(self, term: int) -> None:
+        """Start to lead, or with 0 to follow. Silence that we heard as a follower may have been our own."""
+        self.term, self.led_since_s = term, self.clock.now_s
+        for node in self.nodes.values():
+            node.answered_s = max(node.answered_s, self.clock.now_s - SILENT_AFTER_S)
+        for machine in self.machines.values():
+            machine.listed_s = self.clock.now_s
+            self._dismiss_keeper(machine)
+
+    def declare(self, states: dict[str, MachineState]) -> None:
+        """Take in what the operator has declared. A revoked machine's nodes count as silent at once."""
+        if states != self.declared:
+            self.declared = states
+            for node in self.nodes.values():
+                if self.is_revoked(node.identity.machine):
+                    node.answered_s = min(node.answered_s, self.clock.now_s - 2 * SILENT_AFTER_S)
+
+    def is_revoked(self, machine: str) -> bool:
+        return self.declared.get(machine) == "revoked"
+
+    def hear(self, report: Report) -> None:
+        identity, now_s = report.identity, self.clock.now_s
+        if self.is_revoked(identity.machine):
+            return
+        machine = self.machines.setdefault(identity.machine, Machine(identity.data_dir, listed_s=now_s))
+        node, runs = self.nodes.get(identity.name), {run.run: run for run in report.runs}
+        if node is None or node.identity.incarnation != identity.incarnation:
+            if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
+                return
+            lives = node.earlier_lives | {node.identity.incarnation} if node else frozenset()
+            node = self.nodes[identity.name] = KnownNode(report, runs, now_s, lives)
+        elif report.serial <= node.report.serial:
+            return
+        if not self.term or (report.echo[0] == self.term and report.echo > node.report.echo):
+            node.answered_s = now_s
+        if report.disk_errors > node.report.disk_errors:
+            self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
+        self._note_slowness(node, report)
+        node.report, node.runs, machine.data_dir = report, runs, identity.data_dir
+        machine.guest = identity.guest
+        if identity.rack or identity.threads:  # A coordinator's keeper does not know of `node --rack`.
+            machine.rack = identity.rack
+        self.highest_term = max(self.highest_term, report.echo[0])
+
+        inventory = report.inventory
+        if inventory and machine.keeper == identity and inventory.appointment == machine.appointment:
+            self._take_inventory(machine, inventory)
+
+    def appoint_keepers(self) -> None:
+        now_s = self.clock.now_s
+        for machine in self.machines.values():
+            keeper = machine.keeper
+            if keeper and not (self.responsive(keeper.name) and self.nodes[keeper.name].identity == keeper):
+                self._dismiss_keeper(machine)
+            if machine.is_listed:
+                machine.listed_s = now_s
+        for name, node in sorted(self.nodes.items(), key=lambda item: not item[1].report.is_keeper):
+            machine = self.machines[node.identity.machine]
+            if machine.keeper is None and self.responsive(name):
+                machine.keeper, machine.inventory_serial = node.identity, 0
+                machine.appointment = self.next_stamp()
+            elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
+                del self.nodes[name]
+
+    def silence_s(self, name: str) -> float:
+        node = self.nodes.get(name)
+        return self.clock.now_s - (node.answered_s if node else self.led_since_s)
+
+    def is_lost(self, name: str) -> bool:
+        """Has the node been silent for so long that its runs should go on without it?
+
+        The silence may be our own: we may have been cut off just as the node came back from a short fault.
+        That shows only once the other nodes count as silent too, so a leader that has rivals waits for that
+        long beyond the grace period. By then it knows whether one of them reaches more (handover.py).
+        """
+        node = self.nodes.get(name)
+        waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
+        return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_rivals else 0.0)
+
+    def responsive(self, name: str) -> bool:
+        return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
+
+    def workers(self, or_slow: bool = False) -> list[Worker]:
+        """The nodes that may get work. Suspect and slow ones are left out, unless there are no others."""
+        able = [
+            node
+            for name, node in self.nodes.items()
+            if node.identity.threads
+            and self.responsive(name)
+            and not (node.report.stuck or node.report.leaving or self.closing)
+            and self.declared.get(node.identity.machine) != "draining"
+        ]
+        trusted = [
+            node
+            for node in able
+            if not self.backoff.holds(node.identity.name, Why.STALLED)
+            and not (node.report.is_crowded or self.spared(node.identity.machine))
+        ]
+        quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
+        in_line = sorted(quick or trusted or able, key=lambda node: _place_in_line(node.identity))
+        return [node.as_worker() for node in in_line]
+
+    def may_join(self, run: str, node: str) -> bool:
+        """An isolated run and the others each wait until the other side has left the node."""
+        others = self.nodes[node].runs.keys() - {run}
+        return not others if run in self.isolated else self.isolated.isdisjoint(others)
+
+    def arithmetics(self) -> set[str]:
+        """The fingerprints of the workers. It is asked for each waiting run, so it is kept for a tick."""
+        if self._arithmetics[0] != self.clock.now_s:
+            kinds = {self.nodes[worker.name].identity.arithmetic for worker in self.workers()}
+            self._arithmetics = self.clock.now_s, kinds
+        return self._arithmetics[1]
+
+    def spared(self, machine: str) -> bool:
+        """Is its disk in such trouble that it gets neither work nor copies?"""
+        return self.backoff.holds(machine, Why.DISK_FAILED, Why.CANNOT_SAVE)
+
+    def is_slow(self, machine: str) -> bool:
+        return self.backoff.holds(machine, Why.STARVED, Why.SLOW_DISK)
+
+    def is_listed(self, machine: str) -> bool:
+        """Are the machine's files known right now?"""
+        return machine in self.machines and self.machines[machine].is_listed
+
+    def is_passed_over(self, machine: str) -> bool:
+        """Should copies go to another machine, if there is one?"""
+        return self.spared(machine) or self.is_slow(machine) or self.backoff.holds(machine, Why.LATE)
+
+    def is_guest(self, machine: str) -> bool:
+        return machine in self.machines and self.machines[machine].guest
+
+    def rack(self, machine: str) -> str:
+        """Empty if the machine names none."""
+        return self.machines[machine].rack if machine in self.machines else ""
+
+    def has_working_disk(self, machine: str) -> bool:
+        """One that is late with its copies may only be busy, so that is not held against it here."""
+        return self.is_listed(machine) and not self.backoff.holds(machine, Why.DISK_FAILED)
+
+    def listed_machines(self) -> list[str]:
+        return sorted(filter(self.is_listed, self.machines))
+
+    def homes(self) -> list[str]:
+        """Those of them on which a copy counts."""
+        return [name for name in self.listed_machines() if not self.is_guest(name)]
+
+    def places(self, name: str) -> list[tuple[str, str]]:
+        """Each reachable machine that has the same bytes as this file, and its best name for them."""
+        return sorted(
+            (machine, known.files.name_for(name))
+            for machine, known in self.machines.items()
+            if known.is_listed and known.files.has_content(name)
+        )
+
+    def sources(self, name: str, holders: Collection[str]) -> list[Want]:
+        """Where a coordinator can read a file from: its own machine, in case it is there, and then others.
+
+        The `holders` that the ledger names come last if they have not listed it. They are tried even if they
+        are silent, since a node that is too busy to report may still serve files.
+        """
+        keepers = [(self.machines[machine].keeper, equal) for machine, equal in self.places(name)]
+        listed = [Want(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
+        unlisted = {machine for machine in holders if self.has(machine, name) is None}
+        nodes = [node for node in self.nodes.values() if node.identity.machine in unlisted]
+        nodes.sort(key=lambda node: -node.answered_s)
+        addresses: dict[str, str] = {}
+        for node in nodes:
+            addresses.setdefault(node.identity.machine, node.identity.files_address)
+        return [Want(name, name, None), *listed, *(Want(name, name, each) for each in addresses.values())]
+
+    def has(self, machine: str, name: str) -> bool | None:
+        """Whether the machine has this file; None if there is no telling."""
+        known = self.machines.get(machine)
+        if known is None or not known.is_listed:
+            return False if self.declared.get(machine) in ("gone", "revoked") else None
+        return name in known.files or (False if known.is_complete else None)
+
+    def is_listing(self, machine: str) -> bool:
+        """Does its keeper answer, and has it yet to say all that is on the disk?"""
+        known = self.machines.get(machine)
+        if known is None or known.keeper is None:
+            return False
+        return not known.is_complete if known.is_listed else not known.inventory_serial
+
+    def unlisted_s(self, machine: str) -> float:
+        known = self.machines.get(machine)
+        return self.clock.waited_s(known.listed_s if known else self.led_since_s)
+
+    def _note_slowness(self, node: KnownNode, report: Report) -> None:
+        machine = report.identity.machine
+
+        def others() -> Iterator[KnownNode]:
+            return (each for each in self.nodes.values() if each.identity.machine != machine)
+
+        if (share := report.core_share) is not None:
+            node.core_share = share
+            if is_starved(share, (each.core_share for each in others() if each.core_share is not None)):
+                self.backoff.add(machine, Why.STARVED, AVOID_SLOW_S, f"its gates get {share:.0%} of a core")
+        if is_slow_disk(report.slow_sync_s, (each.report.slow_sync_s for each in others())):
+            self.backoff.add(machine, Why.SLOW_DISK, AVOID_SLOW_S, f"a sync takes {report.slow_sync_s:.1f} s")
+
+    def _take_inventory(self, machine: Machine, inventory: Inventory) -> None:
+        if inventory.serial <= machine.inventory_serial:
+            return
+        for name in inventory.added:
+            machine.files.add(name)
+            machine.unswept_runs[run_of(name)] = None
+        for name in inventory.removed:
+            machine.files.discard(name)
+            machine.unswept_runs[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
+        machine.inventory_serial = inventory.serial
+        machine.is_listed, machine.is_complete = inventory.is_readable, inventory.is_complete
+        self.files_version += 1
+
+    def _dismiss_keeper(self, machine: Machine) -> None:
+        machine.keeper, machine.is_listed, machine.is_complete = None, False, False
+        machine.files, machine.unswept_runs, machine.dead_folders = Listing(), {}, {}
+        self.files_version += 1
+
+
+def _place_in_line(node: Identity) -> tuple[int, str, int, str]:
+    """Nodes of one machine side by side, and n2 before n10."""
+    return len(node.machine), node.machine, len(node.name), node.name

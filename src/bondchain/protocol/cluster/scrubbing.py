@@ -1,0 +1,44 @@
+"""Which of the runs that have ended, or that wait, get their files looked at next.
+
+The leader may keep tens of thousands of such runs, and a tick must cost the same however many there are. So
+it goes round them a few at a time, and looks at once only at those that a machine has just lost a file of.
+When a whole machine is lost, most runs need a repair. The round then moves only as fast as repairs finish,
+which leaves the disks free for submissions and checkpoints.
+"""
+
+from collections import deque
+from collections.abc import Collection
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.ledger import Ledger
+
+ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
+FILES_PER_TICK = 200  # About a millisecond's work.
+REPAIRS_AT_ONCE = 32  # Runs.
+REPAIR_TURN_S = 60.0  # After this, a repair that is stuck makes room for others until the next round.
+
+
+class Patrol:
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self._round: deque[str] = deque()
+        self._round_began_s = -ROUND_EVERY_S
+        self._repairing_since_s: dict[str, float] = {}
+
+    def next_runs(self, ledger: Ledger, repairing: Collection[str]) -> list[str]:
+        """The runs to look at now. Those in `repairing` that are left out have had their turn."""
+        now_s = self._roster.clock.now_s
+        self._repairing_since_s = {run: self._repairing_since_s.get(run, now_s) for run in repairing}
+        if len(repairing) >= REPAIRS_AT_ONCE:
+            return [run for run, at_s in self._repairing_since_s.items() if now_s - at_s < REPAIR_TURN_S]
+        if not self._round and now_s - self._round_began_s >= ROUND_EVERY_S:
+            self._round, self._round_began_s = deque(ledger.runs), now_s
+
+        runs, urgent, file_count = list(repairing), self._roster.runs_that_lost_files, 0
+        while (urgent or self._round) and file_count < FILES_PER_TICK:
+            run = urgent.popitem()[0] if urgent else self._round.popleft()
+            file_count += 1
+            if run in ledger.runs:
+                runs.append(run)
+                file_count += len(ledger.saved[run].copies)
+        return runs

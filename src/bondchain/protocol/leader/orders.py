@@ -1,0 +1,136 @@
+"""Turning what is committed into orders for each node. They go out when they change, and as a heartbeat."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import chain, islice, zip_longest
+
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.replication import dead_folders
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Send
+from bondchain.protocol.files import Want
+from bondchain.protocol.leader.containment import Containment
+from bondchain.protocol.ledger import Ledger, Run, starting_shards
+from bondchain.protocol.messages import Assignment, Chores, Orders
+from bondchain.protocol.run.controller import Conductor, reports_on, shards_for
+
+HEARTBEAT_S = 0.4
+SHORTEST_REPORT_S = 0.08
+REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
+WANTS_PER_ORDER = 64
+SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
+
+
+def wants_to_send(wants: Sequence[Want], now_s: float) -> tuple[Want, ...]:
+    """As many as fit in one order. The most urgent get half of the room, and the rest take turns of a second.
+
+    Otherwise a few wants that can never be met, as of an upload that is gone, would starve all behind them.
+    """
+    if len(wants) <= WANTS_PER_ORDER:
+        return tuple(wants)
+    half = WANTS_PER_ORDER // 2
+    turns = range(half, len(wants), half)
+    first = turns[int(now_s) % len(turns)]
+    return (*wants[:half], *wants[first : first + half])
+
+
+def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
+    """For each node that computes, its neighbours' addresses in a ring that goes from machine to machine."""
+    by_machine = defaultdict(list)
+    for name, node in roster.nodes.items():
+        if node.identity.threads and roster.responsive(name):
+            by_machine[node.identity.machine].append(node.identity)
+    ring = [node for nodes in zip_longest(*by_machine.values()) for node in nodes if node]
+    return {
+        node.name: tuple(sorted({ring[at - 1].files_address, ring[(at + 1) % len(ring)].files_address}))
+        for at, node in enumerate(ring if len(ring) > 1 else ())
+    }
+
+
+class Dispatcher:
+    def __init__(self, address: str, roster: Roster, containment: Containment) -> None:
+        self._address, self._roster, self._containment = address, roster, containment
+        self._sent: dict[str, tuple[float, object]] = {}
+
+    def orders(
+        self,
+        ledger: Ledger,
+        runs: Iterable[Run],
+        conductors: Mapping[str, Conductor],
+        wants: Mapping[str, list[Want]],
+    ) -> list[Send]:
+        roster, now_s = self._roster, self._roster.clock.now_s
+        assignments: defaultdict[str, list[Assignment]] = defaultdict(list)
+        for run in runs:
+            for name, assignment in self._assignments(ledger, run, conductors.get(run.id)):
+                assignments[name].append(assignment)
+        self._sweep(ledger)
+
+        stamp, revoked = roster.next_stamp(), ledger.cluster.revoked
+        report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
+        sends, partners = [], _link_partners(roster)
+        for name, node in roster.nodes.items():
+            identity, chores = node.identity, None
+            machine = roster.machines[identity.machine]
+            if machine.keeper and machine.keeper.name == name:
+                wanted = wants_to_send(wants.get(identity.machine, ()), now_s)
+                dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), WANTS_PER_ORDER))
+                scan_s = ledger.copy_counts[identity.machine] // SLOWEST_SCAN_FILES_PER_S
+                chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead, scan_s)
+            own = tuple(assignments.get(name, ()))
+            sent_s, sent = self._sent.get(name, (0.0, None))
+            content = identity.incarnation, own, chores, revoked
+            if content != sent or now_s - sent_s >= HEARTBEAT_S:
+                self._sent[name] = now_s, content
+                own_partners = partners.get(name, ())
+                orders = Orders(
+                    stamp,
+                    name,
+                    self._address,
+                    report_every_s,
+                    own,
+                    chores,
+                    revoked,
+                    link_partners=own_partners,
+                )
+                sends.append(Send(identity.address, orders))
+        return sends
+
+    def _sweep(self, ledger: Ledger) -> None:
+        """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
+        for machine in self._roster.machines.values():
+            while machine.unswept_runs:
+                run, _ = machine.unswept_runs.popitem()
+                if dead := dead_folders(ledger, machine.files.of_run(run)):
+                    machine.dead_folders[run] = dead
+                else:
+                    machine.dead_folders.pop(run, None)
+
+    def _assignments(
+        self, ledger: Ledger, run: Run, conductor: Conductor | None
+    ) -> list[tuple[str, Assignment]]:
+        with self._containment.guard(run.id):
+            return list(self._assign(ledger, run, conductor))
+        # Members that were told nothing would drop their sites, while the attempt still counts on them.
+        stand_still = Assignment(run.id, 0, -1, self._roster.grace_s)
+        return [(name, stand_still) for name in (run.plan.members if run.plan else ())]
+
+    def _assign(
+        self, ledger: Ledger, run: Run, conductor: Conductor | None
+    ) -> Iterable[tuple[str, Assignment]]:
+        if (plan := run.plan) is None:
+            return
+        saved, reports = ledger.saved[run.id], reports_on(run, self._roster)
+        horizon = conductor.horizon(plan) if conductor else 0
+        patience_s = conductor.watch.patience_s if conductor else self._roster.grace_s
+        retention = conductor.run_ahead.retention if conductor else None
+        brief = Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
+        with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
+        for name, member in plan.members.items():
+            if name in reports or not member.loads[1]:
+                yield name, brief if name in reports and reports[name].version == plan.version else with_plan
+            elif (shards := starting_shards(run, saved, plan.start)) is not None:
+                yield name, replace(with_plan, shards=shards_for(member, shards))
+            else:
+                yield name, brief  # It has loaded long ago and not reported to us yet, or never can.

@@ -1,0 +1,71 @@
+"""The runs that wait for nodes. Each costs the leader a few hundred bytes, and no work at a tick.
+
+Conducting a run takes its program and some megabytes of tables, so a run gets a conductor only once the
+scheduler has granted it nodes. Until then its claim is estimated from what the ledger says of it, and the
+scheduler is shown only the head of each owner's line, since it would not get to the rest.
+"""
+
+import math
+from bisect import insort
+from collections.abc import Callable
+from itertools import islice
+
+from bondchain.mps.cost import gate_cost_s
+from bondchain.protocol.files import size_of
+from bondchain.protocol.ledger import Run, Saved
+from bondchain.protocol.placement.crossing import BUSY_ENOUGH
+from bondchain.protocol.placement.options import LEAST_WORK_S
+from bondchain.protocol.placement.scheduler import Claim, Isolation, queue_order
+from bondchain.protocol.run.controller import most_state_bytes
+
+HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
+ROUND_TRIP_S = 1e-3  # Of a small site over a cut. Large ones spend far longer in their gates.
+
+
+def estimate_claim(run: Run, saved: Saved) -> Claim:
+    """What the run's conductor would claim, if the gates were spread evenly over the chain."""
+    spec, bond_count = run.spec, max(1, run.spec.site_count - 1)
+    max_bond = spec.inputs.truncation.max_bond
+    doublings = min(spec.site_count // 2, 2 * math.ceil(spec.gate_count / bond_count), 32)
+    bond = float(min(max_bond, 2**doublings))
+    gate_s = gate_cost_s(bond, bond)
+    busy_cores = min(bond_count, spec.gate_count) * gate_s / (2 * gate_s + ROUND_TRIP_S)
+    useful_threads = min(busy_cores / BUSY_ENOUGH, spec.gate_count * gate_s / LEAST_WORK_S)
+    shards = saved.manifests[0].shards if saved.manifests else spec.inputs.start
+    return Claim(
+        run=run.id,
+        owner=spec.owner,
+        priority=spec.tuning.priority,
+        submitted_s=run.submitted_at,
+        arithmetic=run.arithmetic,
+        useful_threads=max(1, math.ceil(useful_threads)),
+        state_bytes=sum(size_of(shard.file) for shard in shards),
+        state_bytes_bound=most_state_bytes(spec.site_count, max_bond),
+        nodes=tuple(run.plan.layout.by_node) if run.plan else (),
+        work_left_s=spec.gate_count * gate_s,
+        isolation=Isolation() if run.suspicion.is_isolated else None,
+    )
+
+
+class WaitingRuns:
+    def __init__(self) -> None:
+        self._claims: dict[str, Claim] = {}
+        # By owner and arithmetic, in the order in which the scheduler would start them.
+        self._lines: dict[tuple[str, str | None], list[Claim]] = {}
+
+    def put(self, claim: Claim) -> None:
+        self.remove(claim.run)
+        self._claims[claim.run] = claim
+        insort(self._lines.setdefault((claim.owner, claim.arithmetic), []), claim, key=queue_order)
+
+    def remove(self, run: str) -> None:
+        if claim := self._claims.pop(run, None):
+            line = self._lines[claim.owner, claim.arithmetic]
+            line.remove(claim)
+            if not line:
+                del self._lines[claim.owner, claim.arithmetic]
+
+    def heads(self, can_start: Callable[[str], bool]) -> list[Claim]:
+        """The first few of each line, passing over runs that could not use nodes now."""
+        lines = ((claim for claim in line if can_start(claim.run)) for line in self._lines.values())
+        return [claim for line in lines for claim in islice(line, HEAD_OF_LINE)]

@@ -1,0 +1,322 @@
+"""What people are told about runs and machines."""
+
+from collections import Counter
+from collections.abc import Container, Iterable, Sequence
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.backoff import Why
+from bondchain.protocol.cluster.racks import rack_warnings
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.ledger import MachineState, Run, Saved
+from bondchain.protocol.placement.crossing import LinkSpeed
+from bondchain.protocol.run.controller import Conductor, reports_on
+from bondchain.protocol.run.health import Trouble, why_no_node_can_run
+from bondchain.protocol.run.progress import Phase, Progress, Stage
+from bondchain.protocol.run.quarantine import why_isolated
+from bondchain.protocol.run.timeline import cuts_of, profile
+from bondchain.results.ladder import Climb, Ladder
+from bondchain.results.result import Frame
+
+State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
+Role = Literal["node", "coordinator", "store"]
+
+_WARNINGS_OF_MACHINES = {
+    Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
+    Why.SLOW_DISK: "the disk of {machine} is slow, so new work and copies go elsewhere: {detail}",
+    Why.STARVED: "{machine} is starved of CPU time, so new work goes elsewhere: {detail}",
+}
+
+
+class Process(Struct, frozen=True):
+    name: str
+    role: Role
+    pid: int
+    machine: str
+    data_dir: str
+    state: str = ""  # Of a coordinator or a member of the store.
+
+
+class Status(Struct, frozen=True, kw_only=True):
+    run: str
+    name: str
+    owner: str
+    state: State
+    reason: str
+    phase: Phase | None = None  # None while the run waits for nodes, and after its end.
+    phase_done: float = 0.0  # The share of that phase that is behind it.
+    time_left_s: float | None = None  # Until the answer, at the present pace. None if that is not known.
+    is_slowing: bool = False  # Bonds are growing, so it will probably take longer than that.
+    gates_done: int
+    gate_count: int
+    saved_gate_index: int | None
+    saved_on_machines: int  # How many machines hold each part of that checkpoint.
+    unsaved_s: float = 0.0  # How much computing a restart would have to do again.
+    unreachable: tuple[str, ...]
+    processes: tuple[Process, ...]
+    warnings: tuple[str, ...]
+    stale: bool  # Not from the leader, so it may be out of date.
+    priority: int
+    site_count: int
+    max_bond: int
+    largest_bond: int
+    truncation_error: float
+    log_fidelity_pessimistic: float | None = None  # None for a run that ended under release 0.1.
+    bonds: tuple[int, ...]  # As in a timeline's frames.
+    cuts: tuple[int, ...]
+    nodes: tuple[str, ...]
+    point_count: int
+    attempt: int
+    checkpoint_count: int
+    arithmetic: str | None
+    submitted_at: float
+    started_at: float | None
+    ended_at: float | None
+    restart_count: int = 0
+    ladder: Ladder | None = None  # With one, the gates, bonds, times and `max_bond` are the present rung's.
+    climb: Climb | None = None
+    nodes_reason: str = ""  # Why it has that many nodes.
+    swings: tuple[int, ...] = ()  # Of its cuts.
+
+
+class NodeStatus(Struct, frozen=True):
+    name: str
+    threads: int
+    memory_bytes: int
+    arithmetic: str
+    responsive: bool
+    runs: tuple[str, ...]
+    busy_s: float
+    link: LinkSpeed | None = None  # As the node has measured it.
+
+
+class CoordinatorStatus(Struct, frozen=True):
+    name: str
+    url: str
+    leading: bool
+    processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
+    store: str = ""  # What that member is doing, or what it waits for.
+
+
+class MachineStatus(Struct, frozen=True):
+    name: str
+    state: MachineState
+    reachable: bool
+    disk_error: str
+    nodes: tuple[NodeStatus, ...]
+    guest: bool = False  # It only computes: no copy there counts.
+    copy_count: int | None = None  # Of saved files, that are counted on to be there. Only the leader knows.
+    drained: bool = False  # It is draining, and nothing is left: it can be switched off.
+    rack: str = ""
+
+
+def run_status(
+    run: Run, saved: Saved, roster: Roster, conductor: Conductor | None, stale: str = "", detail: bool = True
+) -> Status:
+    """`stale` says why this is not the leader's word. Without `detail`, the long fields stay empty."""
+    plan, newest = run.plan, next(iter(saved.manifests), None)
+    if conductor:
+        progress, trouble = conductor.progress, conductor.trouble
+        trouble = trouble or (conductor.watch.check_silence(plan) if plan else None)
+    else:
+        progress, trouble = Progress(run.spec.site_count if plan else 2, 0, (), 0.0), None
+        progress.absorb(reports_on(run, roster))
+    silent = tuple(name for name in (plan.members if plan else ()) if not roster.responsive(name))
+    if not conductor and run.phase == "active" and not stale:
+        trouble = _why_not_begun(run, roster, silent)
+        if not plan:  # It waits, and the reason in the ledger is from when it last had a conductor.
+            run, trouble = replace(run, reason=""), why_no_node_can_run(run, roster) or trouble
+    state, reason = _state(run, roster, trouble, stale)
+    stage = (
+        conductor.stage(run, saved) if conductor else Stage("compiling" if run.phase == "staging" else None)
+    )
+    gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
+    return Status(
+        run=run.id,
+        name=run.spec.name,
+        owner=run.spec.owner,
+        state=state,
+        reason=reason,
+        phase=stage.phase,
+        phase_done=stage.done,
+        time_left_s=stage.left_s if state == "running" else None,
+        is_slowing=stage.is_slowing,
+        gates_done=run.spec.gate_count if run.phase == "done" else gates_done,
+        gate_count=run.spec.gate_count,
+        saved_gate_index=newest.gate_index if newest else None,
+        saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
+        unsaved_s=conductor.unsaved_s(run, saved) if conductor else 0.0,
+        unreachable=trouble.unreachable if trouble else silent if stale else (),
+        processes=node_processes(roster) if detail else (),
+        warnings=(*_warnings(run, roster), *_saving_warnings(run, saved, roster, conductor))
+        if detail and run.phase == "active"
+        else (),
+        stale=bool(stale),
+        priority=run.spec.tuning.priority,
+        site_count=run.spec.site_count,
+        max_bond=run.spec.inputs.truncation.max_bond,
+        largest_bond=int(progress.bonds.max()),
+        truncation_error=float(progress.discarded.sum()),
+        log_fidelity_pessimistic=progress.log_fidelity_pessimistic,
+        bonds=profile(progress.bonds) if plan and detail else (),
+        cuts=cuts_of(plan.layout) if plan and detail else (),
+        nodes=tuple(plan.layout.by_node) if plan else (),
+        point_count=len(saved.points),
+        attempt=run.attempt,
+        checkpoint_count=run.checkpoint_count,
+        arithmetic=run.arithmetic,
+        submitted_at=run.submitted_at,
+        started_at=run.started_at,
+        ended_at=run.ended_at,
+        restart_count=run.restart_count,
+        ladder=run.spec.ladder,
+        climb=run.climb,
+        nodes_reason=conductor.balancer.nodes_reason if conductor and plan else "",
+        swings=tuple(cut.swing for cut in plan.layout.cuts) if plan and detail else (),
+    )
+
+
+def _state(run: Run, roster: Roster, trouble: Trouble | None, stale: str) -> tuple[State, str]:
+    """And the reason for it."""
+    if run.phase == "staging":
+        return "queued", f"not confirmed until its circuit is on {roster.copy_count} machines"
+    if run.phase != "active":
+        return run.phase, run.reason
+    if stale or trouble or run.reason:
+        return "paused", stale or (trouble.reason if trouble else run.reason)
+    if run.plan:
+        return "running", ""
+    if run.held:
+        return "paused", "suspended on request; `bondchain resume` lets it go on"
+    if run.suspicion.is_isolated:
+        return "queued", "waiting for nodes of its own"
+    return "queued", "suspended to make room" if run.attempt > run.earlier_attempts else "waiting for nodes"
+
+
+def with_last_frame(status: Status, frames: Sequence[Frame]) -> Status:
+    """For a run that no node reports on: as it was at its last checkpoint, or at its end."""
+    if not frames:
+        return status
+    last = frames[-1]
+    largest = max(last.bonds, default=1)
+    return replace(
+        status,
+        largest_bond=largest,
+        truncation_error=last.truncation_error,
+        log_fidelity_pessimistic=last.log_fidelity_pessimistic,
+        bonds=last.bonds,
+    )
+
+
+def on_one_file_system(status: Status) -> Status:
+    """Machines whose folders fail together must not pass for two."""
+    if status.saved_on_machines < 2:
+        return status
+    warning = "both copies of what is saved are on one shared file system, and only as safe as it is"
+    return replace(status, saved_on_machines=1, warnings=(*status.warnings, warning))
+
+
+def with_duties(
+    machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str]
+) -> list[MachineStatus]:
+    """Add what the ledger still expects of each machine. One that is silent but holds copies is added too."""
+    members = {name for run in runs if run.plan for name in run.plan.members}
+    known = {each.name: each for each in machines}
+    known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(copies.keys() - known)}
+
+    def is_drained(machine: MachineStatus) -> bool:
+        is_idle = members.isdisjoint(node.name for node in machine.nodes)
+        return machine.state == "draining" and is_idle and not copies[machine.name]
+
+    return [replace(each, copy_count=copies[name], drained=is_drained(each)) for name, each in known.items()]
+
+
+def node_processes(roster: Roster) -> tuple[Process, ...]:
+    """Only those that answer: the pid of one that does not may be somebody else's by now."""
+    nodes = sorted(
+        (node.identity for name, node in roster.nodes.items() if roster.responsive(name)),
+        key=lambda who: (len(who.name), who.name),
+    )
+    return tuple(Process(who.name, "node", who.pid, who.machine, who.data_dir) for who in nodes)
+
+
+def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> list[MachineStatus]:
+    """If `visible` is given, no other runs are named."""
+    nodes: dict[str, list[NodeStatus]] = {name: [] for name in [*roster.machines, *roster.declared]}
+    for name, node in sorted(roster.nodes.items(), key=lambda item: (len(item[0]), item[0])):
+        who, responsive = node.identity, roster.responsive(name)
+        nodes[who.machine].append(
+            NodeStatus(
+                name,
+                who.threads,
+                node.memory_bytes,
+                who.arithmetic,
+                responsive,
+                tuple(run for run in node.runs if responsive and (visible is None or run in visible)),
+                node.report.busy_s,
+                node.report.link,
+            )
+        )
+    disk_errors = roster.backoff.details(Why.DISK_FAILED)
+    return [
+        MachineStatus(
+            name,
+            roster.declared.get(name, "serving"),
+            any(node.responsive for node in own),
+            disk_errors.get(name, ""),
+            tuple(own),
+            roster.is_guest(name),
+            rack=roster.rack(name),
+        )
+        for name, own in sorted(nodes.items(), key=lambda item: (len(item[0]), item[0]))
+        if own or not roster.is_guest(name)
+    ]
+
+
+def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Trouble | None:
+    """The leader conducts a run only once it has the program. Usually that takes no time worth telling of."""
+    is_at_hand = all(roster.places(name) for name in run.program_and_request)
+    may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
+    if (may_be_at_hand and not silent) or roster.clock.now_s - roster.led_since_s < SILENT_AFTER_S:
+        return None
+    return Trouble(
+        "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "
+        "those that are lost for good with `bondchain machine gone NAME`",
+        silent,
+    )
+
+
+def _saving_warnings(run: Run, saved: Saved, roster: Roster, conductor: Conductor | None) -> list[str]:
+    warnings, bound_s = rack_warnings(saved, roster), run.spec.tuning.max_unsaved_s
+    if conductor and conductor.unsaved_s(run, saved) > bound_s:
+        warnings.append(f"more than {bound_s:g} s of work is not saved: {conductor.why_unsaved(run, saved)}")
+    return warnings
+
+
+def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
+    warnings = [
+        warning.format(machine=name, detail=detail)
+        for why, warning in _WARNINGS_OF_MACHINES.items()
+        for name, detail in roster.backoff.details(why).items()
+    ]
+    if roster.links.are_workers_apart:
+        warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
+    if run.suspicion.is_isolated:
+        why = why_isolated(run.suspicion)
+        warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")
+    if crowded := [name for name, node in roster.nodes.items() if node.report.is_crowded]:
+        warnings.append(
+            f"other programs have taken the memory of {', '.join(crowded)}, so work goes elsewhere"
+        )
+    identities = [node.identity for node in roster.nodes.values() if node.identity.threads]
+    if unlike := sorted({who.machine for who in identities if run.arithmetic not in (None, who.arithmetic)}):
+        warnings.append(
+            f"kept out, because their arithmetic gives other bits: {', '.join(unlike)}. "
+            "Give all machines the same bondchain, NumPy and SciPy, and the same OPENBLAS_CORETYPE "
+            "(Haswell suits any recent Intel or AMD)"
+        )
+    if roster.term and len(roster.homes()) < roster.copy_count and roster.machines:
+        warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
+    return tuple(warnings)

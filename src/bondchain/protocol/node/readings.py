@@ -1,0 +1,95 @@
+"""The readings of one attempt on one node: their steps as tasks, and their pieces as parcels.
+
+A piece goes to the owner of its site. readout/board.py decides all the rest, as it does for the reference.
+"""
+
+import math
+from bisect import bisect_right
+
+from bondchain.mps.program import Program
+from bondchain.protocol.effects import Host
+from bondchain.protocol.failures import Spot
+from bondchain.protocol.layout import NEVER, Layout
+from bondchain.protocol.ledger import Plan
+from bondchain.protocol.messages import Carried, Traveller
+from bondchain.protocol.node.link import Links
+from bondchain.protocol.tasks import RunReadingStep
+from bondchain.readout import reading
+from bondchain.readout.board import Board
+from bondchain.readout.steps import Piece, Purpose, Step
+
+READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpreter.
+
+
+class Readings:
+    def __init__(
+        self, node: Host, links: Links, run: str, plan: Plan, program: Program, reader: reading.Reader
+    ) -> None:
+        self._node, self._links, self._run, self._program, self._reader = node, links, run, program, reader
+        self._layers = [layer for layer in reader.layers if layer > plan.read_after]  # Still to be read.
+        self._suspect_layers = range(*plan.suspect_layers)
+        self._layout, self.board = plan.layout, Board(reader, range(0))
+        self._running_tasks = 0
+        self.done_share = 0.0  # Of the last reading.
+
+    @property
+    def free_threads(self) -> int:
+        """While gates are ready. If readings fall behind, the horizon stops the gates, and they get all."""
+        return max(0, math.ceil(READINGS_SHARE * self._node.threads) - self._running_tasks)
+
+    def next_stop(self, layer: int) -> int:
+        """The next layer above this one that is read."""
+        at = bisect_right(self._layers, layer)
+        return self._layers[at] if at < len(self._layers) else NEVER
+
+    def adopt(self, layout: Layout) -> None:
+        self._layout = layout
+        self.board.adopt(layout.by_node.get(self._node.name, range(0)))
+        self._send_off()
+
+    def offer(self, traveller: Traveller, horizon: int) -> None:
+        """Give the site's present value to each reading that it stands at, whichever node owns the site."""
+        site = traveller.site
+        while traveller.read_count < len(self._layers):
+            layer = self._layers[traveller.read_count]
+            if layer > traveller.layer or layer > horizon:
+                break
+            traveller.read_count += 1
+            assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
+            self.board.add(self._reader.begin(layer, site))
+            self._send_off()
+
+    def receive(self, piece: Piece) -> None:
+        self.board.add([piece])
+        self._send_off()
+
+    def next_task(self) -> RunReadingStep:
+        layer = self.board.next_layer
+        step = self.board.take(one_site_only=layer in self._suspect_layers)  # So that a failure names it.
+        self._send_off()
+        self._running_tasks += 1
+        reading, first_site = self._reader.readings[step.piece.purpose], step.piece.site
+        last_site = step.sites[-1].site.index if step.sites else first_site
+        lowest, highest = sorted([first_site, last_site])
+        return RunReadingStep(
+            self._reader,
+            step,
+            self._node.threads,
+            run=self._run,
+            spot=Spot(self._run, "reading", lowest, highest, layer, layer),
+            memory_bytes=reading.workspace_bytes(step),
+            cost_s=reading.cost_s(step),
+        )
+
+    def finish(self, step: Step, done: reading.Done) -> None:
+        self._running_tasks -= 1
+        self.board.finish(step, done)
+        self._send_off()
+        if step.piece.purpose == Purpose.FINAL:
+            self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done.outcome)
+
+    def _send_off(self) -> None:
+        if leaving := self.board.leaving:
+            self.board.leaving = []
+            for piece in leaving:
+                self._links.send(self._layout.owner(piece.site), Carried(piece))

@@ -1,0 +1,195 @@
+"""A node's part in one attempt of one run: it loads the node's sites, follows the plan, and reports."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.mps.cost import precision_cost
+from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.site import Array
+from bondchain.protocol.effects import Host
+from bondchain.protocol.failures import Failure, Spot, classify
+from bondchain.protocol.files import size_of
+from bondchain.protocol.messages import Assignment, Envelope, RunReport, Traveller
+from bondchain.protocol.node.link import Links
+from bondchain.protocol.node.sites import Segment
+from bondchain.protocol.tasks import Job, Loaded, LoadSites
+
+RETRY_LOAD_S = 0.04  # The files are on their way.
+NARROW_SITES = 256
+PAGE_SITES = 2048
+PAGE_EVERY_S = 0.25  # So a wide run takes a few percent of a core.
+
+
+class Part:
+    def __init__(self, node: Host, assignment: Assignment) -> None:
+        assert assignment.plan is not None and assignment.inputs is not None
+        self._node, self.assignment = node, assignment
+        self.run, self.plan = assignment.run, assignment.plan
+        self._inputs, self._shards = assignment.inputs, assignment.shards
+        self.joined = self.plan.members[node.name].joined
+        self.links = Links(node, self.run, self.plan)
+        self.segment: Segment | None = None  # Until the sites are loaded, and again after a failure.
+        self._site_table = SiteTable()
+        self.failure: Failure | None = None
+        self._load_at_s: float | None = 0.0  # None while the sites are being loaded, and ever after.
+
+    def follow(self, assignment: Assignment) -> None:
+        self.assignment, plan = assignment, assignment.plan
+        if plan is not None and plan.version > self.plan.version:
+            is_move = plan.epoch > self.plan.epoch
+            self.plan = plan
+            self.links.adopt(plan)
+            if self.segment:
+                self.segment.adopt(plan)
+            if is_move:
+                self.links.note_move()
+        if self.segment:
+            self.segment.follow(assignment)
+        self._try_to_load()
+
+    def can_open(self, envelope: Envelope) -> bool:
+        """False if the sender knows more than we do, or our sites are not loaded yet."""
+        return self.segment is not None and envelope.version <= self.plan.version
+
+    def open(self, envelope: Envelope) -> None:
+        assert self.segment is not None
+        if parcel := self.links.open(envelope):
+            self.segment.receive(parcel)
+
+    def tick(self) -> None:
+        self._try_to_load()
+        if self.segment:
+            self.segment.tick()
+            self.links.tick()
+
+    def finish(self, job: Job, result: object) -> None:
+        match job, result:
+            case LoadSites(), OSError():  # A file is missing or damaged, and the keeper will bring it.
+                self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
+            case _, Exception() as error if job.spot:
+                self.fail(error, job.spot)
+            case LoadSites(), Loaded() as loaded:
+                self._begin(loaded)
+            case _ if self.segment:
+                self.segment.finish(job, result)
+
+    def held_bytes(self) -> int:
+        return self.segment.held_bytes() if self.segment else 0
+
+    def fail(self, error: Exception, spot: Spot | None = None) -> None:
+        """Give up the attempt, and let go of its sites. The leader will start another, or end the run."""
+        self.failure = self.failure or classify(error, spot, self.held_bytes())
+        self._load_at_s, self.segment, self._site_table = None, None, SiteTable()
+        self._node.has_news = True
+
+    def close(self) -> None:
+        """Let go of the sites now. A job that is still under way could keep them beyond the next load."""
+        self.segment, self._site_table = None, SiteTable()
+        self.links.by_peer.clear()
+
+    def report(self) -> RunReport:
+        segment = self.segment
+        columns = self._site_table.columns(segment, self._node.clock.now_s) if segment else NO_SITES
+        report = RunReport(
+            self.run,
+            self.plan.attempt,
+            self.plan.version,
+            *columns,
+            traffic=self.links.traffic(),
+            unanswered_s=self.links.unanswered_s(),
+            settled_epoch=self.plan.epoch if self.links.has_move_arrived else 0,
+            failure=self.failure,
+        )
+        if segment is None:
+            return report
+        report.loaded, report.horizon = True, segment.horizon
+        report.finished_tasks, report.busy = segment.finished_tasks, segment.is_busy
+        report.empty = segment.is_empty and self.links.are_settled
+        report.reading_done = segment.readings.done_share
+        report.points, report.is_writing_point = segment.points.written, segment.points.is_writing
+        report.retained, report.failed_write = segment.saver.retained.counts(), segment.saver.failed_write
+        if snapshot := segment.saver.snapshot:
+            report.mark, report.shards = snapshot.mark.serial, tuple(snapshot.shards)
+            report.given_count, report.missed = snapshot.given_count, snapshot.missed
+            report.write_s = snapshot.write_s
+        return report
+
+    def _try_to_load(self) -> None:
+        if self._load_at_s is None or self._node.clock.now_s < self._load_at_s:
+            return
+        self._load_at_s = None
+        wanted, layer = range(*self.plan.members[self._node.name].loads), self.plan.start_layer
+        size_bytes = 0
+        for shard in self._shards:
+            size_bytes += (
+                size_of(shard.file) * sum(site in wanted for site in shard.sites) // len(shard.sites)
+            )
+        spot = Spot(self.run, "load", 0, self.plan.layout.ranges[-1].stop - 1, layer, layer)
+        self._node.emit(
+            LoadSites(
+                self._inputs, self._shards, wanted, layer, run=self.run, spot=spot, memory_bytes=size_bytes
+            )
+        )
+
+    def _begin(self, loaded: Loaded) -> None:
+        self.segment = Segment(self._node, self.links, self.run, self.plan, self._inputs.truncation, loaded)
+        self.segment.follow(self.assignment)
+        self.segment.take_loaded(loaded.sites, self.plan.start_layer)
+        self._node.has_news = True
+
+
+class Columns(NamedTuple):
+    """The fields of a RunReport that have an entry for each site."""
+
+    sites: Array
+    discarded: Array
+    pessimistic_logs: Array
+    fills: Array
+    precision_costs: Array
+
+
+def describe(travellers: Sequence[Traveller]) -> Columns:
+    sites = [traveller.site for traveller in travellers]
+    rows = [
+        (site.index, site.clock, site.layer, traveller.layer, site.tensor.shape[0])
+        for site, traveller in zip(sites, travellers, strict=True)
+    ]
+    return Columns(
+        np.array(rows, np.int64).reshape(-1, 5),
+        np.array([site.discarded for site in sites]),
+        np.array([pessimistic_log_of(site) for site in sites]),
+        np.array([site.tensor.fill for site in sites]),
+        np.array([precision_cost(site.tensor) for site in sites]),
+    )
+
+
+NO_SITES = describe([])
+
+
+class SiteTable:
+    """What reports say about each of a node's sites, at a cost that does not grow with the run's width.
+
+    A row takes a few microseconds under the node's lock, and any piece of news makes a report. So only a
+    narrow range is described afresh every time. A wide one is described a page at a time, and reports repeat
+    a page until the next is due. The leader keeps the newest row that it has had of each site.
+    """
+
+    def __init__(self) -> None:
+        self._page = NO_SITES
+        self._undescribed: list[Traveller] = []  # The rest of this round of pages.
+        self._due_s, self._finished_tasks = -math.inf, 0
+
+    def columns(self, segment: Segment, now_s: float) -> Columns:
+        if segment.site_count <= NARROW_SITES:
+            self._undescribed = []
+            return describe(list(segment.travellers()))
+        # It may have run into the horizon, which the leader will not raise before it knows.
+        has_just_stopped = not segment.gates and segment.finished_tasks != self._finished_tasks
+        if now_s >= self._due_s or has_just_stopped:
+            waiting = self._undescribed or list(segment.travellers())
+            self._page, self._undescribed = describe(waiting[:PAGE_SITES]), waiting[PAGE_SITES:]
+            self._due_s, self._finished_tasks = now_s + PAGE_EVERY_S, segment.finished_tasks
+        return self._page

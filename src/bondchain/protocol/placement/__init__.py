@@ -1,0 +1,13 @@
+"""The planners, which say what nodes a run gets and where its cuts go. None of this changes the bits.
+
+    scheduler.py   which nodes each run may use
+    steadiness.py  keeping runs on their nodes while others come and go
+    balancer.py    when a run's cuts should move
+    options.py     the layouts that it chooses from
+    partition.py   dividing a chain among unequal nodes
+    forecast.py    where the work will be
+    speeds.py      how fast each node is
+    crossing.py    what a cut costs
+
+They may import the files of protocol/, but none of its other subfolders.
+"""

@@ -1,0 +1,55 @@
+"""Which nodes a run may use just now. The scheduler deals out the sound nodes, and this amends its grant."""
+
+from collections import Counter
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.ledger import Run
+from bondchain.protocol.placement.options import STATE_SHARE
+from bondchain.protocol.placement.speeds import Worker
+
+
+def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
+    workers = granted
+    if roster.isolated:
+        members = run.plan.members if run.plan else ()
+        workers = [each for each in workers if each.name in members or roster.may_join(run.id, each.name)]
+    if workers and roster.links.are_workers_apart:
+        return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)
+    return [*workers, *_slow_owners(run, workers, roster)] if workers else []
+
+
+def can_begin_isolated(run: Run, workers: list[Worker], state_bytes: int) -> bool:
+    """Is their memory enough? The rest of the nodes that it was granted can join as they become free."""
+    has_threads = sum(worker.threads for worker in workers) >= run.suspicion.least_threads
+    return has_threads and _have_room(workers, state_bytes)
+
+
+def _slow_owners(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
+    """A run on several nodes keeps its slow ones, and its balancer gives them as much as they can do."""
+    owners = run.plan.layout.by_node.keys() if run.plan and run.spec.tuning.balance else set()
+    dropped = owners - {worker.name for worker in workers}
+    if len(owners) < 2 or not dropped:
+        return []
+    return [
+        each for each in roster.workers(or_slow=True) if each.name in dropped and roster.is_slow(each.machine)
+    ]
+
+
+def _present_owners(run: Run, roster: Roster) -> list[Worker]:
+    """Sites stay where they are, whatever was granted, since they might not arrive anywhere else."""
+    owners = run.plan.layout.by_node if run.plan else {}
+    return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
+
+
+def _of_one_machine(workers: list[Worker], state_bytes: int) -> list[Worker]:
+    """Those of the machine with most threads. All of them, if the state needs them."""
+    threads = Counter[str]()
+    for worker in workers:
+        threads[worker.machine] += worker.threads
+    [(machine, _)] = threads.most_common(1)
+    own = [worker for worker in workers if worker.machine == machine]
+    return own if _have_room(own, state_bytes) else workers
+
+
+def _have_room(workers: list[Worker], state_bytes: int) -> bool:
+    return STATE_SHARE * sum(worker.memory_bytes for worker in workers) >= state_bytes

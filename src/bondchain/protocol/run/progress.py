@@ -1,0 +1,216 @@
+"""How far an attempt has got, how far it may go, and how long it will still take.
+
+`Progress` pieces the state of every site together from the nodes' reports, and moves the horizon. It also
+keeps the run's *work clock*: how long the run has computed, along the history that survives. That clock
+stands still while the run is paused or waits for nodes, and a restart sets it back to its reading in the
+checkpoint. So the difference between two readings is the time that it would take to do that work again.
+
+`TimeLeft` weighs each gate by what the cost model says of its bonds as they are now, and divides the work
+that is left by the work lately done in a second. Counting gates would mislead: the first layers of a circuit
+are nearly free, and a gate at a hot spot costs thousands of others. Nobody knows how far bonds will yet grow,
+so while they are growing the figure is only a lower limit.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Literal
+
+import numpy as np
+from msgspec import Struct
+
+from bondchain.mps.cost import site_bytes
+from bondchain.mps.site import Array
+from bondchain.protocol.files import size_of
+from bondchain.protocol.ledger import Shard
+from bondchain.protocol.messages import RunReport
+from bondchain.protocol.placement.balancer import Chain
+from bondchain.system.rate import MovingRate
+
+Phase = Literal["compiling", "loading", "gates", "reading", "saving"]
+
+LAYER_RATE_WINDOW_S = 5.0
+REPORT_AGE_S = 0.1  # Reports may be this old, so a rate is not taken over any shorter time.
+UNHINDERED_SPEEDUP = 3  # A guess at how much faster sites could go, if they all wait for the horizon.
+RUN_AHEAD_S = 10.0  # A crash may lose this much more, as a checkpoint is named ahead of the fastest site.
+RUN_AHEAD_LAYERS = 128, 512  # Fewer let a hot spot stall the chain, and more gain nothing.
+LEAST_RUN_AHEAD_S = 1.0  # Whatever was asked: layers of small gates pass faster than orders come.
+READING_BYTES_PER_CORE = 24 * 2**20  # For readings under way, beyond the first two.
+
+WORK_RATE_WINDOW_S = 30.0  # Ten layers or more, at the largest bonds.
+WEIGH_EVERY_S = 0.5
+GROWTH = 1.1  # Bonds have grown when a layer has come to cost this much more.
+
+
+class Progress:
+    def __init__(
+        self,
+        site_count: int,
+        start_layer: int,
+        shards: Iterable[Shard],
+        now_s: float,
+        computed_s: float = 0.0,
+    ) -> None:
+        self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
+        self.clocks = np.zeros(site_count, np.int64)
+        self.reached = np.full(site_count, start_layer)
+        self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
+        self.is_reported = np.full(site_count, True)  # In the newest report of some node.
+        self.bonds = np.ones(site_count + 1, np.int64)
+        self.fills = np.ones(site_count)
+        self.precision_costs = np.ones(site_count)
+        self.discarded = np.zeros(site_count)
+        self._pessimistic_logs = np.zeros(site_count)
+        for shard in shards:  # A guess from the sizes of the files, until the nodes report.
+            self.bonds[list(shard.sites)] = max(1, int((size_of(shard.file) / len(shard.sites) / 32) ** 0.5))
+        self.horizon = start_layer
+        self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
+        self._absorbed: dict[str, RunReport] = {}
+        self._reading_done: dict[str, float] = {}  # By node, including those that have left.
+
+    @property
+    def slowest(self) -> int:
+        return int(self.layers.min())
+
+    @property
+    def front(self) -> int:
+        return int(self.reached.max())
+
+    @property
+    def gates_done(self) -> int:
+        return int(self.clocks.sum()) // 2
+
+    @property
+    def log_fidelity_pessimistic(self) -> float:
+        return float(self._pessimistic_logs.sum())
+
+    @property
+    def reading_done(self) -> float:
+        """How far the last reading has got, from 0 to 1."""
+        return min(1.0, sum(self._reading_done.values()))
+
+    @property
+    def state_bytes(self) -> int:
+        return int(site_bytes(self.bonds[:-1], self.bonds[1:], self.fills).sum())
+
+    @property
+    def layers_per_s(self) -> float:
+        """The slowest site's pace."""
+        return self._layer_rate.growth / max(self._layer_rate.span_s, REPORT_AGE_S)
+
+    @property
+    def possible_layers_per_s(self) -> float:
+        """The same, if the slowest site is about to finish its first layer. So it is never 0."""
+        return max(1, self._layer_rate.growth) / max(self._layer_rate.span_s, REPORT_AGE_S)
+
+    def advance_clock(self, now_s: float, is_computing: bool) -> None:
+        if is_computing:
+            self.computed_s += now_s - self._now_s
+        self._now_s = now_s
+
+    def measure_pace(self) -> None:
+        """Call it only once every site has been reported, or learning where they are would pass for speed."""
+        self._layer_rate.add(self.computed_s, self.slowest)
+
+    def chain(self) -> Chain:
+        return Chain(self._likely_layers(), self.bonds, self.horizon, self.fills, self.precision_costs)
+
+    def _likely_layers(self) -> Array:
+        """A site that crosses a cut to and fro is often in no report, and would seem to lag.
+
+        It has probably kept up with the nearest sites that are in one.
+        """
+        reported, missing = np.flatnonzero(self.is_reported), np.flatnonzero(~self.is_reported)
+        if not 0 < len(missing) < len(reported):
+            return self.layers
+        guesses = np.interp(missing, reported, self.layers[reported]).astype(np.int64)
+        layers = self.layers.copy()
+        layers[missing] = np.maximum(layers[missing], np.minimum(guesses, self.horizon - 1))
+        return layers
+
+    def absorb(self, reports: dict[str, RunReport]) -> None:
+        """A site is in two reports if it moved between them; the higher clock is the later one."""
+        fresh = [report for name, report in reports.items() if self._absorbed.get(name) is not report]
+        self._absorbed = reports
+        if fresh:
+            self._reading_done |= {name: report.reading_done for name, report in reports.items()}
+            self.is_reported[:] = False
+            self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
+            rows = np.concatenate([report.sites for report in fresh])
+            order = np.argsort(rows[:, 1], kind="stable")
+            order = order[rows[order, 1] >= self.clocks[rows[order, 0]]]
+            sites, *columns = rows[order].T
+            self.clocks[sites], self.reached[sites], self.layers[sites], self.bonds[sites] = columns
+            self.fills[sites] = np.concatenate([report.fills for report in fresh])[order]
+            self.precision_costs[sites] = np.concatenate([each.precision_costs for each in fresh])[order]
+            self.discarded[sites] = np.concatenate([report.discarded for report in fresh])[order]
+            self._pessimistic_logs[sites] = np.concatenate([each.pessimistic_logs for each in fresh])[order]
+            self.horizon = max(self.horizon, *(report.horizon for report in fresh))
+
+    def advance_horizon(
+        self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], core_count: int, most_layers: int
+    ) -> None:
+        """Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory."""
+        layers_per_s = self.layers_per_s * (UNHINDERED_SPEEDUP if self.slowest >= self.horizon else 1)
+        useful = int(np.clip(layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
+        ahead = run_ahead_layers or min(useful, most_layers)
+        ahead = max(ahead, int(layers_per_s * LEAST_RUN_AHEAD_S))
+        spare = min(64, 1 + READING_BYTES_PER_CORE * core_count // self.state_bytes)
+        limit = unsaved_readings[min(spare, len(unsaved_readings) - 1)]
+        wanted = min(self.slowest + ahead, limit)
+        if wanted == limit or wanted - self.horizon >= ahead // 8:  # Each step costs a message to every node.
+            self.horizon = max(self.horizon, wanted)
+
+
+class Stage(Struct, frozen=True):
+    phase: Phase | None = None  # None while the run waits, and after its end.
+    done: float = 0.0  # The share of the phase that is behind it.
+    left_s: float | None = None  # Until the answer. None if it is too early to say.
+    is_slowing: bool = False  # Bonds are growing, so it will probably take longer.
+
+
+class TimeLeft:
+    """Of one attempt. Work is in the cost model's seconds, whose scale cancels out."""
+
+    def __init__(self, step_counts: Array, progress: Progress) -> None:
+        self._step_counts, self._progress = step_counts, progress
+        self._work_rate, self._reading_rate = MovingRate(WORK_RATE_WINDOW_S), MovingRate(WORK_RATE_WINDOW_S)
+        self._work_done_s = self._work_left_s = 0.0
+        self._weighed_clocks, self._weighed_s = progress.clocks.copy(), -np.inf
+        self._layer_cost_s = self._grew_s = 0.0  # A layer's cost when the bonds last grew, and when.
+
+    def observe(self) -> None:
+        """Call it only once every site has been reported, or loading would pass for work."""
+        progress = self._progress
+        if self._are_gates_done:
+            self._reading_rate.add(progress.computed_s, progress.reading_done)
+        elif progress.computed_s - self._weighed_s >= WEIGH_EVERY_S:
+            self._weigh_work()
+
+    def stage(self) -> Stage:
+        """Of a run that has loaded its sites, and has yet to finish its last reading."""
+        progress = self._progress
+        if self._are_gates_done:
+            done = progress.reading_done
+            is_too_early = done <= 0.05
+            return Stage("reading", done, None if is_too_early else self._reading_rate.time_for_s(1 - done))
+        done = float(progress.clocks.sum() / self._step_counts.sum())
+        is_slowing = self._weighed_s - self._grew_s < self._work_rate.span_s / 2
+        return Stage("gates", done, self._work_rate.time_for_s(self._work_left_s), is_slowing)
+
+    @property
+    def _are_gates_done(self) -> bool:
+        return np.array_equal(self._progress.clocks, self._step_counts)
+
+    def _weigh_work(self) -> None:
+        progress, chain, now_s = self._progress, self._progress.chain(), self._progress.computed_s
+        gate_costs_s = np.pad(chain.gate_costs_s(chain.bonds), 1)
+        step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4  # A gate is a step of two sites.
+        self._work_done_s += float((progress.clocks - self._weighed_clocks) @ step_costs_s)
+        self._work_rate.add(now_s, self._work_done_s)
+        gates_left_s = (self._step_counts - progress.clocks) @ step_costs_s
+        self._work_left_s = float(gates_left_s + chain.reading_costs_s.sum())
+        self._weighed_clocks, self._weighed_s = progress.clocks.copy(), now_s
+
+        layer_cost_s = float(step_costs_s.sum())
+        if layer_cost_s > GROWTH * self._layer_cost_s:
+            self._layer_cost_s, self._grew_s = layer_cost_s, now_s
+        self._layer_cost_s = min(self._layer_cost_s, layer_cost_s)  # Bonds may shrink, and then grow again.

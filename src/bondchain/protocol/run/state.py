@@ -1,0 +1,83 @@
+"""The states of a run, and the one table of what leads from each to the next.
+
+    STAGING      Its inputs are being copied to two machines. Until then, the submission is not confirmed.
+    WAITING      It has no attempt: it waits for nodes, is held by its owner, or has just lost one.
+    LOADING      An attempt has begun, and its nodes load their sites from the newest checkpoint.
+    RUNNING      They apply gates, take readings and save checkpoints.
+    SUSPENDING   Its nodes have been taken away. The horizon stands still until one more checkpoint is saved.
+    DONE, FAILED, CANCELLED
+
+The store does not tell the three states of an attempt apart. So to a new leader every attempt is LOADING,
+until its nodes have reported. A pause is not a state: a run can stall in any of them (health.py), and then
+goes on where it was.
+
+A run's controller takes each of its steps through this table. Commands, and the loss of a file, change the
+store directly. Tests hold a simulated cluster's commits to the table, and also the picture in
+docs/architecture.md.
+"""
+
+from enum import Enum
+
+from bondchain.protocol.ledger import Run
+
+
+class RunState(Enum):
+    STAGING = "staging"
+    WAITING = "waiting"
+    LOADING = "loading"
+    RUNNING = "running"
+    SUSPENDING = "suspending"
+    DONE = "done"
+    FAILED = "failed"
+    CANCELLED = "cancelled"
+
+
+class RunEvent(Enum):
+    CONFIRMED = "inputs saved"
+    STARTED = "nodes granted"
+    LOADED = "all sites loaded"
+    NODES_TAKEN = "nodes taken away"
+    NODES_RETURNED = "nodes granted again"
+    SUSPENDED = "checkpoint saved"
+    ATTEMPT_LOST = "attempt given up"
+    FINISHED = "result saved"
+    RESULT_LOST = "every copy lost"
+    CANNOT_GO_ON = "cannot go on"
+    CANCELLED = "cancelled"
+    RESUBMITTED = "submitted again"
+
+
+IN_ATTEMPT = RunState.LOADING, RunState.RUNNING, RunState.SUSPENDING
+
+_ENDINGS = {
+    RunEvent.FINISHED: RunState.DONE,
+    RunEvent.CANNOT_GO_ON: RunState.FAILED,
+    RunEvent.CANCELLED: RunState.CANCELLED,
+}
+_ENDINGS_OF_AN_ATTEMPT = {RunEvent.ATTEMPT_LOST: RunState.WAITING, **_ENDINGS}
+
+TRANSITIONS = {
+    RunState.STAGING: {
+        RunEvent.CONFIRMED: RunState.WAITING,
+        RunEvent.CANNOT_GO_ON: RunState.FAILED,
+        RunEvent.CANCELLED: RunState.CANCELLED,
+    },
+    RunState.WAITING: {RunEvent.STARTED: RunState.LOADING, **_ENDINGS},
+    RunState.LOADING: {RunEvent.LOADED: RunState.RUNNING, **_ENDINGS_OF_AN_ATTEMPT},
+    RunState.RUNNING: {RunEvent.NODES_TAKEN: RunState.SUSPENDING, **_ENDINGS_OF_AN_ATTEMPT},
+    RunState.SUSPENDING: {
+        RunEvent.NODES_RETURNED: RunState.RUNNING,
+        RunEvent.SUSPENDED: RunState.WAITING,
+        **_ENDINGS_OF_AN_ATTEMPT,
+    },
+    RunState.DONE: {RunEvent.RESULT_LOST: RunState.WAITING, RunEvent.CANNOT_GO_ON: RunState.FAILED},
+    RunState.FAILED: {RunEvent.RESUBMITTED: RunState.STAGING, RunEvent.CANCELLED: RunState.CANCELLED},
+    RunState.CANCELLED: {},
+}
+
+
+def stored_state(run: Run) -> RunState:
+    """The state as far as the store knows it."""
+    if run.phase == "active":
+        return RunState.LOADING if run.plan else RunState.WAITING
+    return RunState(run.phase)

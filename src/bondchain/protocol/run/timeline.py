@@ -1,0 +1,46 @@
+"""A run's bond dimensions and cuts over time, thinned as it grows, for drawing."""
+
+import numpy as np
+from msgspec import msgpack
+
+from bondchain.mps.site import Array
+from bondchain.protocol.layout import Layout
+from bondchain.results.result import Frame
+
+COLUMNS = 300
+FRAMES = 120
+
+
+def profile(bonds: Array) -> tuple[int, ...]:
+    inner = bonds[1:-1]
+    starts = np.unique(np.arange(COLUMNS) * len(inner) // COLUMNS)
+    return tuple(np.maximum.reduceat(inner, starts).tolist())
+
+
+def cuts_of(layout: Layout) -> tuple[int, ...]:
+    return tuple(part.start for part in layout.ranges[1:])
+
+
+def encode_frames(frames: list[Frame]) -> bytes:
+    return msgpack.encode(frames)
+
+
+def decode_frames(raw: bytes | None) -> list[Frame]:
+    return msgpack.decode(raw, type=list[Frame]) if raw else []
+
+
+class Timeline:
+    def __init__(self, frames: list[Frame]) -> None:
+        self.frames = frames
+
+    def due(self, wall_s: float) -> bool:
+        if not self.frames:
+            return True
+        span_s = self.frames[-1].time - self.frames[0].time
+        return abs(wall_s - self.frames[-1].time) >= max(0.1, span_s / FRAMES)
+
+    def add(self, frame: Frame) -> None:
+        self.frames.append(frame)
+        if len(self.frames) > FRAMES:  # Drop the frame whose neighbours are closest in time.
+            times = np.array([frame.time for frame in self.frames])
+            del self.frames[1 + int(np.argmin(times[2:] - times[:-2]))]

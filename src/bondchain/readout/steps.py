@@ -1,0 +1,200 @@
+"""The plain data that a reading is made of.
+
+Each site of the state *rests* with its owner until the reading has done with it. Everything else *walks* from
+site to site: environments, Pauli strings, samples. Both are *pieces*, and move when the cuts do. A *step*
+takes one walker over as many resting sites as are at hand. No bit depends on how many those are.
+"""
+
+import math
+from collections.abc import Sequence
+from enum import IntEnum
+
+from msgspec import Struct
+
+from bondchain.mps.basis import Axis
+from bondchain.mps.site import Array, Site
+from bondchain.mps.tensor import BlockTensor
+from bondchain.readout.environment import Environment
+
+LEFT, RIGHT = 0, 1  # The two *sides*: where an environment comes from.
+
+
+class Purpose(IntEnum):
+    """Which of a run's readings a piece belongs to."""
+
+    FINAL = 0
+    SERIES = 1
+    WATCH = 2  # Nothing is read but the fidelity.
+    VERDICT = 3  # The fidelity has yet to decide among the other three.
+
+
+def _size_bytes(*tensors: BlockTensor | None) -> int:
+    return sum(tensor.nbytes for tensor in tensors if tensor)
+
+
+class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
+    """What one of the two sweeps has made of a site so far."""
+
+    passes: int = 0
+    is_settled: bool = False  # No other pass will follow.
+    half: BlockTensor | None = None  # Kept only if something will read it.
+    factor: float = 1.0  # By which the environment was rescaled after crossing.
+    on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
+
+
+class Seam(Struct, frozen=True, eq=False, array_like=True, gc=False):
+    """What a sweep remembers at the bond where one stretch ends and the next begins."""
+
+    waves_seen: int = 0  # From the stretch before.
+    passes: int = 0  # Over the next stretch.
+    assumed: Environment | None = None  # What the newest of those started from, unless that was the guess.
+    better: Environment | None = None  # What the stretch before has ended with since, if it is too different.
+    mismatch: float = math.inf  # Between what was assumed and the newest end of the stretch before.
+    first_mismatch: float = math.inf
+    widest_bond: int = 1  # In the stretch before.
+
+
+class _Payload(Struct, eq=False, tag=True, array_like=True, gc=False):
+    @property
+    def nbytes(self) -> int:
+        return 0
+
+
+class Resting(_Payload):
+    """A site as it was at the reading's layer. Only board.py changes it."""
+
+    site: Site
+    axis: Axis  # Of the frame that it is stored in.
+    visits: int  # How many walkers have yet to come, not counting waves.
+    crossed: list[Crossed]  # This and the next are by side.
+    seams: list[Seam | None]  # Where the site is the first of a stretch.
+    steps_under_way: int = 0
+
+    @property
+    def is_settled(self) -> bool:
+        return self.crossed[LEFT].is_settled and self.crossed[RIGHT].is_settled
+
+    @property
+    def halves(self) -> tuple[BlockTensor, BlockTensor]:
+        left, right = self.crossed[LEFT].half, self.crossed[RIGHT].half
+        assert left and right
+        return left, right
+
+    @property
+    def nbytes(self) -> int:
+        kept = sum(_size_bytes(each.half, each.on_right_bond) for each in self.crossed)
+        at_seams = sum(_size_bytes(seam.assumed, seam.better) for seam in self.seams if seam)
+        return self.site.tensor.nbytes + kept + at_seams
+
+
+class Wave(_Payload):
+    """One pass of an environment along a stretch, and on to the next seam. See stretches.py."""
+
+    side: int
+    environment: Environment | None  # None: start from the guess; or, if it is settled, the last pass stands.
+    is_settled: bool  # No other wave will follow.
+    number: int = 0  # How many passes the stretch has had before this one.
+    is_at_seam: bool = False  # It has come to the end of its stretch.
+    schmidt: Array | None = None  # Those of that seam, if it comes from the right.
+    discarded: float = 0.0  # A fading mean over the bonds that it has just crossed.
+    widest_bond: int = 1  # This and the next cover all stretches so far, if the wave is settled.
+    worst_mismatch: float = 0.0
+
+    @property
+    def nbytes(self) -> int:
+        return _size_bytes(self.environment)
+
+
+class Survey(_Payload):
+    """Reads what is local, from its site to the end of that site's window. See survey.py."""
+
+
+class OpenPair(_Payload):
+    """The left part of a pair of neighbours, on its way to the right one."""
+
+    parts: tuple[BlockTensor, ...]
+
+    @property
+    def nbytes(self) -> int:
+        return _size_bytes(*self.parts)
+
+
+class Cargo(_Payload):
+    """What a lane carries from site to site. Empty before its first. See walks.py."""
+
+    lane: int
+    stride: int = 0  # A long lane that ends starts the one whose turn is this much later.
+    arrays: tuple[Array, ...] = ()
+    environments: tuple[Environment | None, ...] = ()
+
+    @property
+    def nbytes(self) -> int:
+        return sum(array.nbytes for array in self.arrays) + _size_bytes(*self.environments)
+
+
+class Verdict(_Payload):
+    """Begins the reading that the fidelity has chosen, from its site to the end of that site's window."""
+
+    purpose: Purpose
+
+
+class Topic(IntEnum):
+    SUMMARIES = 0
+    DIGESTS = 1
+    QUBITS = 2
+    PAIRS = 3
+    CUT = 4
+    LANE = 5
+    MISMATCH = 6
+
+
+class Finding(Struct, frozen=True, array_like=True, gc=False):
+    """Part of a point: some items on one topic."""
+
+    topic: Topic
+    first: int  # A site, a bond, a lane or a side. It puts the findings on a topic in order.
+    count: int
+    data: bytes
+
+
+class Findings(_Payload):
+    """On their way to the owner of site 0, which makes the point once it has them all."""
+
+    found: list[Finding]
+    cpu_s: float = 0.0  # Of the steps that led to them.
+
+    @property
+    def nbytes(self) -> int:
+        return sum(len(finding.data) for finding in self.found)
+
+
+Payload = Resting | Wave | Survey | OpenPair | Cargo | Verdict | Findings
+
+
+class Piece(Struct, frozen=True, eq=False, gc=False):
+    layer: int
+    purpose: Purpose
+    site: int
+    payload: Payload
+    cpu_s: float = 0.0  # Of the steps that led to it, as far as no findings have reported that yet.
+
+    @property
+    def nbytes(self) -> int:
+        return self.payload.nbytes
+
+
+class Step(Struct, frozen=True, eq=False):
+    piece: Piece
+    sites: Sequence[Resting]  # In the order of the walk. The step that makes the point has none.
+    widest_bond: int = 1
+    bond_squares: int = 0  # The sum of the square of each site's wider bond.
+
+
+class Outcome(Struct, eq=False):
+    """What a step has made. The last three say how its sites are to change."""
+
+    walkers: list[tuple[int, Payload]] = []  # Each with the site that it goes to.
+    findings: list[Finding] = []
+    visits: Sequence[int] = ()  # How many of each site's visits the step has made.
+    crossed: Sequence[Crossed] = ()
+    seam: Seam | None = None

@@ -1,0 +1,10 @@
+"""The simulator as one plain loop in one process. Every run on a cluster must end with the same bits.
+
+    loop.py         that loop
+    state.py        saving and loading a state
+    export.py       a saved state for quimb or TeNPy
+    fingerprint.py  a hash of all that the bits depend on
+    code_digest.py  the part of that hash that covers our own code
+
+It may import results/, readout/, mps/ and system/.
+"""

@@ -1,0 +1,81 @@
+"""The arithmetic fingerprint: installations that have the same one compute the same bits.
+
+No quick test can take every route through the kernel, as some begin only at bonds of several hundred. So the
+fingerprint has three parts, each for one thing that bits depend on:
+
+- our code, by a hash: the kernel's as it was when compiled, and all the Python that the reference imports;
+- the libraries that compute for us, by their versions;
+- the processor and the compiler, by a self-test. Their names would keep apart machines that agree.
+"""
+
+import math
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+import xxhash
+
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.native import blas_versions, kernel, single_threaded
+from bondchain.mps.site import Array, Site
+from bondchain.mps.tensor import BlockTensor
+from bondchain.readout import environment
+from bondchain.reference.code_digest import cached_python_digest
+
+PACKAGE = Path(__file__).parents[__name__.count(".") - 1]
+# Every run must end with the bits that this module gives, so it imports all the code that decides them.
+REFERENCE_MODULE = "bondchain.reference.loop"
+# These compute no bit of a site or a point. Any other module counts, so a new one cannot be forgotten.
+MODULES_WITHOUT_ARITHMETIC = {
+    "bondchain.errors",
+    "bondchain.system.files",
+    "bondchain.mps.cost",
+    "bondchain.system.memory",
+    "bondchain.results.result",
+    "bondchain.results.tables",
+}
+# Outer bonds and a cutoff. With no cutoff, the gate is split by levels.
+SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
+
+
+def fingerprint() -> str:
+    """A hash of this installation's arithmetic on this machine."""
+    python_digest = cached_python_digest(PACKAGE, REFERENCE_MODULE, MODULES_WITHOUT_ARITHMETIC)
+    names = kernel.source_digest(), python_digest, np.__version__, *blas_versions()
+    digest = xxhash.xxh3_64(" ".join(names).encode())
+    with single_threaded():
+        for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):
+            digest.update(array.tobytes())
+    return digest.hexdigest()
+
+
+def noise(*shape: int, seed: int = 0) -> Array:
+    """The same complex numbers on every machine and NumPy version."""
+    bits = np.random.PCG64(seed).random_raw((*shape, 2)) >> np.uint64(11)
+    return np.asarray(bits / 2**53 - 0.5).view(complex).reshape(shape)
+
+
+def _test_gates() -> Iterator[Array]:
+    for a, b, cutoff in SELF_TEST_GATES:
+        left = Site(0, BlockTensor.from_dense(noise(a, 2, b)), np.cumprod(np.full(a, 0.9 if cutoff else 0.1)))
+        right = Site(1, BlockTensor.from_dense(noise(b, 2, b)), np.ones(b))
+        for site in apply_gate(left, right, noise(4, 4), 0, Truncation(2 * b, cutoff)):
+            yield from (site.tensor.data, site.schmidt)
+
+
+def _test_libraries() -> Iterator[Array]:
+    """NumPy's BLAS and LAPACK serve the readout. They cut long sums to fit the caches."""
+    wide, tall = noise(40, 600), noise(600, 40)
+    yield from (wide @ tall, np.linalg.svd(tall, compute_uv=False))
+    left, right = BlockTensor.of_matrix(wide @ wide.conj().T), BlockTensor.of_matrix(tall.conj().T @ tall)
+    yield environment.schmidt_values(left, right)
+    yield np.array(environment.distance(left, right))
+
+
+def _test_c_library() -> Iterator[Array]:
+    """Fidelities, amplitudes and entropies need these functions, whose last bits depend on the C library."""
+    numbers = (noise(1000).real + 0.6).tolist()
+    for function in (math.log, math.log2, math.exp, math.cos, math.sin):
+        yield np.array(list(map(function, numbers)))
+    yield np.array([math.log1p(-0.5 * number**20 / 1.1**20) for number in numbers])  # As of discarded shares.
+    yield np.array(list(map(math.atan2, numbers, reversed(numbers))))

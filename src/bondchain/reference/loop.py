@@ -1,0 +1,215 @@
+"""The one-node reference: a plain loop over the program, with no cluster code.
+
+Every run on a cluster must end with the bits that this gives.
+"""
+
+import time
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
+from itertools import islice
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.mps.basis import in_users_basis
+from bondchain.mps.cost import workspace_bytes
+from bondchain.mps.gate import Truncation, apply_gate, single_threaded
+from bondchain.mps.program import Program
+from bondchain.mps.site import Site, zero_site
+from bondchain.readout.board import read
+from bondchain.readout.reading import Point, Reader
+from bondchain.readout.request import Request, check_truncation
+from bondchain.reference.fingerprint import fingerprint
+from bondchain.results.ladder import Climb, Climber, Ladder, is_shared, join_rungs
+from bondchain.results.result import Result, Timing, assemble
+from bondchain.system.memory import ensure_room
+
+UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
+TINY_BYTES = 4 * 2**20  # A run that needs no more never looks: a look takes a tenth of such a run's time.
+
+OnGate = Callable[[int, Sequence[Site]], None]
+OnReading = Callable[[float], None]
+
+own_arithmetic = cache(fingerprint)  # The self-test takes longer than a tiny run.
+
+
+def run_reference(
+    program: Program,
+    truncation: Truncation,
+    request: Request | None = None,
+    *,
+    start: Sequence[Site] | None = None,
+    until: int | None = None,
+    on_gate: OnGate | None = None,
+    on_reading: OnReading | None = None,
+    on_point: Callable[[Point], None] | None = None,
+) -> tuple[Result, list[Site]]:
+    """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
+
+    With `until`, only the gates below that gate index run, and the final reading is made there. It has values
+    only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
+    `on_gate` gets the number of gates done and the sites, still in their frames, after every gate.
+    `on_reading` gets how many readings are left, fractions too, after every step of one.
+    """
+    request = request or Request()
+    loop = _Loop(program, truncation, request, _first_sites(program, request, start), (), until)
+    for point in loop.read_points(on_gate, on_reading):
+        if on_point:
+            on_point(point)
+    return loop.result(), loop.final_sites()
+
+
+def climb_reference(
+    program: Program,
+    truncation: Truncation,
+    request: Request,
+    ladder: Ladder,
+    *,
+    start: Sequence[Site] | None = None,
+    until: int | None = None,
+    on_gate: OnGate | None = None,
+    on_reading: OnReading | None = None,
+    on_point: Callable[[Climb, Callable[[], Result]], None] | None = None,
+) -> tuple[Result, list[Site]]:
+    """The same for a ladder. `on_point` gets how far it has got, and a way to the rung's result so far."""
+    request = replace(request, probes=True)
+    climber = Climber(ladder, program.header, truncation, request)
+    first_sites = _first_sites(program, request, start)
+    shared_sites, shared_points = first_sites, list[Point]()  # As far as no cap has mattered.
+    points: dict[int, list[Point]] = {}
+    results: dict[int, Result] = {}
+    climb = climber.climb(points)
+    while cap := climb.next_cap:
+        if shared_points and not is_shared(shared_points[-1].same_from_cap, cap):
+            shared_sites, shared_points = first_sites, []
+        loop = _Loop(program, replace(truncation, max_bond=cap), request, shared_sites, shared_points, until)
+        points[cap] = loop.points
+        climb = climber.climb(points)
+        for point in loop.read_points(on_gate, on_reading):
+            if point.same_from_cap is not None:
+                shared_sites, shared_points = list(loop.sites), list(loop.points)
+            climb = climber.climb(points)
+            if on_point:
+                on_point(climb, loop.result)
+            if climb.next_cap != cap:
+                break
+        results[cap] = loop.result()
+    whole = [results[rung.max_bond] for rung in climb.rungs if not rung.given_up]
+    return join_rungs(ladder, climb, whole), loop.final_sites()
+
+
+def _first_sites(program: Program, request: Request, start: Sequence[Site] | None) -> list[Site]:
+    sites = list(start or (zero_site(index, request.start_bits) for index in range(program.site_count)))
+    assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
+    return sites
+
+
+class _Loop:
+    """The run at one cap. `sites` are as they were at the last of `points`, or else at the start."""
+
+    def __init__(
+        self,
+        program: Program,
+        truncation: Truncation,
+        request: Request,
+        sites: Sequence[Site],
+        points: Sequence[Point],
+        until: int | None,
+    ) -> None:
+        self._began_s, self._readout_s, gate_count = time.perf_counter(), 0.0, program.header.gate_count
+        check_truncation(truncation)
+        self._program, self._truncation, self._reader = program, truncation, Reader(program, request)
+        self._until = gate_count if until is None else until
+        if not 0 <= self._until <= gate_count:
+            raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
+        self.sites, self.points = list(sites), list(points)
+        self._has_values = is_users_state(program, self._until)
+
+    def read_points(self, on_gate: OnGate | None, on_reading: OnReading | None) -> Iterator[Point]:
+        sites, points, reader, truncation = self.sites, self.points, self._reader, self._truncation
+        gates_done = points[-1].gate_index if points else 0
+        gates = islice(self._program.stored_gates(), gates_done, None)
+        memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
+        stops = _stops(self._program, reader, self._until)[len(points) :]
+        readings_left = float(len(stops))
+
+        def on_step(share: float) -> None:
+            nonlocal readings_left
+            readings_left -= share
+            if on_reading:
+                on_reading(readings_left)
+
+        for reading, whole_layers, gate_index in stops:
+            if points and points[-1].final:
+                return
+            with single_threaded():
+                for layer, bond, matrix in islice(gates, gate_index - gates_done):
+                    left, right = sites[bond], sites[bond + 1]
+                    memory.before_gate(left, right)
+                    sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
+                    gates_done += 1
+                    if on_gate:
+                        on_gate(gates_done, sites)
+
+                reading_began_s = time.perf_counter()
+                point = read(reader, reading, sites, on_step=on_step)
+                point = replace(point, layer=whole_layers, gate_index=gate_index)
+                is_withheld = gate_index == self._until and not self._has_values
+                points.append(_without_values(point) if is_withheld else point)
+                self._readout_s += time.perf_counter() - reading_began_s
+            yield points[-1]
+
+    def result(self) -> Result:
+        wall_s = time.perf_counter() - self._began_s
+        timing = Timing(wall_s=wall_s, readout_s=self._readout_s, gates_s=wall_s - self._readout_s)
+        header, request = self._program.header, self._reader.request
+        return assemble(header, self._truncation, request, self.points, own_arithmetic(), timing)
+
+    def final_sites(self) -> list[Site]:
+        for site in self.sites:
+            self.sites[site.index] = in_users_basis(site, self._program.axis(site.index, site.clock))
+        return self.sites
+
+
+def is_users_state(program: Program, gate_index: int) -> bool:
+    """Is the state after so many of the program's gates one that the user's circuit passes through?"""
+    layer = int(np.searchsorted(program.layer_starts, gate_index, "right")) - 1
+    is_whole_layer = program.layer_starts.item(layer) == gate_index
+    return program.header.has_users_state(layer) and (is_whole_layer or not program.header.is_compiled)
+
+
+def _without_values(point: Point) -> Point:
+    return replace(
+        point, observables={}, correlations={}, entropies=[], spectra={}, amplitudes={}, samples=[]
+    )
+
+
+def _stops(program: Program, reader: Reader, until: int) -> list[tuple[int, int, int]]:
+    """Where the loop stops to read: the layer whose reading it makes, the layers done and the gates done."""
+    starts = program.layer_starts.tolist()
+    last = int(np.searchsorted(starts, until, "right")) - 1
+    stops = [
+        (layer, layer, starts[layer]) for layer in reader.layers if (layer, starts[layer]) < (last, until)
+    ]
+    return [*stops, (program.depth, last, until)]
+
+
+class _MemoryWatch:
+    """Looks at the bonds that the state has, so a cap that is never reached is no reason to refuse."""
+
+    def __init__(self, sites: Sequence[Site], reading_factor: float, cutoff: float) -> None:
+        self._cutoff, self._reading_factor = cutoff, reading_factor
+        self._site_bytes = [site.tensor.nbytes for site in sites]
+        self._state_bytes, self._granted_bytes = sum(self._site_bytes), TINY_BYTES
+
+    def before_gate(self, left: Site, right: Site) -> None:
+        for site in left, right:
+            size_bytes = site.tensor.data.nbytes
+            self._state_bytes += size_bytes - self._site_bytes[site.index]
+            self._site_bytes[site.index] = size_bytes
+        needed_bytes = workspace_bytes(left.tensor.shape[0], right.tensor.shape[2], self._cutoff)
+        needed_bytes += int(self._reading_factor * self._state_bytes)  # Better now than after the last gate.
+        if self._state_bytes + needed_bytes > self._granted_bytes:
+            ensure_room(needed_bytes + UNCHECKED_BYTES)
+            self._granted_bytes = self._state_bytes + needed_bytes + UNCHECKED_BYTES

@@ -1,0 +1,316 @@
+"""Saved states: a folder of shards that NumPy alone can read. The format is in docs/formats.md.
+
+A state that is read back is treated as hostile: it may come from anywhere, and a new run will start from it.
+"""
+
+import math
+import os
+import shutil
+import tempfile
+import tokenize
+import zipfile
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import IO, NamedTuple
+
+import numpy as np
+
+from bondchain.errors import BadInput
+from bondchain.mps.basis import USERS_AXIS, Axis, axis_of, in_frame
+from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.program import Header
+from bondchain.mps.site import ERRORS, Array, Site, read_sites, write_sites
+from bondchain.system.files import sync
+from bondchain.system.memory import ensure_room
+
+SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
+_LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
+_LARGEST_TABLE_BYTES = 2**19 + 128  # With its header. Enough for a bond of 16,384 in sectors of size 1.
+_LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
+_OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
+_FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
+_CANONICAL_FIX = (
+    "give the folder that a run saved, unchanged; or normalise your state and bring it to right-canonical "
+    "form, with each bond's Schmidt values, as docs/formats.md describes."
+)
+EXACT_TOLERANCE = 1e-3  # For a state that declares no truncation.
+TOLERANCE_PER_AMPLITUDE = 10.0  # Saved states stray far less: see journal/readout/wiped-out-states.md.
+WARM_TOLERANCE = 0.05  # Warm gates have left up to 0.017.
+LEAST_OVERLAP = 1e-7  # A sound pair has about 1, and falls below this by chance once in some 1e12 bonds.
+# What zipfile and NumPy raise for bytes that are not what they claim to be.
+_DAMAGE = (
+    *(OSError, EOFError, ValueError, LookupError, ArithmeticError, RuntimeError, TypeError, MemoryError),
+    *(SyntaxError, tokenize.TokenError, zipfile.BadZipFile),
+)
+
+
+def check_destination(folder: Path) -> None:
+    """Raise BadInput unless a state can be saved here. Call it before the run, so that none is wasted."""
+    if folder.exists() and not (folder.is_dir() and not any(folder.iterdir())):
+        raise BadInput(f"{folder} already exists, and is not an empty folder.", "save under another name.")
+    parent = next(path for path in folder.absolute().parents if path.exists())
+    if not (parent.is_dir() and os.access(parent, os.W_OK)):
+        raise BadInput(f"{folder} cannot be made in {parent}.", "save in a folder that you may write to.")
+
+
+def save_state(folder: Path, sites: Iterable[Site]) -> None:
+    """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
+    check_destination(folder)
+    folder = folder.resolve()
+    folder.parent.mkdir(parents=True, exist_ok=True)
+    scratch = Path(tempfile.mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
+    try:
+        (partial := scratch / "state").mkdir()  # Unlike the scratch folder, it has the usual permissions.
+        for shard in _in_shards(sites):
+            path = partial / f"sites-{shard[0].index:06d}.npz"
+            with path.open("wb") as file:
+                write_sites(file, shard)
+            sync(path)
+        sync(partial)
+        partial.rename(folder)
+        sync(folder.parent)
+    finally:
+        shutil.rmtree(scratch)
+
+
+def load_state(folder: Path, header: Header | None = None) -> list[Site]:
+    """The whole state in order, ready to start the program with this header."""
+    sites = (site for shard in stream_state(folder, header) for site in _in_start_frames(shard, header))
+    return sorted(sites, key=lambda site: site.index)
+
+
+def start_axes(paths: Iterable[Path]) -> tuple[Axis, ...]:
+    """The frames in which these shards have their blocks. Empty for the user's basis, or for a dense state.
+
+    This is only a hint to the compiler, so a state that is not sound is left for the later checks to refuse.
+    """
+    axes: dict[int, Axis] = {}
+    with suppress(BadInput):
+        for site in (site for path in paths for site in _read_start_file(path, "")):
+            if (axis := axis_of(site)) is None:
+                return ()
+            axes[site.index] = axis
+    return tuple(axes[index] for index in sorted(axes)) if set(axes.values()) - {USERS_AXIS} else ()
+
+
+def check_needs_no_state(header: Header) -> None:
+    if header.start_axes:
+        raise BadInput("this program was compiled to start from a saved state.", "give the circuit itself.")
+
+
+def _in_start_frames(sites: list[Site], header: Header | None) -> list[Site]:
+    axes = header.start_axes if header else ()
+    return [in_frame(site, axes[site.index]) if site.index < len(axes) else site for site in sites]
+
+
+def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Site]]:
+    """The state, a shard at a time. It is known to be whole only when the iterator ends without BadInput."""
+    paths = sorted(path for path in folder.glob("*.npz") if path.is_file())
+    if not paths:
+        raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
+    return _checked_shards({str(path): path for path in paths}, str(folder), header)
+
+
+def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
+    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds."""
+    named = {f"shard {number} of the saved state": path for number, path in enumerate(paths)}
+    shard_sites = []
+    for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
+        with path.open("wb") as file:
+            write_sites(file, _in_start_frames(sites, header))
+        shard_sites.append(tuple(site.index for site in sites))
+    return shard_sites
+
+
+def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) -> Iterator[list[Site]]:
+    """The sites of each shard. `name` and the keys of `paths` are what messages call the state and them."""
+    chain, form = ChainCheck(name, header), FormCheck(name)
+    for shard_name, path in paths.items():
+        sites = sorted(_read_start_file(path, shard_name), key=lambda site: site.index)
+        chain.add(sites)
+        for site in sites:
+            form.add(site)
+        yield sites
+    chain.finish()
+    form.finish()
+
+
+def _read_start_file(path: Path, name: str) -> list[Site]:
+    try:
+        with path.open("rb") as file:
+            return read_start_shard(file, name)
+    except OSError as error:
+        raise BadInput(f"{name} cannot be read: {error.strerror}.") from error
+
+
+def read_start_shard(file: IO[bytes], name: str) -> list[Site]:
+    """Check one shard, and clear its clocks, histories and timings. Truncation errors carry over."""
+    size = file.seek(0, os.SEEK_END)
+    ensure_room(2 * size)
+    try:
+        with zipfile.ZipFile(_SmallReads(file)) as archive:
+            arrays = archive.infolist()
+        if any(each.compress_type for each in arrays) or sum(each.file_size for each in arrays) > size:
+            raise ValueError("it is compressed, and so could unpack to any size")
+        if any(
+            each.filename.startswith("table_") and each.file_size > _LARGEST_TABLE_BYTES for each in arrays
+        ):
+            raise ValueError("it lists more blocks than any state has")
+        return [_as_start(site) for site in read_sites(file)]
+    except BadInput as error:
+        raise BadInput(f"in {name}, {error}") from None
+    except _DAMAGE as error:
+        raise BadInput(f"{name} is not a sound shard: {str(error)[:200]}.", _FIX) from error
+
+
+def _as_start(site: Site) -> Site:
+    index, tensor, schmidt = site.index, site.tensor, site.schmidt
+    if tensor.fill < 1 and (dense_bytes := tensor.nbytes / tensor.fill) > SHARD_BYTES:
+        ensure_room(int(4 * dense_bytes))  # A few small blocks can claim any shape, and checks unpack it.
+    errors = {name: getattr(site, name) for name in ERRORS}
+    losses = np.array([-value if name == "log_fidelity" else value for name, value in errors.items()])
+    if not all(np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor.data), schmidt, losses)):
+        raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
+    # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
+    norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
+    if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
+        raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", _CANONICAL_FIX)
+    return Site(index, tensor, schmidt, **errors)
+
+
+class ChainCheck:
+    """Do these shards make one whole chain, and one that suits the program? Keeps no tensors."""
+
+    def __init__(self, name: str, header: Header | None = None) -> None:
+        self._name, self._header = name, header
+        self._sectors: dict[int, tuple[tuple[int, ...], ...]] = {}  # Their sizes, on each site's two bonds.
+
+    def add(self, sites: Iterable[Site]) -> None:
+        for site in sites:
+            if site.index in self._sectors:
+                raise BadInput(f"{self._name} holds site {site.index} twice.", _FIX)
+            self._sectors[site.index] = site.tensor.pattern[:2]
+            is_spare = self._header and self._header.qubit_count <= site.index < self._header.site_count
+            if is_spare and (len(site.schmidt) > 1 or abs(site.tensor.dense()[:, 1]).max() > 1e-12):
+                raise BadInput(f"{self._name} is a state of more qubits than the circuit has.")
+
+    def finish(self) -> None:
+        count, bond = len(self._sectors), _OUTER_BOND
+        for index in range(count):
+            if index not in self._sectors:
+                raise BadInput(f"{self._name} lacks site {index}.", _FIX)
+            if self._sectors[index][0] != bond:
+                raise BadInput(f"in {self._name}, site {index} does not fit the bond on its left.", _FIX)
+            bond = self._sectors[index][1]
+        if bond != _OUTER_BOND or count < 2:
+            raise BadInput(f"{self._name} lacks site {count}.", _FIX)
+        if self._header and count != self._header.site_count:
+            raise BadInput(
+                f"{self._name} is a state of {count} qubits, but the circuit has {self._header.qubit_count}.",
+                "continue it with a circuit on the same qubits.",
+            )
+
+
+class _BondEnd(NamedTuple):
+    """What one site says about one of its bonds."""
+
+    weighted_probe: Array  # The bond's Λ² times the probe, as this site has it.
+    sketch: Array  # The site's tensor, with its other two legs summed against a probe.
+
+
+class FormCheck:
+    """Is a start state near enough to right-canonical form for gates to truncate it rightly?
+
+    With tensors B and Schmidt values Λ, that form is two conditions on each site:
+
+        Σ_s B_s B_s† = 1                  Σ_s B_s† Λ² B_s = Λ'², where Λ' belongs to the next bond
+
+    Forming these products would take as long as a layer of gates. So each side is applied to one fixed vector
+    of scrambled phases, a *probe*. That takes one pass over the tensor, and shows about the norm of the
+    difference. Sites may come in any order, and only two vectors are kept for a bond that still lacks one.
+
+    Truncation bends the form, and a state that a run saved must be able to go on. So a state may stray in
+    proportion to the truncation that it declares. But no two neighbours may ever multiply to zero. Warm gates
+    meet the second condition only nearly, even where they discard nothing, so that one has more room.
+    """
+
+    def __init__(self, name: str) -> None:
+        self._name = name
+        self._open_bonds: dict[int, _BondEnd] = {}  # By the site on their right.
+        self._worst_stray, self._worst_site, self._log_fidelity = 0.0, 0, 0.0
+        self._empty_bonds: list[int] = []
+
+    def add(self, site: Site) -> None:
+        (a, _, b), tensor = site.tensor.shape, site.tensor.dense()
+        weights, rows = site.schmidt**2, tensor.reshape(a, 2 * b)
+        weighted = site.schmidt[:, None, None] * tensor
+        wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
+        self._note_stray(site.index, wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a))
+        self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))
+        self._meet(site.index + 1, _BondEnd(_adjoint_times(tall, tall @ _probe(b)), _probe(2 * a, 1) @ tall))
+        self._log_fidelity += pessimistic_log_of(site)
+
+    def finish(self) -> None:
+        if self._empty_bonds:
+            right = min(self._empty_bonds)
+            raise BadInput(
+                f"{self._name} has norm 0: the tensors of sites {right - 1} and {right} multiply to nothing.",
+                "repeat the run that saved it with a larger bond cap, or check it against docs/formats.md.",
+            )
+        if self._worst_stray > EXACT_TOLERANCE + TOLERANCE_PER_AMPLITUDE * math.sqrt(-self._log_fidelity):
+            raise BadInput(
+                f"{self._name} is far from right-canonical form: at site {self._worst_site} it is off by "
+                f"{self._worst_stray:.2g}, so gates would keep the wrong part of it.",
+                _CANONICAL_FIX,
+            )
+
+    def _meet(self, right_site: int, end: _BondEnd) -> None:
+        other = self._open_bonds.pop(right_site, None)
+        if other is None:
+            self._open_bonds[right_site] = end
+        elif len(other.sketch) == len(end.sketch):  # Bonds that do not fit are ChainCheck's to report.
+            self._note_stray(right_site, end.weighted_probe - other.weighted_probe, WARM_TOLERANCE)
+            if abs(end.sketch @ other.sketch) < LEAST_OVERLAP:
+                self._empty_bonds.append(right_site)
+
+    def _note_stray(self, index: int, difference: Array, allowed: float = 0.0) -> None:
+        if (stray := float(np.linalg.norm(difference)) - allowed) > self._worst_stray:
+            self._worst_stray, self._worst_site = stray, index
+
+
+def _adjoint_times(matrix: Array, vector: Array) -> Array:
+    return np.asarray((vector.conj() @ matrix).conj())
+
+
+def _probe(length: int, variant: int = 0) -> Array:
+    """Phases that grow with the square of the index, at an irrational rate: no state is shaped like that."""
+    return np.asarray(np.exp(1j * math.sqrt(2 + variant) * np.arange(length) ** 2))
+
+
+class _SmallReads:
+    """A file that refuses to be read in large pieces. Arrays are read in small ones.
+
+    zipfile reads an archive's directory in one piece, and makes objects of 13 times that size from it.
+    """
+
+    def __init__(self, file: IO[bytes]) -> None:
+        self._file = file
+        self.seek, self.tell, self.seekable = file.seek, file.tell, file.seekable
+
+    def read(self, size: int = -1, /) -> bytes:
+        if size > _LARGEST_DIRECTORY_BYTES:
+            raise ValueError("it lists more arrays than any state has")
+        return self._file.read(size)
+
+
+def _in_shards(sites: Iterable[Site]) -> Iterator[list[Site]]:
+    shard: list[Site] = []
+    size = 0
+    for site in sites:
+        if shard and size + site.tensor.nbytes > SHARD_BYTES:
+            yield shard
+            shard, size = [], 0
+        shard.append(site)
+        size += site.tensor.nbytes
+    yield shard

@@ -1,0 +1,237 @@
+"""Error bars for observables, from the results of one circuit at two bond caps.
+
+**The idea.** Raise the cap from χ/2 to χ, and a value moves by a *step*. That step is nearly the whole error
+of the smaller cap. The larger cap keeps a fraction f of that error, and f follows from how much less weight
+it discarded near the observable. If each further step is f times the last, the error that is left is
+
+    rest = step · f / (1 − f),      f = (weight discarded at χ / weight discarded at χ/2) ^ exponent.
+
+One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
+mixed in.
+
+**What no step shows** is an error that both caps share. We know six kinds, and each has a term of its own.
+Here w is the weight that the larger cap has discarded near the observable, and v is the size of its value.
+
+    lost branch   weight moved · contrast   one branch of a superposition loses weight all along the chain
+    fading        w · v                     the value shrinks as the state loses weight
+    edge          √(w · lightest kept)      what was discarded interferes with the lightest state kept
+    missed        w ^ (0.25 to 0.95)        a small correlation is not there at either cap
+    blocked       (Σ √ε)²                   a full bond stops a flow, and cuts the same part ε off each time
+    cutoff        w ^ 0.43                  the part of w that the cutoff took, which no cap changes
+
+The bar is the rest and these six, added in squares. For "fading" and "blocked", losses count that have
+travelled to the observable from far away (losses.py). No bar is given where too much has been discarded, or
+where it would be too wide to say anything. evidence.py measures all that the rule needs.
+
+A bar is an estimate and not a bound. Its constants were fitted to circuits with exact answers, and then
+scored on others (docs/accuracy.md). Whoever changes one must do that again, with benchmarks/calibration.
+"""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.site import Array
+from bondchain.readout.request import Request
+from bondchain.results.evidence import ROUNDING, Comparison, Evidence, Terms
+from bondchain.results.losses import Nearby, losses_over_time
+from bondchain.results.result import Result
+
+LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
+WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
+MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
+REPEATED_CUTS_EXPONENT = 0.2  # It would be 0 if all cuts were unrelated, and 0.5 if their amplitudes added.
+VANISHING = 0.007  # A Pauli string that is far smaller at both caps is probably held at 0 by a symmetry.
+CONTRAST_MARGIN = 1.5  # The contrast is raised by this factor, since a state has more than two branches.
+FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
+
+
+@dataclass(frozen=True)
+class Constants:
+    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last five were set by hand."""
+
+    step: float = 0.52  # The weight of a value's own step,
+    probe: float = 0.32  # and that of its probes' steps,
+    probe_limit: float = 28.0  # which count up to so many times the value's size.
+    exponent: float = 0.38  # The exponent of f for a long string,
+    local_exponent: float = 0.31  # and what is added to it for a single qubit.
+    saturation: float = 2.3  # A large rest grows by so many times itself.
+    saturated_from: float = 0.005  # A rest of this size counts as half large.
+    fading: float = 2.5  # This factor, and those of the same names below, multiply the terms above.
+    missed: float = 0.0021
+    missed_exponent: float = 0.7  # What a single qubit adds to the exponent of 0.25 in "missed".
+    most_added: float = 0.15  # The most that saturation adds to a rest.
+    blocked: float = 0.7
+    edge: float = 1.9
+    cutoff: float = 0.1
+    cutoff_exponent: float = 0.43
+
+
+def widths(seen: Evidence, constants: Constants) -> Array:
+    """The rule. Each term of a sum that is lost counts in full."""
+    # Both caps lose a share of the value itself.
+    fading = constants.fading * seen.carried_weight * seen.size
+
+    # At the first cuts, the lightest states that were kept can be far heavier than what was discarded. Their
+    # interference is then far larger than the discarded weight.
+    edge = constants.edge * np.sqrt(seen.weight * seen.least_weight)
+    edge *= np.minimum(seen.scale, seen.size / VANISHING)
+
+    # The longer a string is, the more likely both caps are to have missed its correlation altogether.
+    missed = constants.missed * seen.weight ** (0.25 + constants.missed_exponent * seen.locality)
+
+    # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.
+    blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
+
+    # A single qubit feels half as much of the cutoff's error as a long string does.
+    cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent
+    cutoff *= np.maximum(seen.cut_count, 1) ** REPEATED_CUTS_EXPONENT / (1 + seen.locality)
+
+    terms = [_rest(seen, constants), _lost_branch(seen), fading, edge]
+    terms += [seen.scale * missed, seen.scale * blocked, seen.scale * cutoff]
+    return np.asarray(np.linalg.norm(terms, axis=0) + seen.lost + ROUNDING * seen.scale)
+
+
+def _rest(seen: Evidence, constants: Constants) -> Array:
+    """The sum of all the steps that ever larger caps would still take."""
+    # A value that is close to 0 at both caps is held there by a symmetry, or by a light cone.
+    probe = np.minimum(seen.probe, constants.probe_limit * seen.size)
+    step = np.hypot(constants.step * seen.step, constants.probe * probe)
+    # Truncation spoils long strings first: their error goes as the root of the discarded weight, or more
+    # slowly still. One qubit feels it only later, and more nearly as the weight itself.
+    exponent = constants.exponent + constants.local_exponent * seen.locality
+    fraction = np.minimum(seen.ratio**exponent, MOST_FRACTION)
+    rest = step * fraction / (1 - fraction)
+    # Values are bounded, so steps level off once errors are large, and then understate what is left.
+    largeness = rest / (rest + constants.saturated_from * seen.scale + ROUNDING**2)  # From 0 to 1.
+    added = np.minimum(constants.saturation * largeness * rest, constants.most_added * seen.scale)
+    return np.asarray(rest + added)
+
+
+def _lost_branch(seen: Evidence) -> Array:
+    """Weight that has moved without being discarded nearby has gone from one branch of the state to another.
+
+    The error is that weight times the value's *contrast*, its difference between the branches. If the smaller
+    cap has moved much more weight, the step shows the contrast. If not, it may be anything up to 2.
+    """
+    moved = np.maximum(seen.reweighting - seen.weight, 0)
+    moved_more = np.maximum(seen.smaller_reweighting - seen.reweighting, ROUNDING)
+    unknown_share = (seen.reweighting / (seen.reweighting + moved_more)) ** 2
+    contrast = CONTRAST_MARGIN * seen.step / moved_more + 2 * unknown_share * seen.scale
+    return np.asarray(moved * np.minimum(contrast, 2 * seen.scale))
+
+
+def _bars(seen: Evidence) -> Array:
+    """NaN where there is none. They are rounded up to two digits, which is all that they are good for."""
+    bars = widths(seen, Constants())
+    power = 10.0 ** (1 - np.floor(np.log10(np.maximum(bars, 1e-300))))
+    is_withheld = (seen.lost > LOST_SHARE * seen.scale) | (bars > WIDEST_BAR * seen.scale)
+    return np.where(is_withheld, np.nan, np.ceil(bars * power) / power)
+
+
+def bars_over_time(comparison: Comparison) -> Array:
+    """[point, value], with NaN where there is no bar.
+
+    A value that has once lost its bar stays without: two caps that are both far off may well agree later.
+    """
+    bars = np.full((len(comparison.readings), len(comparison.terms.scale)), np.nan)
+    has_lost_its_bar = np.zeros(bars.shape[1], bool)
+    for at, reading in enumerate(comparison.readings):
+        if not reading.probes.wiped_out and (seen := comparison.evidence(at)):
+            bars[at] = _bars(seen)
+            has_lost_its_bar |= np.isnan(bars[at])
+            bars[at, has_lost_its_bar] = np.nan
+    return bars
+
+
+def with_error_bars(smaller: Result, larger: Result) -> Result:
+    """The larger cap's result, with a bar for each of its values. Both runs must have read probes.
+
+    Either may be unfinished, or have stopped early. A point that the smaller has not reached gets no bars.
+    """
+    comparison = Comparison(smaller, larger)
+    table_sizes = {key: len(table.qubits) for key, table in larger.plain_correlations.items()}
+    part_ends = np.cumsum([len(larger.observables), *(size**2 for size in table_sizes.values())])
+    of_observables, *of_tables = np.split(bars_over_time(comparison), part_ends[:-1], axis=1)
+    observables = dict(zip(larger.observables, _as_lists(of_observables.T), strict=True))
+    tables = {
+        key: _as_lists(bars.reshape(-1, size, size))
+        for (key, size), bars in zip(table_sizes.items(), of_tables, strict=True)
+    }
+
+    series, warnings = larger.plain_series, list(larger.warnings)
+    if series:
+        series = replace(series, plain_error_bars=observables, plain_correlation_error_bars=tables)
+    layers = [reading.probes.layer for reading in comparison.readings]
+    if not_converged_from := _not_converged_from(larger, layers, of_observables):
+        warnings.append(
+            f"Not converged: {len(not_converged_from):,} of {len(observables):,} observables have no error "
+            f"bar, the first of them from about layer {min(not_converged_from.values()):,} on. "
+            "Raise the bond cap, or read earlier."
+        )
+    return replace(
+        larger,
+        error_bars={name: bars[-1] for name, bars in observables.items()},
+        plain_correlation_error_bars={key: bars[-1] for key, bars in tables.items()},
+        not_converged_from=not_converged_from,
+        plain_series=series,
+        warnings=warnings,
+    )
+
+
+def _as_lists(bars: Array) -> Any:
+    """With None in place of NaN."""
+    return np.where(np.isnan(bars), np.array(None), bars).tolist()
+
+
+def _not_converged_from(result: Result, layers: Sequence[int], bars: Array) -> dict[str, int]:
+    """For each observable that ends with no bar, the layer from which on it was seen to have none.
+
+    `bars` is [point, observable], read at `layers`. Between two of those points, the discarded weight alone
+    may already show that a bar is out of reach.
+    """
+    if not np.isnan(bars[-1]).any():
+        return {}
+    terms = Terms(replace(result.settings.request, correlations=()), result.qubit_count)
+    first_layers = np.full(bars.shape[1], layers[-1])
+    without_to_the_end = np.logical_and.accumulate(np.isnan(bars[::-1]))[::-1]
+    signs = list(zip(layers, without_to_the_end, strict=True))
+    for probes, losses in zip(result.probes, losses_over_time(result.probes), strict=True):
+        signs.append(
+            (probes.layer, (terms.lost(losses.weight) > LOST_SHARE * terms.scale) | probes.wiped_out)
+        )
+    for layer, has_no_bar in signs:
+        first_layers[has_no_bar] = np.minimum(first_layers[has_no_bar], layer)
+    found = zip(result.observables, first_layers.tolist(), bars[-1], strict=True)
+    return {name: layer for name, layer, last_bar in found if np.isnan(last_bar)}
+
+
+def smaller_cap(caps: Iterable[int], cap: int) -> int | None:
+    """Which rung of a ladder says most about the error at `cap`: the nearest one that is not too near."""
+    below = [each for each in caps if each < cap]
+    return max((each for each in below if each <= FAR_ENOUGH * cap), default=min(below, default=None))
+
+
+def ladder_with_error_bars(rungs: Sequence[Result]) -> list[Result]:
+    """The results of one circuit at several caps, smallest first, with bars in place of their probes."""
+    probed = {rung.max_bond: rung for rung in rungs if rung.probes}
+    ladder = []
+    for rung in sorted(rungs, key=lambda rung: rung.max_bond):
+        cap = smaller_cap(probed, rung.max_bond) if rung.probes else None
+        ladder.append(replace(with_error_bars(probed[cap], rung) if cap else rung, probes=[]))
+    return ladder
+
+
+class Exposure:
+    """What one cap shows by itself: how much weight it has discarded near the values that are asked for."""
+
+    def __init__(self, request: Request, qubit_count: int) -> None:
+        self._terms = Terms(request, qubit_count)
+
+    def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
+        """The most near any value, times its coefficients; and whether some value can no longer get a bar."""
+        nearby, terms = Nearby(np.array(discarded_weights, float)), self._terms
+        return float(terms.weight(nearby).max()), bool((terms.lost(nearby) > LOST_SHARE * terms.scale).any())

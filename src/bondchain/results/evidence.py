@@ -1,0 +1,208 @@
+"""What two bond caps show of each value: the measurements that error_bars.py turns into a bar.
+
+A *value* is an observable, or one entry of a correlation table. All of them stand in one row: first the
+observables, and then each table, row by row. A value is a weighted sum of Pauli strings, its *terms*. What is
+known along the chain, such as the discarded weight, is looked up for each term, and averaged over a value's
+terms by the size of their coefficients.
+"""
+
+import math
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from bondchain.mps.site import Array
+from bondchain.readout.probes import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
+from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
+from bondchain.results.losses import Carried, Losses, Nearby, losses_over_time, spread
+from bondchain.results.result import Result
+
+# A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
+# and can turn a 1 into a 0 at both caps alike.
+LOST_WEIGHT = 0.33
+WARM_REWEIGHTING = 0.015  # Warm gates leave a bond's Schmidt values about so far from its true weights.
+ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """About one point in time. Each array has one entry for each value."""
+
+    step: Array  # How far the value moved between the caps.
+    probe: Array  # How far the two-qubit Paulis around it moved.
+    size: Array  # A bound on the value's distance from 0 at either cap, leaving out a constant term.
+    locality: Array  # 1 over the number of qubits that it spans.
+    weight: Array  # What the larger cap discarded nearby.
+    ratio: Array  # That weight over the smaller cap's, and at most 1.
+    carried_weight: Array  # As `weight`, but with losses that have travelled here: see losses.py.
+    carried_amplitude: Array  # The largest Σ √ε of any bond whose errors can have travelled here.
+    carried_ratio: Array  # As `ratio`, of the carried weights.
+    cutoff_weight: Array  # How much of `weight` may be due to the cutoff.
+    cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
+    least_weight: Array  # The smallest weight that the larger cap has kept on a full bond nearby.
+    reweighting: Array  # How far a bond's true weights are from its Schmidt values: see probes.py.
+    smaller_reweighting: Array  # The same at the smaller cap.
+    scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
+    lost: Array  # The part of that sum which is on terms that are lost.
+
+
+@dataclass(frozen=True)
+class _RunAtPoint:
+    probes: Probes
+    losses: Losses
+    values: Array
+
+
+def _points_with_values(result: Result) -> list[_RunAtPoint]:
+    """Those of the result's series. With no series, there is only the last."""
+    history = zip(result.probes, losses_over_time(result.probes), strict=True)
+    by_gate_index = {probes.gate_index: (probes, losses) for probes, losses in history if probes.has_values}
+    if not by_gate_index:
+        return []
+    if series := result.plain_series:
+        gate_indices = series.gate_indices
+        parts: list[object] = [*series.plain_observables.values(), *series.plain_correlations.values()]
+    else:
+        gate_indices = [result.gate_index]
+        parts = [list(result.observables.values())]
+        parts += [table.values for table in result.plain_correlations.values()]
+    rows = np.hstack([np.array(part).reshape(len(gate_indices), -1) for part in parts])
+    return [_RunAtPoint(*by_gate_index[index], row) for index, row in zip(gate_indices, rows, strict=True)]
+
+
+class Comparison:
+    """Two runs side by side. Points are numbered as in `readings`, which are the larger cap's."""
+
+    def __init__(self, smaller: Result, larger: Result) -> None:
+        self.terms = Terms(larger.settings.request, larger.qubit_count)
+        self.readings = _points_with_values(larger)
+        self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
+        self._probed_bonds = probed_bonds(self.terms.quantities, larger.qubit_count)
+        self._cutoff = larger.settings.cutoff
+
+    def evidence(self, at: int) -> Evidence | None:
+        """None if only the larger cap has this point."""
+        larger, terms = self.readings[at], self.terms
+        if (smaller := self._smaller.get(larger.probes.gate_index)) is None:
+            return None
+
+        def ratio(loss: Nearby | Carried, smaller_loss: Nearby | Carried) -> Array:
+            above, below = terms.mean_near(loss), terms.mean_near(smaller_loss)
+            return np.asarray((above + ROUNDING**2) / (below + ROUNDING**2)).clip(max=1)
+
+        paulis, reweightings = self._read_probes(larger.probes)
+        smaller_paulis, smaller_reweightings = self._read_probes(smaller.probes)
+        least_weights = spread(np.append(unpack(larger.probes.least_weights), 0), 2 * PROBE_REACH)
+        losses, smaller_losses = larger.losses, smaller.losses
+        step, weight = np.abs(larger.values - smaller.values), terms.mean_near(losses.weight.nearby)
+        return Evidence(
+            step=step,
+            probe=terms.probe_step(paulis - smaller_paulis),
+            size=np.abs(larger.values - terms.constants) + step,
+            locality=terms.mean(1 / (terms.last - terms.first + 1)),
+            weight=weight,
+            ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
+            carried_weight=terms.mean_near(losses.weight),
+            carried_amplitude=terms.mean(losses.amplitude(terms.first, terms.last)),
+            carried_ratio=ratio(losses.weight, smaller_losses.weight),
+            # The cutoff can take no more than all that it may, once in every layer.
+            cutoff_weight=np.minimum(weight, larger.probes.layer * self._cutoff),
+            # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
+            cut_count=terms.mean_near(losses.squared_amplitude) / (weight + ROUNDING**2),
+            least_weight=terms.mean_at_ends(least_weights),
+            reweighting=terms.mean_at_ends(reweightings),
+            smaller_reweighting=terms.mean_at_ends(smaller_reweightings),
+            scale=terms.scale,
+            lost=terms.lost(losses.weight),
+        )
+
+    def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
+        """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it.
+
+        A reweighting counts only as far as truncation can have caused it.
+        """
+        discarded, width = unpack(probes.discarded_weights), len(PAIR_LETTERS) + 1
+        by_qubit = np.zeros((len(discarded) + 1, width))
+        by_qubit[self._probed_bonds] = unpack(probes.probed).reshape(len(self._probed_bonds), width)
+        beyond_noise = spread(by_qubit[:, -1], PROBE_REACH) - WARM_REWEIGHTING * probes.has_warm_gates
+        return by_qubit[:, :-1], np.clip(beyond_noise, 0, discarded.sum())
+
+
+class Terms:
+    """The Pauli strings of all values, in arrays. Of a string, the rule needs only its two ends."""
+
+    def __init__(self, request: Request, qubit_count: int) -> None:
+        observables = parse_observables(request.observables, qubit_count)
+        tables = {text: parse_table(text, qubit_count) for text in request.correlations}
+        self.quantities = Quantities(observables, tables)
+
+        sums = observables.values()
+        terms = [(owner, *term) for owner, own in enumerate(sums) for term in own if term[1]]
+        places = [np.array([(owner, string[0][0], string[-1][0]) for owner, _, string in terms], np.int64)]
+        value_count = len(sums)
+        for table in tables.values():
+            places.append(_table_places(table.qubits, value_count))
+            value_count += len(table.qubits) ** 2
+        # For each term: the value that it belongs to, and its first and last qubit.
+        self._owners, self.first, self.last = np.vstack([each.reshape(-1, 3) for each in places]).T.copy()
+        self._coefficients = np.ones(len(self._owners))
+        self._coefficients[: len(terms)] = [coefficient for _, coefficient, _ in terms]
+
+        self.constants = np.zeros(value_count)  # Each value's multiple of the identity, which has no error.
+        self.constants[: len(sums)] = [math.fsum(c for c, string in own if not string) for own in sums]
+        self.scale = self._total(np.abs(self._coefficients))
+
+    def weight(self, nearby: Nearby) -> Array:
+        return self._total(np.abs(self._coefficients) * nearby.of(self.first, self.last))
+
+    def lost(self, weight: Nearby | Carried) -> Array:
+        return self._total(np.abs(self._coefficients) * (weight.of(self.first, self.last) > LOST_WEIGHT))
+
+    def mean(self, by_term: Array) -> Array:
+        total = self._total(np.abs(self._coefficients) * by_term)
+        return np.asarray(total / np.where(self.scale > 0, self.scale, 1))
+
+    def mean_near(self, loss: Nearby | Carried) -> Array:
+        return self.mean(loss.of(self.first, self.last))
+
+    def mean_at_ends(self, by_qubit: Array) -> Array:
+        """Each term takes the larger entry of its two ends."""
+        return self.mean(np.maximum(by_qubit[self.first], by_qubit[self.last]))
+
+    def probe_step(self, pauli_steps: Array) -> Array:
+        """How far the probes around each value moved, from the steps of [left qubit of a pair, Pauli].
+
+        The steps around a sum's terms add in squares if their errors are unrelated. In a uniform chain they
+        are not. So we also put each of the 15 Paulis in the terms' places, and see how far that sum moved.
+        """
+        by_qubit = _largest_mean_step(pauli_steps)
+        at_ends = (by_qubit[self.first] ** 2 + by_qubit[self.last] ** 2) / 2
+        step = np.sqrt(self._total(self._coefficients**2 * at_ends))
+        in_a_sum = np.flatnonzero(np.bincount(self._owners)[self._owners] > 1)
+        for steps in pauli_steps.T if len(in_a_sum) else ():
+            moved = self._coefficients[in_a_sum] * steps[self.first[in_a_sum]]
+            step = np.maximum(step, np.abs(np.bincount(self._owners[in_a_sum], moved, len(step))))
+        return np.asarray(step)
+
+    def _total(self, by_term: Array) -> Array:
+        return np.bincount(self._owners, by_term, len(self.constants)).astype(float)
+
+
+def _table_places(qubits: Sequence[int], first_owner: int) -> Array:
+    """The owner, first qubit and last qubit of a table's terms. The diagonal is exact, and so has none."""
+    rows, columns = (each.ravel() for each in np.meshgrid(qubits, qubits, indexing="ij"))
+    places = [first_owner + np.arange(len(rows)), np.minimum(rows, columns), np.maximum(rows, columns)]
+    return np.asarray(np.stack(places, axis=1)[rows != columns])
+
+
+def _largest_mean_step(pauli_steps: Array) -> Array:
+    """For each qubit: of the 15 Paulis, the largest root mean square step on the bonds around it."""
+
+    def sum_around(by_bond: Array) -> Array:
+        padded = np.pad(by_bond, ((PROBE_REACH + 1, PROBE_REACH), (0, 0)))
+        shifted = [padded[at : at + len(by_bond)] for at in range(2 * PROBE_REACH + 2)]
+        return np.asarray(np.sum(shifted, axis=0))
+
+    is_bond = np.arange(len(pauli_steps))[:, None] < len(pauli_steps) - 1
+    return np.asarray(np.sqrt(sum_around(pauli_steps**2) / np.maximum(sum_around(is_bond), 1)).max(axis=1))

@@ -1,0 +1,97 @@
+"""What one bond cap has discarded near a Pauli string, and what may have travelled to it from further away.
+
+    layer                 . . . . . . . * . . . . . . .      *  a bond that discards much
+      |                   . . . . . x x * x x . . . . .      x  qubits to which that loss is carried
+      v                   . . . x x x x * x x x x . . .
+
+Each bond sums the shares ε that its gates discard, which is its *weight*, and their roots √ε, which is its
+*amplitude*. A string feels the bonds inside it in full, and others less the further away they are (`Nearby`).
+
+That is not enough. Where a weak link stops a flow of particles, nothing is discarded downstream, and yet all
+is wrong there. So each loss is also `Carried` along the chain, as fast as the gates can carry anything.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from bondchain.mps.site import Array
+from bondchain.readout.probes import Probes, unpack
+
+WEIGHT_REACH = 4.0  # A bond's discarded weight counts e times less for a string so many bonds away.
+
+
+class Nearby:
+    """Sums a number over the bonds near a string: those inside it in full, and others less if far away."""
+
+    def __init__(self, by_bond: Array, reach: float = WEIGHT_REACH) -> None:
+        qubits = np.arange(len(by_bond) + 1)
+        furthest = min(len(by_bond), int(24 * reach))  # Further bonds count for less than 1e-10.
+        kernel = np.exp(-np.arange(furthest + 1) / reach)
+        self._to_the_left = np.convolve(np.append(0.0, by_bond), kernel)[qubits]  # Each is by qubit.
+        self._to_the_right = np.convolve(np.append(by_bond, 0.0)[::-1], kernel)[qubits][::-1]
+        self._running = np.append(0.0, np.cumsum(by_bond))
+
+    def of(self, first: Array, last: Array) -> Array:
+        """For the strings that begin and end on these qubits."""
+        inside = self._running[last] - self._running[first]
+        return np.asarray(self._to_the_left[first] + inside + self._to_the_right[last])
+
+
+@dataclass(frozen=True)
+class Carried:
+    """The same sum, or what has been carried to an end of the string if that is more."""
+
+    nearby: Nearby
+    by_qubit: Array
+
+    def of(self, first: Array, last: Array) -> Array:
+        at_ends = np.maximum(self.by_qubit[first], self.by_qubit[last])
+        return np.asarray(np.maximum(self.nearby.of(first, last), at_ends))
+
+
+@dataclass(frozen=True)
+class Losses:
+    """Of one cap, up to one point in time."""
+
+    weight: Carried
+    squared_amplitude: Nearby
+    fourth_powers: Carried  # Of the amplitudes. In this sum, one bond that loses much outweighs many others.
+
+    def amplitude(self, first: Array, last: Array) -> Array:
+        """About the largest amplitude of any bond from which an error can have reached these strings."""
+        return np.asarray(self.fourth_powers.of(first, last) ** 0.25)
+
+
+def losses_over_time(history: Sequence[Probes]) -> list[Losses]:
+    amplitudes = [unpack(probes.discarded_amplitudes) for probes in history]
+    weights = _carry(history, (unpack(probes.discarded_weights) for probes in history), WEIGHT_REACH)
+    # With a quarter of the reach, the fourth root of their sum fades with distance just as the weight does.
+    fourth_powers = _carry(history, (each**4 for each in amplitudes), WEIGHT_REACH / 4)
+    return list(map(Losses, weights, (Nearby(each**2) for each in amplitudes), fourth_powers))
+
+
+def _carry(history: Sequence[Probes], totals: Iterable[Array], reach: float) -> Iterator[Carried]:
+    """Between two points, each qubit takes over the largest loss within the distance that errors can travel.
+
+    What was discarded in between is taken to have gone at the start. On a uniform chain nothing changes.
+    """
+    by_qubit, before, travelled = np.zeros(1), np.zeros(1), 0
+    for probes, total in zip(history, totals, strict=True):
+        qubits = np.arange(len(total) + 1)
+        new = Nearby(np.maximum(total - before, 0), reach).of(qubits, qubits)
+        by_qubit = spread(by_qubit + new, probes.travelled - travelled)
+        before, travelled = total, probes.travelled
+        yield Carried(Nearby(total, reach), by_qubit)
+
+
+def spread(by_qubit: Array, distance: int) -> Array:
+    """For each qubit, the largest entry within this distance of it."""
+    widest, reached, distance = by_qubit, 0, min(distance, len(by_qubit) - 1)
+    while reached < distance:
+        shift = min(reached + 1, distance - reached)  # Each round doubles the distance that is covered.
+        padded = np.pad(widest, shift)
+        widest = np.maximum(widest, np.maximum(padded[: -2 * shift], padded[2 * shift :]))
+        reached += shift
+    return widest

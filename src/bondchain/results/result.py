@@ -1,0 +1,468 @@
+"""The result of a run. The cluster and the reference both make it with `assemble`, from the run's points.
+
+One type serves the HTTP API, `--out` and Python. Its fields are plain data, and are the keys of its JSON
+(docs/formats.md). Where an array is handier, the field is called `plain_NAME`, its key is NAME, and the
+attribute NAME reads it as NumPy arrays.
+
+Bond i joins qubits i and i+1. Character i of a bit string is qubit i, which is the reverse of Qiskit's order.
+"""
+
+import math
+import os
+from collections.abc import Callable, Mapping, Sequence
+from functools import cached_property
+from itertools import zip_longest
+from pathlib import Path
+from typing import Any, Generic, Self, TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import asdict, replace
+from numpy.typing import NDArray
+
+from bondchain.mps.basis import Axis
+from bondchain.mps.charges import Symmetry, symmetry_warnings
+from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Header
+from bondchain.mps.travel import travelled
+from bondchain.mps.wiring import count_outcomes, sample_bits, wiring_warnings
+from bondchain.readout.point import Correlations, Point
+from bondchain.readout.probes import Probes, pack, unpack
+from bondchain.readout.request import Request, observable_name
+from bondchain.readout.walks import Amplitude
+
+SHOWN_ROWS = 12  # Of each table, when Python prints a result.
+
+Bar = float | None  # An error bar. None means not converged: no honest one can be given.
+Floats = NDArray[np.float64]
+T = TypeVar("T")
+
+_NOTHING_READ = Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
+
+
+class _ReadAs(Generic[T]):
+    """The attribute NAME: the field `plain_NAME`, converted when it is first read."""
+
+    def __init__(self, convert: Callable[[Any], T]) -> None:
+        self._convert = convert
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self._name = name
+
+    def __get__(self, instance: object, owner: type) -> T:
+        converted = vars(instance)[self._name] = self._convert(getattr(instance, f"plain_{self._name}"))
+        return converted
+
+
+def _json_key(field: str) -> str:
+    return field.removeprefix("plain_")
+
+
+def _integers(numbers: Sequence[object]) -> NDArray[np.int64]:
+    return np.array(numbers, np.int64)
+
+
+def _floats(numbers: Sequence[object]) -> Floats:
+    """None becomes NaN."""
+    return np.array(numbers, float)
+
+
+def _floats_by_key(lists: Mapping[Any, Sequence[object]]) -> dict[Any, Floats]:
+    return {key: _floats(numbers) for key, numbers in lists.items()}
+
+
+def _observable_names(request: Request, observables: Mapping[str, object]) -> list[str]:
+    """In the order of the request, which may name one twice, or name none and so ask for the default."""
+    return list(map(observable_name, request.observables)) or list(observables)
+
+
+class Timing(Struct, frozen=True):
+    wall_s: float = 0.0
+    compile_s: float = 0.0
+    readout_s: float = 0.0
+    gates_s: float = 0.0  # First gate to last, with every pause, checkpoint and restart.
+    kernel_cpu_s: float = 0.0  # CPU time inside the gates of the surviving history, summed.
+    critical_path_s: float = 0.0  # The longest dependent chain of those times.
+    reading_cpu_s: float = 0.0  # CPU time inside the readings of the surviving history, summed.
+
+
+class Counts(Struct, frozen=True):
+    checkpoints: int = 0
+    restarts: int = 0
+    layout_epochs: int = 1
+    block_gates: int = 0  # Gates that a symmetry split into smaller problems.
+    single_precision_gates: int = 0
+    warm_gates: int = 0  # Gates that started from their bond's old basis.
+
+
+class Settings(Struct, frozen=True):
+    """With the circuit, the first state and the same arithmetic, these repeat the run to the bit."""
+
+    max_bond: int
+    cutoff: float
+    request: Request
+    precision: str = "double"  # Release 0.1 knew no other precision,
+    update: str = "full"  # and no other update.
+
+
+class Rung(Struct, frozen=True):
+    """How the run at one bond cap of a ladder ended. Only a tolerance fills in more than the first two."""
+
+    max_bond: int
+    layer: int  # The last that it read.
+    given_up: bool = False  # It was too far from the tolerance to be worth finishing.
+    compared_with: int | None = None  # The cap that gave it error bars: its own, if that never mattered.
+    largest_bar: Bar = None  # Of every value at every point in time.
+    worst: tuple[str, float, Bar] | None = None  # The final value with the largest bar: name, value, bar.
+
+
+class Origin(Struct, frozen=True):
+    """What the settings do not say about how the run began. The client fills it in."""
+
+    circuit: str = ""
+    start_state: str = ""
+    versions: dict[str, str] = {}  # On the machine that asked for the run.
+
+
+class Frame(Struct, frozen=True):
+    """One moment in the timeline of a run on a cluster."""
+
+    time: float
+    gates_done: int
+    truncation_error: float
+    bonds: tuple[int, ...]  # Along the chain. Of a long chain, the largest in each of a few hundred parts.
+    cuts: tuple[int, ...]  # The first site of every range but the first.
+    log_fidelity_pessimistic: float | None = None  # None in a frame of release 0.1.
+
+
+class Series(Struct, frozen=True, dict=True, rename=_json_key):
+    """What was read along the way. The first axis of every list and array is time."""
+
+    plain_layers: list[int]
+    gate_indices: list[int]
+    plain_truncation_error: list[float]
+    log_fidelity_estimate: list[float]
+    plain_bond_dimensions: list[list[int]]
+    plain_observables: dict[str, list[float]]
+    plain_correlations: dict[str, list[list[list[float]]]]
+    plain_entropies: list[list[float]]
+    plain_spectra: dict[int, list[list[float]]]
+    plain_amplitudes: dict[str, list[Amplitude]]
+    log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
+    plain_error_bars: dict[str, list[Bar]] = {}
+    plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
+    request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
+
+    layers = _ReadAs(_integers)
+    truncation_error = _ReadAs(_floats)
+    bond_dimensions = _ReadAs(_integers)  # [point, bond]
+    observables = _ReadAs(_floats_by_key)  # The columns of `values`, by name.
+    correlations = _ReadAs(_floats_by_key)  # [point, qubit, qubit]
+    entropies = _ReadAs(_floats)  # [point, bond]
+    error_bars = _ReadAs(_floats_by_key)  # NaN where a value has not converged.
+    correlation_error_bars = _ReadAs(_floats_by_key)
+
+    def __len__(self) -> int:
+        return len(self.plain_layers)
+
+    @cached_property
+    def values(self) -> Floats:
+        """[point, observable], with the observables in the order given."""
+        names = _observable_names(self.request or Request(), self.observables)
+        return np.array([self.observables[name] for name in names]).T
+
+    @cached_property
+    def errors(self) -> Floats:
+        """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
+        names = _observable_names(self.request or Request(), self.observables)
+        return np.array([self.error_bars.get(name, np.full(len(self), np.nan)) for name in names]).T
+
+    @cached_property
+    def spectra(self) -> dict[int, Floats]:
+        """For each bond [point, Schmidt value], padded with zeros."""
+        return {
+            bond: _floats(list(zip_longest(*rows, fillvalue=0.0))).T
+            for bond, rows in self.plain_spectra.items()
+        }
+
+    @cached_property
+    def amplitudes(self) -> NDArray[np.complex128]:
+        """[point, bit string]"""
+        strings = (self.request or Request()).amplitudes
+        columns = [list(map(complex, self.plain_amplitudes[bits])) for bits in strings]
+        return np.array(columns, complex).reshape(len(strings), len(self)).T
+
+    @property
+    def fidelity_estimate(self) -> Floats:
+        return np.exp(self.log_fidelity_estimate)
+
+    @property
+    def fidelity_pessimistic(self) -> Floats:
+        return np.exp(_floats(self.log_fidelity_pessimistic or [None] * len(self)))
+
+
+class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
+    """What a run has found. With several bond caps it is the largest cap's, and `ladder` has them all."""
+
+    observables: dict[str, float]
+    error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
+    plain_correlation_error_bars: dict[str, list[list[Bar]]] = {}
+    not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
+    tolerance: float | None = None
+    tolerance_met: bool | None = None  # Every bar is below it. None without one, and while the run goes on.
+    truncation_error: float  # The sum over gates of the discarded share.
+    log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
+    log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
+    wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
+    # The worst at any seam of any reading. 0 for an exact sweep: see stretches.py.
+    readout_mismatch: float = 0.0
+    warnings: list[str]
+    qubit_count: int
+    gate_count: int
+    swap_count: int
+    depth: int
+    gate_index: int  # How many gates the state has had: fewer than gate_count if the run ended early.
+    plain_bond_dimensions: list[int]
+    discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
+    discarded_amplitudes: list[float] = []  # and the sum of their square roots.
+    symmetry: Symmetry = Symmetry()
+    final_axes: tuple[Axis, ...] = ()  # The frames that a cluster keeps the final state in: see basis.py.
+    block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
+    last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
+    plain_correlations: dict[str, Correlations]
+    plain_entropies: list[float]
+    plain_spectra: dict[int, list[float]]
+    plain_amplitudes: dict[str, Amplitude]
+    plain_samples: list[str]
+    outcomes: dict[str, int] = {}  # The samples in the circuit's classical bits, as Qiskit's `get_counts`.
+    measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
+    plain_series: Series | None
+    probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
+    state_digest: str  # Empty while the run goes on.
+    arithmetic: str
+    program_digest: str
+    settings: Settings
+    timing: Timing
+    counts: Counts
+    ladder: "tuple[Result, ...]" = ()  # One for each bond cap, smallest first. Empty if there was only one.
+    rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
+    origin: Origin = Origin()
+    timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
+
+    bond_dimensions = _ReadAs(_integers)
+    entropies = _ReadAs(_floats)  # In bits.
+    spectra = _ReadAs(_floats_by_key)  # Schmidt values, not their squares.
+    correlation_error_bars = _ReadAs(_floats_by_key)  # NaN where a value has not converged.
+
+    @cached_property
+    def values(self) -> Floats:
+        """One for each observable, in the order given."""
+        return self._in_order_given(self.observables)
+
+    @cached_property
+    def errors(self) -> Floats:
+        """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
+        return self._in_order_given(self.error_bars)
+
+    @cached_property
+    def drift(self) -> Floats:
+        """How far `values` moved between the two largest caps. NaN unless both ended at the same gate."""
+        if self.ladder and self.ladder[-2].gate_index == self.gate_index:
+            return np.abs(self.values - self.ladder[-2].values)
+        return np.full_like(self.values, np.nan)
+
+    @cached_property
+    def correlations(self) -> dict[str, Floats]:
+        """For each table, <P_i Q_j> over its qubits, with no means taken away."""
+        return {key: _floats(table.values) for key, table in self.plain_correlations.items()}
+
+    @cached_property
+    def amplitudes(self) -> NDArray[np.complex128]:
+        """In the order given. On a long chain they underflow to 0, but `log_magnitudes` do not."""
+        strings = self.settings.request.amplitudes
+        return np.array([complex(self.plain_amplitudes[bits]) for bits in strings], complex)
+
+    @cached_property
+    def log_magnitudes(self) -> Floats:
+        logs = (self.plain_amplitudes[bits].log_magnitude for bits in self.settings.request.amplitudes)
+        return _floats([-math.inf if log is None else log for log in logs])
+
+    @cached_property
+    def samples(self) -> NDArray[np.int32]:
+        """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
+        return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
+
+    @cached_property
+    def series(self) -> Series | None:
+        """None unless one was asked for. It is empty, and so false, until its first point has been read."""
+        series = self.plain_series
+        return None if series is None else replace(series, request=self.settings.request)
+
+    @property
+    def max_bond(self) -> int:
+        return self.settings.max_bond
+
+    @property
+    def seed(self) -> int | None:
+        """Give it again to draw the same samples."""
+        return self.settings.request.seed
+
+    @property
+    def fidelity_estimate(self) -> float:
+        """An estimate, not a bound: see docs/accuracy.md."""
+        return math.exp(self.log_fidelity_estimate)
+
+    @property
+    def fidelity_pessimistic(self) -> float:
+        """The same, if the errors of each bond's gates all point one way. NaN for a result of release 0.1."""
+        return math.nan if self.log_fidelity_pessimistic is None else math.exp(self.log_fidelity_pessimistic)
+
+    @property
+    def record(self) -> Self:
+        """Scripts for release 0.1 look here for the warnings, settings, timing and counts."""
+        return self
+
+    def with_origin(self, origin: Origin, timeline: Sequence[Frame] = ()) -> Self:
+        ladder = tuple(rung.with_origin(origin) for rung in self.ladder)
+        return replace(self, origin=origin, timeline=tuple(timeline), ladder=ladder)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
+        Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n")
+
+    def __repr__(self) -> str:
+        from bondchain.results.tables import describe  # That module imports this one.
+
+        return describe(self, SHOWN_ROWS)
+
+    def _repr_html_(self) -> str:
+        """What a notebook shows."""
+        from bondchain.results.tables import describe_in_html
+
+        return describe_in_html(self, SHOWN_ROWS)
+
+    def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
+        names = _observable_names(self.settings.request, self.observables)
+        return _floats([by_name.get(name) for name in names])
+
+
+def assemble(
+    header: Header,
+    truncation: Truncation,
+    request: Request,
+    points: Sequence[Point],
+    arithmetic: str,
+    timing: Timing | None = None,
+    counts: Counts | None = None,
+) -> Result:
+    """The result as of the first final point, or else of the newest point that has observables.
+
+    Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` is filled in
+    from it, so a new kind of reading needs nothing here.
+    """
+    points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
+    first_final = next((at for at, point in enumerate(points) if point.final), len(points))
+    with_values = [point for point in points[: first_final + 1] if point.observables or point.final]
+    last = with_values[-1] if with_values else _NOTHING_READ
+    up_to_last = [point for point in points if point.layer <= last.layer]
+    timing = timing or Timing()
+
+    from_last = {field: getattr(last, name) for field, name in _namesakes_in_point(Result)}
+    from_last["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
+    return Result(
+        **from_last,
+        warnings=_warnings(header, request, last),
+        qubit_count=header.qubit_count,
+        gate_count=header.gate_count,
+        swap_count=header.swap_count,
+        depth=header.depth,
+        symmetry=header.symmetry,
+        final_axes=header.final_axes,
+        outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
+        measured_qubits=header.wiring.measured_qubits,
+        plain_series=_series(with_values) if request.wants_series else None,
+        probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
+        arithmetic=arithmetic,
+        program_digest=header.digest,
+        settings=Settings(request=request, **asdict(truncation)),
+        timing=replace(
+            timing,
+            kernel_cpu_s=last.kernel_cpu_s,
+            critical_path_s=last.critical_path_s,
+            # A cluster's reports may come too seldom to time a very short run at all.
+            gates_s=timing.gates_s or last.critical_path_s,
+            reading_cpu_s=sum(point.reading_cpu_s for point in up_to_last),
+        ),
+        counts=replace(
+            counts or Counts(),
+            block_gates=sum(last.block_gates),
+            single_precision_gates=last.single_precision_gates,
+            warm_gates=last.warm_gates,
+        ),
+    )
+
+
+def _namesakes_in_point(kind: type[Struct]) -> list[tuple[str, str]]:
+    """Each field that `Point` has too, with its name there."""
+    names = ((field, _json_key(field)) for field in kind.__struct_fields__)
+    return [(field, name) for field, name in names if name in Point.__struct_fields__]
+
+
+def _warnings(header: Header, request: Request, last: Point) -> list[str]:
+    estimate, pessimistic = last.log_fidelity_estimate, last.log_fidelity_pessimistic
+    pessimistic = estimate if pessimistic is None else pessimistic
+    warnings = [WIPED_OUT_WARNING if last.wiped_out else fidelity_warning(estimate, pessimistic)]
+    bond = max(last.bond_dimensions, default=1)
+    warnings += symmetry_warnings(header.symmetry, sum(last.block_gates), last.gate_index, bond)
+    threshold = request.stop_below_fidelity
+    ended_early = last.final and last.gate_index < header.gate_count
+    if threshold and ended_early and pessimistic < math.log(threshold):
+        has_both_kinds = request.at_barriers and header.every_layers
+        where = "after the last point of its series" if has_both_kinds else header.name_of_layer(last.layer)
+        warnings.append(
+            f"The run stopped {where}, because the pessimistic fidelity had fallen below {threshold:g}. "
+            "Everything was read there."
+        )
+    if ended_early and not last.observables:
+        warnings.append(
+            f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
+            "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
+        )
+    warnings += wiring_warnings(header.wiring, request.shots)
+    return [warning for warning in warnings if warning]
+
+
+def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
+    least_weights = unpack(point.least_weights)
+    least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
+    return Probes(
+        point.layer,
+        point.gate_index,
+        has_values=bool(point.observables),
+        wiped_out=point.wiped_out,
+        has_warm_gates=point.warm_gates > 0,
+        travelled=travelled(header.speeds, header.depth, point.layer),
+        probed=point.probed,
+        least_weights=pack(least_weights.tolist()),
+        discarded_weights=pack(point.discarded_weights),
+        discarded_amplitudes=pack(point.discarded_amplitudes),
+    )
+
+
+def _series(points: Sequence[Point]) -> Series:
+    points = [point for point in points if point.observables]
+
+    def over_time(name: str) -> Any:
+        """A list with an entry for each point. If each point has a dictionary, a dictionary of such lists."""
+        entries = [getattr(point, name) for point in points]
+        if not isinstance(getattr(_NOTHING_READ, name), dict):
+            return entries
+        return {key: [entry[key] for entry in entries] for key in (entries[-1] if entries else ())}
+
+    columns = {field: over_time(name) for field, name in _namesakes_in_point(Series)}
+    columns["plain_correlations"] = {
+        key: [table.values for table in tables] for key, tables in over_time("correlations").items()
+    }
+    return Series(plain_layers=over_time("layer"), gate_indices=over_time("gate_index"), **columns)

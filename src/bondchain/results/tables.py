@@ -1,0 +1,257 @@
+"""A result as tables and sentences, for a terminal, a notebook and the report."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from html import escape
+from textwrap import shorten
+
+from bondchain.mps.fidelity import format_fidelity
+from bondchain.results.ladder import Climb, describe_outlook
+from bondchain.results.result import Bar, Result, Rung, Series
+
+WIDEST_PADDING = 40  # A longer cell, such as a whole Hamiltonian, does not widen its column.
+DECIMALS = 12
+DECIMALS_NOT_CONVERGED = 3
+SERIES_COLUMNS = 5
+SERIES_COLUMNS_WITH_BARS = 3
+
+
+@dataclass(frozen=True)
+class TextTable:
+    rows: Sequence[Sequence[str]]
+    heading: Sequence[str] = ()
+    title: str = ""
+
+    def __str__(self) -> str:
+        return "\n".join(self.lines())
+
+    def lines(self, most_rows: int | None = None) -> list[str]:
+        """Plain columns that are never wrapped, so that they can be piped."""
+        rows = [row for row in (self.heading, *self.rows[:most_rows]) if row]
+        widths = [min(WIDEST_PADDING, max(map(len, column))) for column in zip(*rows, strict=True)]
+        lines = ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+        return [line for line in (self.title, *lines, self._left_out(most_rows)) if line]
+
+    def html(self, most_rows: int | None = None) -> str:
+        def line(tag: str, cells: Sequence[str]) -> str:
+            return "<tr>" + "".join(f"<{tag}>{escape(cell.strip())}</{tag}>" for cell in cells) + "</tr>"
+
+        caption = f"<caption>{escape(self.title)}</caption>" if self.title else ""
+        rows = [line("td", row) for row in self.rows[:most_rows]]
+        heading = line("th", self.heading) if self.heading else ""
+        return f"<table>{caption}{heading}{''.join(rows)}</table>{self._left_out(most_rows)}"
+
+    def _left_out(self, most_rows: int | None) -> str:
+        count = len(self.rows) - len(self.rows[:most_rows])
+        return f"... and {count:,} more" if count else ""
+
+
+def describe(result: Result, most_rows: int | None = None) -> str:
+    """With `most_rows`, each long table is cut short."""
+    blocks = [table.lines(most_rows) for table in _readings(result)]
+    blocks += [table.lines() for table in _totals(result)]
+    return "\n\n".join("\n".join(lines) for lines in [*blocks, notes(result)] if lines)
+
+
+def describe_in_html(result: Result, most_rows: int) -> str:
+    parts = [table.html(most_rows) for table in _readings(result)]
+    parts += [table.html() for table in _totals(result)]
+    parts += [f"<p>{escape(note)}</p>" for note in notes(result)]
+    return "\n".join(parts)
+
+
+def _readings(result: Result) -> list[TextTable]:
+    """The observables come last, since a terminal shows the end of what it is given."""
+    entropies = [[str(bond), f"{bits:.10f}"] for bond, bits in enumerate(result.entropies)]
+    spectra = [
+        [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
+    ]
+    tables = [series_table(result.series)] if result.series else []
+    tables += [table for key in result.correlations for table in _correlation_tables(result, key)]
+    tables += [
+        TextTable(entropies, ["bond", "entropy in bits"]),
+        TextTable(spectra, ["bond", "Schmidt values"]),
+        amplitude_table(result),
+        *sample_tables(result),
+        value_table(result, result.observables),
+    ]
+    return [table for table in tables if table.rows]
+
+
+def value_table(result: Result, names: Iterable[str]) -> TextTable:
+    """A row for each of these observables, and a column for each bond cap."""
+    rungs = result.ladder or [result]
+
+    def row(name: str) -> list[str]:
+        if name not in result.error_bars:
+            return [name, *(_number(rung.observables[name]) for rung in rungs)]
+        bar = result.error_bars[name]
+        values = [_number(rung.observables[name], _decimals(bar)) for rung in rungs]
+        if bar is None:
+            return [name, *values, f"not converged from layer {result.not_converged_from[name]:,}"]
+        return [name, *values, _bar_text(bar)]
+
+    heading = ["observable", *(f" cap {rung.max_bond}" for rung in rungs)]
+    return TextTable(list(map(row, names)), [*heading, "error bar"] if result.error_bars else heading)
+
+
+def series_table(series: Series) -> TextTable:
+    """A row for each point. Columns have fixed widths, so that rows can be printed as they arrive."""
+    bars = series.plain_error_bars
+    names = list(series.plain_observables)[: SERIES_COLUMNS_WITH_BARS if bars else SERIES_COLUMNS]
+
+    def cell(name: str, at: int) -> str:
+        value = series.plain_observables[name][at]
+        if not bars:
+            return _number(value, 10).ljust(15)
+        return f"{_number(value, _decimals(bars[name][at]))} {_bar_text(bars[name][at])}".ljust(26)
+
+    def row(at: int) -> list[str]:
+        layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)
+        values = [cell(name, at) for name in names]
+        return [f"{layer:>7}", *values, str(largest_bond), f"{series.truncation_error[at]:.2e}"]
+
+    short_names = [f" {shorten(name, 14, placeholder='…')}" for name in names]
+    heading = ["  layer", *short_names, "largest bond", "truncation"]
+    return TextTable(list(map(row, range(len(series)))), heading)
+
+
+def amplitude_table(result: Result) -> TextTable:
+    rows = [
+        [bits, f"{complex(each):.10e}", "−∞" if each.log_magnitude is None else f"{each.log_magnitude:.10g}"]
+        for bits, each in result.plain_amplitudes.items()
+    ]
+    return TextTable(rows, ["bit string, qubit 0 first", "amplitude", "ln |amplitude|"])
+
+
+def sample_tables(result: Result) -> list[TextTable]:
+    """The samples of all qubits, and the outcomes in the classical bits. The commonest come first."""
+    counters = {
+        f"samples with seed {result.seed}, qubit 0 first": Counter(result.plain_samples),
+        "outcomes in the classical bits, bit 0 last as in Qiskit": Counter(result.outcomes),
+    }
+    return [
+        TextTable([[bits, f"{count:,}"] for bits, count in counter.most_common()], title=title)
+        for title, counter in counters.items()
+    ]
+
+
+def _correlation_tables(result: Result, key: str) -> list[TextTable]:
+    """The values, and then their error bars if there are any."""
+    title = f"correlations {key}"
+    cells = [[_number(value, 6) for value in row] for row in result.plain_correlations[key].values]
+    bars = result.plain_correlation_error_bars.get(key, [])
+    not_converged = [(i, j) for i, row in enumerate(bars) for j, bar in enumerate(row) if bar is None]
+    for i, j in not_converged:
+        cells[i][j] += "?"
+    if not_converged:
+        title += ", with ? after each value that has not converged"
+    bar_cells = [list(map(_bar_text, row)) for row in bars]
+    return [TextTable(cells, title=title), TextTable(bar_cells, title=f"error bars of {key}")]
+
+
+def _totals(result: Result) -> list[TextTable]:
+    by_cap = [
+        truncation_facts(rung) | {"gates applied": f"{rung.gate_index:,}"}
+        for rung in result.ladder or [result]
+    ]
+    of_the_run = gate_facts(result) | {"state digest": result.state_digest}
+    return [
+        TextTable([[name, *(facts[name] for facts in by_cap)] for name in by_cap[0]]),
+        TextTable(list(of_the_run.items())),
+    ]
+
+
+def truncation_facts(result: Result) -> dict[str, str]:
+    return {
+        "largest bond": f"{max(result.bond_dimensions, default=1):,} of {result.max_bond:,}",
+        "truncation error": f"{result.truncation_error:.3e}",
+        "fidelity estimate": f"{result.fidelity_estimate:.6g}",
+        "pessimistic fidelity": format_fidelity(result.log_fidelity_pessimistic),
+    }
+
+
+def gate_facts(result: Result) -> dict[str, str]:
+    """What the compiler found, and which shortcuts were taken."""
+    return {
+        "swaps for routing": f"{result.swap_count:,}",
+        "symmetry": result.symmetry.describe(),
+        "gates by blocks": f"{result.counts.block_gates:,}",
+        "in single precision": f"{result.counts.single_precision_gates:,}",
+        "warm gates": f"{result.counts.warm_gates:,}",
+        "readout mismatch": f"{result.readout_mismatch:.1e}",
+    }
+
+
+def notes(result: Result) -> list[str]:
+    """What the error bars mean, and what has none. A table that is cut short may not show that."""
+    found = [_ladder_note(result)] if result.ladder else []
+    if (layer := first_layer_not_converged(result)) is not None:
+        count, total = len(result.not_converged_from), len(result.observables)
+        found.append(f"Not converged: {count:,} of {total:,} observables, the first from layer {layer:,}.")
+    for key, bars in result.plain_correlation_error_bars.items():
+        if count := sum(row.count(None) for row in bars):
+            found.append(f"Not converged: {count:,} of {len(bars) ** 2:,} entries of the table {key}.")
+    if result.tolerance is not None:
+        outcome = tolerance_outcome(result)
+        found.append(f"The tolerance of {result.tolerance:g} is {outcome}, at cap {result.max_bond}.")
+    return found
+
+
+def _ladder_note(result: Result) -> str:
+    if result.ladder[-2].gate_index != result.gate_index:
+        return "The two largest caps stopped at different gates, so their last values do not compare."
+    if not result.error_bars:
+        return "There are no error bars: they need two caps that were both started as rungs of a ladder."
+    note = (
+        "The bars are the largest cap's. Each is an estimate, meant to hold the exact value 95 times in 100."
+    )
+    if result.origin.start_state:
+        note += " They leave out the error that the start state had."
+    return note
+
+
+def tolerance_outcome(result: Result) -> str:
+    return {True: "met", False: "not met", None: "not met yet"}[result.tolerance_met]
+
+
+def first_layer_not_converged(result: Result) -> int | None:
+    """The layer that the result's warning names. None if every observable ends with a bar."""
+    return min(result.not_converged_from.values(), default=None)
+
+
+def describe_climb(climb: Climb) -> list[str]:
+    """A line for each rung that has ended, and one for what is to come."""
+    lines = list(map(_describe_rung, climb.rungs))
+    if climb.next_cap:
+        lines.append(f"trying cap {climb.next_cap}. {describe_outlook(climb)}".rstrip(". "))
+    return lines
+
+
+def _describe_rung(rung: Rung) -> str:
+    if rung.given_up:
+        return f"cap {rung.max_bond}: given up at layer {rung.layer:,}"
+    if rung.worst is None:
+        return f"cap {rung.max_bond}: done"
+    name, value, bar = rung.worst
+    least_sure = f"{name} = {value:.{_decimals(bar)}f}" + ("" if bar is None else f" {_bar_text(bar)}")
+    largest = "not converged" if rung.largest_bar is None else f"largest bar {rung.largest_bar:.1e}"
+    return f"cap {rung.max_bond}: {largest}; {least_sure}"
+
+
+def _number(value: float, decimals: int = DECIMALS) -> str:
+    """With a space in place of a plus sign, so that columns line up."""
+    return f"{value: z.{decimals}f}"
+
+
+def _decimals(bar: Bar) -> int:
+    """A value is shown down to the second digit of its error bar."""
+    if bar is None:
+        return DECIMALS_NOT_CONVERGED
+    return max(0, 1 - math.floor(math.log10(max(bar, 10.0 ** (1 - DECIMALS)))))
+
+
+def _bar_text(bar: Bar) -> str:
+    return "not converged" if bar is None else f"± {bar:.1e}"

@@ -1,0 +1,11 @@
+"""The connections between a cluster's machines.
+
+    stream.py      a connection of mutual TLS, helped by _records.c
+    encoding.py    a message as bytes
+    peers.py       sending and receiving orders, reports and sites
+    copying.py     copying a file to another machine
+    link_meter.py  measuring a node's link
+    slow_link.py   pretended slow links, for tests and benchmarks
+
+It may import runtime/disk.py, and whatever runtime/ may.
+"""

@@ -1,0 +1,66 @@
+"""Copying files between machines. Each copy has a stream of its own, so sites never queue behind one."""
+
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from functools import partial
+
+from bondchain.protocol.files import size_of
+from bondchain.runtime.disk import CHUNK_BYTES, NAME, Disk, FileSystem
+from bondchain.runtime.net.stream import Service, Stream, Trust, call
+
+SERVICE = b"file"
+PATIENCE_S = 5.0
+SERVING_PATIENCE_S = 120.0  # For each frame. The fetcher's disk may be slow, but it may also be paused.
+TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked again for so many seconds.
+
+
+def file_service(system: FileSystem) -> Service:
+    """Answer a name with that file's bytes, and then an empty frame. With only that if it cannot be had."""
+    checker = _Checker(system)
+
+    def frames_of(name: str) -> Iterator[bytes]:
+        with suppress(OSError, ValueError):
+            if NAME.fullmatch(name):
+                checker.check(name)
+                with system.open(name) as file:
+                    yield from iter(partial(file.read, CHUNK_BYTES), b"")
+        yield b""
+
+    def serve(stream: Stream) -> None:
+        stream.set_patience(SERVING_PATIENCE_S)
+        for frame in frames_of(bytes(stream.receive(CHUNK_BYTES)).decode(errors="replace")):
+            stream.send(frame)
+
+    return serve
+
+
+class _Checker:
+    """Removes a damaged file before it is served. Whoever fetches it checks it too.
+
+    Every machine asks for a new run's program at once. If each waited for its own check, most would give up.
+    """
+
+    def __init__(self, system: FileSystem) -> None:
+        self._disk, self._lock = Disk(system), threading.Lock()
+        self._trusted_until_s: dict[str, float] = {}
+
+    def check(self, name: str) -> None:
+        with self._lock:
+            began_s, trusted = time.monotonic(), self._trusted_until_s
+            self._trusted_until_s = {each: at_s for each, at_s in trusted.items() if at_s > began_s}
+            if name not in self._trusted_until_s:
+                self._disk.open(name).close()
+                self._trusted_until_s[name] = began_s + TRUST_PER_CHECK_S * (time.monotonic() - began_s)
+
+
+def fetch_file(trust: Trust, address: str, name: str) -> Iterator[bytes]:
+    stream, lacking_bytes = call(trust, address, SERVICE, PATIENCE_S), size_of(name)
+    with stream.socket:
+        stream.send(name.encode())
+        while lacking_bytes > 0:
+            if not (data := stream.receive(CHUNK_BYTES)):
+                raise FileNotFoundError(f"{address} does not have it")
+            lacking_bytes -= len(data)
+            yield bytes(data)

@@ -1,0 +1,76 @@
+"""Measuring a node's link, so that the balancer knows it before a run begins.
+
+The leader names two nodes on other machines. We send each a few tiny frames and two large bursts, over the
+same kind of stream as sites take, and time its answers. Other traffic, or a partner's bad link, can only slow
+them down. So the fastest of each kind counts.
+"""
+
+import threading
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+from bondchain.protocol.placement.crossing import LinkSpeed
+from bondchain.runtime.net.slow_link import wanted_link
+from bondchain.runtime.net.stream import Stream, Trust, call
+from bondchain.system.supervisor import crash_on_error
+
+SERVICE = b"echo"
+PATIENCE_S = 5.0
+ROUND_TRIPS, BURSTS = 5, 2  # TCP starts slowly, so the first burst says little.
+BURST_BYTES = 2**20
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # It doubles. A node's first moments are busy ones.
+
+
+def answer(stream: Stream) -> None:
+    """The other node's side: a byte for each frame."""
+    stream.set_patience(PATIENCE_S)
+    slow_link = wanted_link()
+    while True:
+        size_bytes = len(stream.receive(BURST_BYTES))
+        if slow_link:
+            time.sleep(2 * slow_link.delay_s + size_bytes / slow_link.bytes_per_s)
+        stream.send(b".")
+
+
+def measure(stream: Stream) -> LinkSpeed:
+    def answered_after_s(frame: bytes) -> float:
+        began_s = time.perf_counter()
+        stream.send(frame)
+        stream.receive()
+        return time.perf_counter() - began_s
+
+    round_trip_s = min(answered_after_s(b".") for _ in range(ROUND_TRIPS))
+    burst_s = min(answered_after_s(bytes(BURST_BYTES)) for _ in range(BURSTS))
+    sending_s = max(burst_s - round_trip_s, burst_s / 20)  # Any less would be lost in the noise.
+    return LinkSpeed(round_trip_s / 2, BURST_BYTES / sending_s)
+
+
+class LinkMeter:
+    def __init__(self, trust: Trust) -> None:
+        self._trust = trust
+        self.link: LinkSpeed | None = None
+        self._due_s, self._pause_s = 0.0, FIRST_PAUSE_S
+
+    def tick(self, partners: Sequence[str], is_busy: bool) -> None:
+        """Begin a measurement against these addresses, if one is due. It never waits."""
+        if partners and time.monotonic() >= self._due_s:
+            self._due_s = time.monotonic() + self._pause_s
+            self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
+            work = partial(crash_on_error(self._measure), partners, is_busy)
+            with suppress(RuntimeError):  # There is no room for a thread just now.
+                threading.Thread(target=work, name="stream", daemon=True).start()
+
+    def _measure(self, partners: Sequence[str], is_busy: bool) -> None:
+        # While our own runs use the link, a worse figure is no sign of a worse link.
+        found = [self.link] if self.link and is_busy else []
+        for address in partners:
+            with suppress(OSError, MemoryError, ValueError, OverflowError):  # The address may be nonsense.
+                stream = call(self._trust, address, SERVICE, PATIENCE_S)
+                with stream.socket:
+                    found.append(measure(stream))
+        if found:
+            self.link = LinkSpeed(
+                min(each.delay_s for each in found), max(each.bytes_per_s for each in found)
+            )

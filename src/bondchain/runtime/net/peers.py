@@ -1,0 +1,214 @@
+"""Orders, reports and packets. Those for each peer go one way, over a stream of their own.
+
+A site at a cut is on the critical path, so the thread that made it also sends it, as far as the socket has
+room: no other thread has to be woken and given a core first. Nothing that could block is done that way.
+Connecting, and waiting for room, are left to a thread that each peer has.
+
+Messages to one peer arrive in order or not at all. Those that a broken connection takes along are lost.
+Orders and reports are repeated anyway, and a link sends its packets again (protocol/node/link.py).
+"""
+
+import logging
+import selectors
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Iterator
+
+from bondchain.config.certificates import Holder
+from bondchain.protocol.messages import Envelope, Message, Orders, Probe, Report
+from bondchain.runtime.net.encoding import FrameReader, FrameWriter
+from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call
+from bondchain.system.supervisor import crash_on_error
+
+SERVICE = b"messages"
+LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
+QUEUED_PACKETS = 8192  # More than the sites that a migration sends at once.
+QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
+CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
+# A failed call is tried again after a pause that grows. Nodes often start just before their coordinator.
+SHORTEST_PAUSE_S, PAUSE_GROWTH, LONGEST_PAUSE_S = 0.005, 1.15, 0.4
+
+log = logging.getLogger(__name__)
+
+
+def may_say(sender: Holder, message: Message) -> bool:
+    match message:
+        case Envelope():
+            return sender.runs(message.sender)
+        case Report(identity=claimed):
+            is_honest_guest = claimed.guest or sender.role != "guest"
+            return sender.is_machine(claimed.machine) and sender.runs(claimed.name) and is_honest_guest
+        case Orders() | Probe():
+            return sender.role == "coordinator"
+
+
+def may_hear(receiver: Holder, message: Message) -> bool:
+    """Another machine may have taken over the address that a message is sent to."""
+    match message:
+        case Envelope() | Orders():
+            return receiver.runs(message.receiver)
+        case Report():
+            return receiver.role == "coordinator"
+        case Probe():
+            return True
+
+
+def receive_messages(
+    deliver: Callable[[Message], object], stream: Stream, most_bytes: int = LARGEST_PACKET_BYTES
+) -> None:
+    """For a node, which has few peers and large messages: each stream has a thread that waits on it."""
+    reader = FrameReader(stream, most_bytes)
+    while True:
+        deliver(_next_message(reader))
+
+
+class Inbox:
+    """For a coordinator: one thread reads all streams. With one for each of 1,000 nodes, it fell behind."""
+
+    def __init__(self) -> None:
+        self._selector = selectors.DefaultSelector()
+
+    def adopt(self, stream: Stream) -> None:
+        """The service. It takes the socket over, since the listener closes its own once this returns."""
+        stream.set_patience(0)
+        stream.socket = socket.socket(fileno=stream.socket.detach())
+        self._selector.register(
+            stream.socket, selectors.EVENT_READ, FrameReader(stream, LARGEST_REPORT_BYTES)
+        )
+
+    def receive(self, timeout_s: float) -> Iterator[Message]:
+        """At most one message from each stream."""
+        for key, _ in self._selector.select(timeout_s):
+            try:
+                yield _next_message(key.data)
+            except TimeoutError:
+                pass  # The rest is still on its way.
+            except OSError:
+                self._selector.unregister(key.fileobj)
+                key.data.stream.socket.close()
+
+
+def _next_message(reader: FrameReader) -> Message:
+    """After bytes that are no message, nothing tells where the next one begins, so the stream must end."""
+    sender = reader.stream.peer
+    try:
+        message = reader.read()
+    except OSError:
+        raise
+    except Exception as error:
+        log.warning("%s sent a malformed message: %.200r", sender.machine, error)
+        raise ConnectionError from None
+    if not may_say(sender, message):
+        log.warning("%s sent %s that is not its to send", sender.machine, type(message).__name__)
+        raise ConnectionError
+    return message
+
+
+class Peer:
+    def __init__(
+        self, trust: Trust, address: str, most_queued: int, is_due: Callable[[Message], bool]
+    ) -> None:
+        self._trust, self._address, self._is_due = trust, address, is_due
+        self.queue: deque[tuple[Message, list[memoryview]]] = deque(maxlen=most_queued)
+        self._has_work, self._is_closed = threading.Event(), False
+        self._sending = threading.Lock()  # Guards the rest.
+        self._stream: Stream | None = None
+        self._unsent: deque[memoryview] = deque()  # What is left of the message under way.
+        self._has_warned = False
+        threading.Thread(target=crash_on_error(self._run), name="stream", daemon=True).start()
+
+    def flush(self) -> None:
+        """Send what is queued. Any thread may call it, and it never waits."""
+        if self._sending.acquire(blocking=False):
+            try:
+                # A peer that was restarted is called again at once. Writing first would lose a message.
+                if not self._stream or self._stream.has_hung_up():
+                    self._disconnect()
+                elif self._send_queue(self._stream):
+                    return
+            except OSError:
+                self._disconnect()
+            finally:
+                self._sending.release()
+        self._has_work.set()
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._has_work.set()
+
+    def _run(self) -> None:
+        pause_s = SHORTEST_PAUSE_S
+        while self._has_work.wait() and not self._is_closed:
+            self._has_work.clear()
+            if self._connect_and_send():
+                pause_s = SHORTEST_PAUSE_S
+            elif self.queue.maxlen == QUEUED_PACKETS:
+                self.queue.clear()  # They hold sites in memory, and their link knows which to send again.
+            else:
+                time.sleep(pause_s := min(PAUSE_GROWTH * pause_s, LONGEST_PAUSE_S))
+                self._has_work.set()
+        with self._sending:
+            self._disconnect()
+
+    def _connect_and_send(self) -> bool:
+        with self._sending:
+            try:
+                self._stream = stream = self._stream or call(self._trust, self._address, SERVICE)
+                stream.set_patience(None)
+                self._send_queue(stream)
+                stream.set_patience(0)
+            except (OSError, MemoryError, ValueError, OverflowError) as error:  # The address may be nonsense.
+                if isinstance(error, HandshakeError) and not self._has_warned:
+                    self._has_warned = True
+                    log.warning("%s has other keys, or ours or its have expired: %s", self._address, error)
+                self._disconnect()
+                return False
+        return True
+
+    def _send_queue(self, stream: Stream) -> bool:
+        """False if the socket is full."""
+        while self._unsent or self.queue:
+            if not self._unsent:
+                message, pieces = self.queue.popleft()
+                if may_hear(stream.peer, message) and self._is_due(message):
+                    self._unsent.extend(pieces)
+            elif rest := stream.write(self._unsent.popleft()):
+                self._unsent.appendleft(rest)
+                return False
+        return True
+
+    def _disconnect(self) -> None:
+        if self._stream:
+            self._stream.socket.close()
+        self._stream = None
+        self._unsent.clear()
+
+
+class Peers:
+    """Call it from one thread at a time. A message is dropped unless it still `is_due` in its turn."""
+
+    def __init__(self, trust: Trust, is_due: Callable[[Message], bool] = lambda _: True) -> None:
+        self._trust, self._is_due, self._writer = trust, is_due, FrameWriter()
+        self._peers: dict[str, Peer] = {}
+        self._used: set[str] = set()
+        self._swept_s = time.monotonic()
+
+    def post(self, address: str, message: Message) -> Peer | None:
+        """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
+        if (peer := self._peers.get(address)) is None:
+            most_queued = QUEUED_MESSAGES if isinstance(message, Orders | Probe | Report) else QUEUED_PACKETS
+            try:
+                peer = self._peers[address] = Peer(self._trust, address, most_queued, self._is_due)
+            except RuntimeError:
+                return None  # There is no room for a thread just now.
+        self._used.add(address)
+        peer.queue.append((message, self._writer.pieces(message)))
+        return peer
+
+    def close_idle(self) -> None:
+        if time.monotonic() - self._swept_s > CLOSE_IDLE_AFTER_S:
+            for address in self._peers.keys() - self._used:
+                self._peers.pop(address).close()
+            self._used, self._swept_s = set(), time.monotonic()

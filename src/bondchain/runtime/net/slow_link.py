@@ -1,0 +1,65 @@
+"""Slow links on one host, for tests and benchmarks. With BONDCHAIN_LINK=1,2 in its environment, a node
+gets its packets as if over a link of 1 Gbit/s with a round trip of 2 ms.
+
+All packets to one node share its link, one after another. The times are added to those that the real
+connection takes. Orders, reports and copies of files are not slowed. The node's measurement of its link is.
+"""
+
+import math
+import os
+import threading
+import time
+from collections.abc import Callable
+from queue import SimpleQueue
+
+from bondchain.errors import BadInput
+from bondchain.protocol.messages import Envelope, Message
+from bondchain.protocol.node.link import size_bytes
+from bondchain.protocol.placement.crossing import LinkSpeed
+from bondchain.system.supervisor import crash_on_error
+
+VARIABLE = "BONDCHAIN_LINK"
+
+Deliver = Callable[[Message], object]
+
+
+def slowed_if_wanted(deliver: Deliver) -> Deliver:
+    link = wanted_link()
+    return SlowLink(deliver, link).take if link else deliver
+
+
+def wanted_link() -> LinkSpeed | None:
+    if not (text := os.environ.get(VARIABLE)):
+        return None
+    try:
+        gbit_per_s, round_trip_ms = map(float, text.split(","))
+    except ValueError:
+        gbit_per_s = round_trip_ms = math.nan
+    if not (gbit_per_s > 0 and 0 <= round_trip_ms < math.inf):
+        raise BadInput(f"{VARIABLE} cannot be {text!r}.", "give Gbit/s and a round trip in ms, such as 1,2.")
+    return LinkSpeed(round_trip_ms / 2000, gbit_per_s * 1e9 / 8)
+
+
+class SlowLink:
+    def __init__(self, deliver: Deliver, link: LinkSpeed) -> None:
+        self._deliver, self._link = deliver, link
+        self._under_way: SimpleQueue[tuple[float, Message]] = SimpleQueue()
+        self._lock, self._busy_until_s = threading.Lock(), 0.0
+        threading.Thread(target=crash_on_error(self._pass_on), name="stream", daemon=True).start()
+
+    def take(self, message: Message) -> None:
+        if not isinstance(message, Envelope):
+            self._deliver(message)
+            return
+        parcel = message.packet.parcel
+        with self._lock:
+            sending_s = size_bytes(parcel) / self._link.bytes_per_s if parcel else 0.0
+            self._busy_until_s = max(self._busy_until_s, time.monotonic()) + sending_s
+            self._under_way.put((self._busy_until_s + self._link.delay_s, message))
+
+    def _pass_on(self) -> None:
+        while True:
+            due_s, message = self._under_way.get()
+            time.sleep(max(0.0, due_s - time.monotonic()))
+            self._deliver(message)
+            del message  # Or its sites would stay in memory until the next one comes.

@@ -1,0 +1,317 @@
+"""Connections between a cluster's machines: mutual TLS 1.3, by OpenSSL. Everything they say goes this way.
+
+Each side shows its machine's certificate (certificates.py). Until a caller has done so it is a *stranger*:
+it gets no thread, and holds one of a limited number of sockets for a limited time. Then it names the
+*service* that it wants. A *frame* is a length of eight bytes and so many bytes.
+
+TLS cuts everything into records of 16 KiB, and OpenSSL reads one at a time. A Python loop would queue for the
+interpreter's lock after each, which is 2,000 times for a site at bond 1,024. So that loop is in _records.c.
+journal/network/tls.md has the measurements.
+"""
+
+import ctypes
+import importlib.util
+import resource
+import selectors
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from cryptography.hazmat.bindings.openssl.binding import Binding
+from OpenSSL import SSL, crypto
+
+from bondchain.config.certificates import Credentials, Holder, holder_of
+from bondchain.config.cluster import host_port
+from bondchain.errors import BadInput
+from bondchain.system.supervisor import crash_on_error
+
+CONNECT_S = 2.0
+GREETING_S = 10.0  # For a stranger to show a certificate, however it spreads its bytes.
+MOST_STRANGERS = 1024  # Beyond, the one that came first is sent away.
+UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
+RECORD_BYTES = 2**14
+_LENGTH_BYTES = 8
+_NO_AUTO_CHAIN = 0x8  # OpenSSL's mode in which the authority's certificate is not sent: everybody has it.
+_TCP_ESTABLISHED = b"\x01"  # The first byte of Linux's TCP_INFO is the connection's state.
+
+
+def _address_of(pointer: object) -> int:
+    return int(Binding.ffi.cast("size_t", pointer))
+
+
+_SSL_READ, _SSL_WRITE = _address_of(Binding.lib.SSL_read), _address_of(Binding.lib.SSL_write)
+_MOVE = "move", ctypes.CDLL(getattr(importlib.util.find_spec("bondchain.runtime.net._records"), "origin", ""))
+_MOVE_TYPES = ctypes.c_long, *[ctypes.c_void_p] * 3, ctypes.c_long, ctypes.c_long
+_move = ctypes.CFUNCTYPE(*_MOVE_TYPES)(_MOVE)
+# For one record, with no waiting. Getting the interpreter's lock back may take far longer than it does.
+_move_without_yielding = ctypes.PYFUNCTYPE(*_MOVE_TYPES)(_MOVE)
+
+
+class Trust:
+    """Who this process is, and whom it talks to: all whom its authority has signed, unless revoked."""
+
+    def __init__(self, credentials: Credentials) -> None:
+        self.own = holder_of(credentials.certificate)
+        self.revoked: frozenset[str] = frozenset()  # Names of machines. Open connections to them end too.
+        self.context = context = SSL.Context(SSL.TLS_METHOD)
+        context.set_min_proto_version(SSL.TLS1_3_VERSION)
+        context.set_tls13_ciphersuites(b"TLS_AES_128_GCM_SHA256")
+        context.set_mode(_NO_AUTO_CHAIN)
+        context.use_certificate(credentials.certificate)
+        context.use_privatekey(credentials.key)
+        authorities = context.get_cert_store()
+        assert authorities is not None
+        authorities.add_cert(crypto.X509.from_cryptography(credentials.authority))
+        context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
+        context.set_options(SSL.OP_NO_TICKET)  # No session is resumed, so each caller shows its certificate.
+        context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+
+
+class HandshakeError(ConnectionError):
+    """The other side speaks, but we do not trust it, or it does not speak TLS."""
+
+
+class Stream:
+    """One end of a connection, for one thread at a time. Whatever goes wrong with it is an OSError."""
+
+    def __init__(self, trust: Trust, connection: socket.socket, is_caller: bool) -> None:
+        self.socket, self._trust, self._tls = connection, trust, SSL.Connection(trust.context, connection)
+        self._pointer = _address_of(self._tls._ssl)  # The one private name that we use of pyOpenSSL.
+        self._may_wait = True
+        self._frame_under_way: tuple[memoryview, memoryview] | None = None
+        self._tls.set_connect_state() if is_caller else self._tls.set_accept_state()
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option, value in ("TCP_NODELAY", 1), ("TCP_KEEPIDLE", 60):
+            _set_tcp_option(connection, option, value)
+
+    def shake_hands(self) -> bool:
+        """Take the handshake as far as the bytes that have come allow, and say whether it is complete."""
+        try:
+            self._tls.do_handshake()
+        except SSL.WantReadError:
+            return False
+        except SSL.SysCallError as error:
+            raise ConnectionError(f"the other side has hung up: {error}") from None
+        except SSL.Error as error:
+            raise HandshakeError(str(error)) from None
+        return True
+
+    @cached_property
+    def peer(self) -> Holder:
+        certificate = self._tls.get_peer_certificate(as_cryptography=True)
+        assert certificate is not None
+        return holder_of(certificate)
+
+    def set_patience(self, seconds: float | None) -> None:
+        """How long to wait for the next bytes, or for room. With 0 not at all, and with None for ever."""
+        self._may_wait = seconds != 0
+        self.socket.setblocking(self._may_wait)
+        limit = struct.pack("ll", *divmod(round(1e6 * (seconds or 0)), 10**6))
+        for option in socket.SO_RCVTIMEO, socket.SO_SNDTIMEO:
+            self.socket.setsockopt(socket.SOL_SOCKET, option, limit)
+
+    def write(self, data: memoryview) -> memoryview:
+        """Send bytes while patience lasts, and return the rest, which must be the next to be sent."""
+        if len(data) <= RECORD_BYTES:
+            return data[self._run(_SSL_WRITE, data, len(data)) :]
+        _set_tcp_option(self.socket, "TCP_CORK", 1)  # Many records then share a packet.
+        count = self._run(_SSL_WRITE, data, len(data))
+        _set_tcp_option(self.socket, "TCP_CORK", 0)
+        return data[count:]
+
+    def send(self, data: bytes) -> None:
+        if self.write(frame(data)):
+            raise TimeoutError("the other side does not read")
+
+    def receive(self, most_bytes: int = RECORD_BYTES) -> memoryview:
+        """The next frame. After a TimeoutError, the next call goes on where this one stopped."""
+        data, lacking = self._frame_under_way or self._begin_frame(most_bytes)
+        if lacking and (lacking := lacking[self._run(_SSL_READ, lacking, len(lacking)) :]):
+            self._frame_under_way = data, lacking
+            raise TimeoutError("the other side is silent")
+        self._frame_under_way = None
+        return data
+
+    def receive_into(self, data: memoryview) -> None:
+        if self._run(_SSL_READ, data, len(data)) < len(data):
+            raise TimeoutError("the other side is silent")
+
+    def _begin_frame(self, most_bytes: int) -> tuple[memoryview, memoryview]:
+        """A frame, and its part that has yet to come. It begins a record, so a short one takes one read."""
+        record = _empty(RECORD_BYTES)
+        if not (count := self._run(_SSL_READ, record, 1)):
+            raise TimeoutError("the other side is silent")
+        begun, length = record[_LENGTH_BYTES:count], int.from_bytes(record[:_LENGTH_BYTES])
+        if count < _LENGTH_BYTES or not len(begun) <= length <= most_bytes:
+            raise ConnectionError("a frame has the wrong length")
+        data = _empty(length)
+        data[: len(begun)] = begun
+        return data, data[len(begun) :]
+
+    def has_hung_up(self) -> bool:
+        if not hasattr(socket, "TCP_INFO"):
+            return False
+        return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
+
+    def _run(self, step: int, data: memoryview, least: int) -> int:
+        move = _move if self._may_wait or len(data) > RECORD_BYTES else _move_without_yielding
+        self._check_peer()
+        count: int = move(step, self._pointer, _address_of(Binding.ffi.from_buffer(data)), least, len(data))
+        if count < 0:
+            raise ConnectionError("the connection is closed, or its bytes were altered")
+        self._check_peer()  # It may have been revoked while we waited.
+        return count
+
+    def _check_peer(self) -> None:
+        if self.peer.machine in self._trust.revoked:
+            raise ConnectionError(f"{self.peer.machine} is revoked")
+
+
+Service = Callable[[Stream], None]
+
+
+def frame(data: bytes) -> memoryview:
+    return memoryview(len(data).to_bytes(_LENGTH_BYTES) + data)
+
+
+def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
+    host, _, port = address.rpartition(":")
+    connection = socket.create_connection((host.strip("[]"), int(port)), min(CONNECT_S, patience_s))
+    try:
+        _set_tcp_option(connection, "TCP_USER_TIMEOUT", UNACKNOWLEDGED_MS)
+        stream = Stream(trust, connection, is_caller=True)
+        stream.set_patience(patience_s)
+        if not stream.shake_hands():
+            raise TimeoutError(f"{address} does not answer")
+        stream.send(service)
+    except BaseException:
+        connection.close()
+        raise
+    return stream
+
+
+def listen(address: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in address else socket.AF_INET
+    try:  # By default, Linux allows no larger backlog.
+        return socket.create_server(
+            (address, port), family=family, backlog=4096, dualstack_ipv6=address == "::"
+        )
+    except OSError as error:
+        raise BadInput(
+            f"cannot listen on {host_port(address, port)}: {error.strerror}.",
+            "check that it is not running already, and that this is its host.",
+        ) from None
+
+
+@dataclass
+class _Stranger:
+    deadline_s: float
+    stream: Stream | None = None  # Made when its first bytes come, so that silent ones cost no memory.
+
+
+class Listener:
+    """Gives each caller that shows a certificate a thread, which runs the service that it names."""
+
+    def __init__(self, trust: Trust, bind_address: str, host: str, port: int) -> None:
+        self._socket = listen(bind_address, port)
+        self._socket.setblocking(False)
+        self.address = host_port(host, self._socket.getsockname()[1])
+        self._trust = trust
+
+    def start(self, services: Mapping[bytes, Service], doormen: int = 1) -> None:
+        """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several doormen."""
+        for _ in range(doormen):
+            doorman = _Doorman(self._socket, self._trust, services, 1 / doormen)
+            threading.Thread(target=crash_on_error(doorman.admit), name="doorman", daemon=True).start()
+
+    def close(self) -> None:
+        with suppress(OSError):
+            self._socket.shutdown(socket.SHUT_RDWR)  # This frees the port even while a doorman waits on it.
+        self._socket.close()
+
+
+class _Doorman:
+    """Takes strangers through their handshakes, and never waits for any one of them."""
+
+    def __init__(
+        self, door: socket.socket, trust: Trust, services: Mapping[bytes, Service], share: float
+    ) -> None:
+        self._socket, self._trust, self._services, self._share = door, trust, services, share
+        self._strangers: dict[socket.socket, _Stranger] = {}  # Oldest first.
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(door, selectors.EVENT_READ)
+
+    def admit(self) -> None:
+        """Each round accepts one caller and hears all the others, so a flood cannot keep one unheard."""
+        while self._socket.fileno() >= 0:
+            for key, _ in self._selector.select(GREETING_S / 4):
+                assert isinstance(key.fileobj, socket.socket)
+                if key.fileobj is self._socket:
+                    self._accept()
+                    continue
+                try:
+                    self._hear(key.fileobj)
+                except (OSError, RuntimeError, MemoryError):  # With no room for a thread, it will call again.
+                    self._send_away(key.fileobj)
+            while self._strangers and self._must_make_room():
+                self._send_away(next(iter(self._strangers)))
+        for connection in self._strangers:
+            connection.close()
+        self._selector.close()
+
+    def _must_make_room(self) -> bool:
+        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for the disk and peers.
+        most_strangers = self._share * min(MOST_STRANGERS, most_files // 8)
+        oldest = next(iter(self._strangers.values()))
+        return len(self._strangers) > most_strangers or oldest.deadline_s < time.monotonic()
+
+    def _accept(self) -> None:
+        try:
+            connection, _ = self._socket.accept()
+        except BlockingIOError:
+            return  # Another doorman was quicker.
+        except OSError:
+            time.sleep(0.01)  # Perhaps no file descriptor is free.
+            return
+        connection.setblocking(False)
+        self._strangers[connection] = _Stranger(time.monotonic() + GREETING_S)
+        self._selector.register(connection, selectors.EVENT_READ)
+
+    def _hear(self, connection: socket.socket) -> None:
+        stranger = self._strangers[connection]
+        stream = stranger.stream = stranger.stream or Stream(self._trust, connection, is_caller=False)
+        if stream.shake_hands():
+            self._forget(connection)
+            threading.Thread(None, crash_on_error(self._serve), "stream", [stream], daemon=True).start()
+
+    def _forget(self, connection: socket.socket) -> None:
+        if self._strangers.pop(connection, None):
+            self._selector.unregister(connection)
+
+    def _send_away(self, connection: socket.socket) -> None:
+        self._forget(connection)
+        connection.close()
+
+    def _serve(self, stream: Stream) -> None:
+        with stream.socket, suppress(OSError, MemoryError):
+            stream.set_patience(GREETING_S)
+            if service := self._services.get(bytes(stream.receive())):
+                stream.set_patience(None)
+                service(stream)
+
+
+def _set_tcp_option(connection: socket.socket, name: str, value: int) -> None:
+    """Some exist only on Linux."""
+    if hasattr(socket, name):
+        connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def _empty(size: int) -> memoryview:
+    """Unlike a bytearray it is not cleared, so it takes memory only as bytes arrive."""
+    return np.empty(size, np.uint8).data

@@ -1,0 +1,46 @@
+"""Each coordinator's own copy of the ledger, kept nearly current so that taking over needs little reading.
+
+Reading and decoding the records of 40,000 runs takes seconds. A follower does that once, and from then on
+asks the store every few seconds for what has changed. When it is elected it asks once more, after its term
+has shut out all earlier leaders, so it leads with exactly what the store holds.
+"""
+
+import time
+
+from bondchain.protocol.ledger import Changes, Ledger
+from bondchain.runtime.store.store import Store
+
+CATCH_UP_EVERY_S = 5.0
+# A store that an operator has restored from an older disk gives out its revisions a second time. That takes
+# an outage, so after one the copy is read afresh.
+TRUSTED_FOR_S = 20.0
+
+
+class Standby:
+    """Call it from one thread. While the coordinator leads, it applies its own commits to `ledger`."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.ledger = Ledger()
+        self._keys: set[str] = set()
+        self._revision = 0
+        self._current_s = 0.0  # When the ledger was last known to be as the store had it.
+
+    def catch_up(self) -> None:
+        """Raises StoreError, and then changes nothing."""
+        since = self._revision if time.monotonic() - self._current_s < TRUSTED_FOR_S else 0
+        revision, changes = self._store.read_changes(Ledger.PREFIX, since, self._keys)
+        self.ledger.apply(changes)
+        self.note_applied(revision, changes)
+
+    def note_unsure(self, changes: Changes) -> None:
+        """These were committed, and `ledger` may or may not have them. The next catching up puts it right."""
+        self._keys.update(key for key in changes if key.startswith(Ledger.PREFIX))
+
+    def note_applied(self, revision: int, changes: Changes) -> None:
+        for key, value in changes.items():
+            if value is None:
+                self._keys.discard(key)
+            elif key.startswith(Ledger.PREFIX):
+                self._keys.add(key)
+        self._revision, self._current_s = revision, time.monotonic()

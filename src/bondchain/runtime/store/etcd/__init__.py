@@ -1,0 +1,12 @@
+"""The store on etcd, and the guard that keeps a member with an old or empty disk from voting.
+
+    store.py        the store itself
+    client.py       calls to etcd
+    process.py      running the etcd program
+    member.py       the guard, which starts one member and keeps it healthy
+    start_rules.py  when a member may start
+    survey.py       how coordinators and their guards ask each other
+    log.py          reading the log on a member's disk
+
+It may import runtime/store/store.py, net/, and whatever runtime/ may.
+"""

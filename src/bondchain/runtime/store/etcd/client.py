@@ -1,0 +1,126 @@
+"""Calls to etcd's JSON gateway over mutual TLS, answered by whichever member can."""
+
+import ssl
+import threading
+import time
+from collections.abc import Callable, Sequence
+from queue import Empty, SimpleQueue
+from typing import Any
+
+import httpx
+import msgspec
+
+from bondchain.config import keys
+from bondchain.config.cluster import Config, Coordinator, host_port
+from bondchain.errors import BadInput
+from bondchain.runtime.store.store import StoreError
+
+_KEEP_TRYING_S = 3.0  # Longer than an election, which takes 1 to 2 s.
+_RETRY_AFTER_S = 0.05
+_FINAL_CODES = {3, 5, 8, 9}  # gRPC's invalid, not found, exhausted and precondition: all members would agree.
+
+
+class Refused(StoreError):
+    """etcd understood the request and said no."""
+
+
+def client_url(member: Coordinator) -> str:
+    return f"https://{host_port(member.host, member.etcd_client_port)}"
+
+
+def peer_url(member: Coordinator) -> str:
+    return f"https://{host_port(member.host, member.etcd_peer_port)}"
+
+
+def tls_context(config: Config) -> ssl.SSLContext:
+    """Shows the store's certificate, and accepts only peers that show one from the same authority."""
+    files = keys.load_tls(config, "store")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    try:
+        context.load_verify_locations(files.ca)
+        context.load_cert_chain(files.certificate, files.key)
+    except ssl.SSLError as error:
+        raise BadInput(
+            f"{config.keys_dir}: the store's keys are damaged: {error}", "copy them again."
+        ) from None
+    return context
+
+
+class EtcdClient:
+    """Asks the member that answered last, and then the others as well if it fails or is slow.
+
+    A slow member cannot be told from a paused one, so its request stays open while the next is asked, and
+    the first answer wins. Hence etcd may get a request twice, or late: each must be safe to repeat.
+    """
+
+    def __init__(self, config: Config, members: Sequence[Coordinator]) -> None:
+        self._urls = [client_url(member) for member in members]
+        self._favourite = 0
+        self._http = httpx.Client(verify=tls_context(config), trust_env=False)
+
+    def call(
+        self,
+        path: str,
+        request: dict[str, Any],
+        *,
+        needs_quorum: bool = True,
+        slow_after_s: float = 0.4,
+        timeout_s: float = 3.0,
+        parse: Callable[[bytes], Any] = msgspec.json.decode,
+    ) -> Any:
+        """Bytes in the request go as base64. If `parse` raises StoreError, another member is asked."""
+        body = msgspec.json.encode(request)
+        outcomes: SimpleQueue[tuple[int, Any]] = SimpleQueue()
+
+        def ask(member: int) -> None:
+            try:
+                outcomes.put((member, parse(self._post(member, path, body, needs_quorum, timeout_s))))
+            except Exception as error:
+                outcomes.put((member, error))
+
+        # A request sent to a leader that has just died is never answered, so a member may be asked again.
+        stop_asking_at = time.monotonic() + _KEEP_TRYING_S
+        member = self._favourite if needs_quorum else 0  # When the quorum is lost, so may the favourite be.
+        asked_count = open_count = 0
+        failure: Exception | None = None
+        while True:
+            asking = asked_count < len(self._urls) or (needs_quorum and time.monotonic() < stop_asking_at)
+            if asking:
+                threading.Thread(target=ask, args=[member], name="etcd call", daemon=True).start()
+                member = (member + 1) % len(self._urls)
+                asked_count, open_count = asked_count + 1, open_count + 1
+            elif open_count == 0:
+                raise StoreError(f"etcd does not answer: {failure}") from failure
+            try:
+                answered_by, outcome = outcomes.get(timeout=slow_after_s)
+            except Empty:
+                continue
+            if isinstance(outcome, Refused):
+                raise outcome
+            if not isinstance(outcome, Exception):
+                if needs_quorum:
+                    self._favourite = answered_by
+                return outcome
+            failure, open_count = outcome, open_count - 1
+            if asked_count > len(self._urls):
+                time.sleep(_RETRY_AFTER_S)
+
+    def get(self, url: str) -> Any:
+        """A page that one member serves outside the gateway."""
+        try:
+            return self._http.get(url, timeout=1).raise_for_status().json()
+        except (httpx.HTTPError, ValueError) as error:
+            raise StoreError(f"{url}: {error}") from error
+
+    def close(self) -> None:
+        self._http.close()
+
+    def _post(self, member: int, path: str, body: bytes, needs_quorum: bool, timeout_s: float) -> bytes:
+        headers = {"Grpc-Metadata-hasleader": "true"} if needs_quorum else {}  # Fail at once when cut off.
+        url = f"{self._urls[member]}/v3/{path}"
+        response = self._http.post(url, content=body, headers=headers, timeout=timeout_s)
+        if response.is_success:
+            return response.content
+        error = response.json()
+        is_final = error["code"] in _FINAL_CODES and "not supported for learner" not in error["message"]
+        raise (Refused if is_final else StoreError)(error["message"])

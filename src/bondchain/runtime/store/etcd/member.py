@@ -1,0 +1,312 @@
+"""Looks after a coordinator's etcd member: starts it when the guard allows, keeps it healthy and small."""
+
+import logging
+import random
+import signal
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+from typing import Any
+
+from bondchain.config.cluster import Config
+from bondchain.config.keys import load_store_credentials
+from bondchain.errors import BadInput
+from bondchain.protocol.leader.status import CoordinatorStatus
+from bondchain.runtime.net.stream import Listener, Trust
+from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
+from bondchain.runtime.store.etcd.log import read_disk
+from bondchain.runtime.store.etcd.process import EtcdProcess
+from bondchain.runtime.store.etcd.start_rules import Decision, Phase, Report, Step, decide
+from bondchain.runtime.store.etcd.store import EtcdStore
+from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
+from bondchain.runtime.store.store import DamagedValue, StoreError
+from bondchain.system.files import rotate_log
+
+log = logging.getLogger(__name__)
+
+_TICK_S = 0.2
+_SERVING_TICK_S = 0.5
+_ELECTION_S = 3.0  # Without a leader for longer than this, ask the others what is wrong.
+_SERVE_WITHIN_S = 300.0  # Others wait for a member that is starting, so one that is stuck must make way.
+_DAMAGED_FOR_S = 30.0  # Then try the disk again: it may only have been full.
+_OVERRIDE_FOR_S = 120.0
+_TIDY_EVERY_S = 5.0
+_CHECK_EVERY_S = 600.0
+
+
+class EtcdMember:
+    """Call `run` in a thread that lives as long as the coordinator. Any thread may read `pid` and `state`."""
+
+    unseat_after_s = 30.0  # A voter silent for this long loses its seat, so that no restart waits for it.
+    defragment_from_bytes = 256 * 2**20  # Of unused space in the database file.
+
+    def __init__(
+        self,
+        config: Config,
+        coordinator_name: str,
+        status: Callable[[], CoordinatorStatus | None] = lambda: None,
+    ) -> None:
+        """`status` gives what the survey tells the other coordinators of this one."""
+        self._status = status
+        self.state = "starting"  # One line, for `status`.
+        self._config = config
+        self._me = config.coordinator(coordinator_name)
+        self._others = [each for each in config.coordinators if each != self._me]
+        self._etcd = EtcdProcess(config, self._me)
+        self._clients = {each.name: EtcdClient(config, [each]) for each in config.coordinators}
+        self._own_client = self._clients[coordinator_name]
+        self._others_client = EtcdClient(config, self._others)
+        self.trust, host = Trust(load_store_credentials(config)), self._me.host
+        self._port = Listener(self.trust, config.bind_address(host), host, self._me.etcd_guard_port)
+
+        self._phase = Phase.STOPPED
+        self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
+        self._crash_count = 0  # In a row, without having served.
+        self._damaged_until = 0.0
+        self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = 0.0
+        self._compact_to = 0
+        self._silent_since: dict[str, float] = {}
+
+    @property
+    def pid(self) -> int | None:
+        return self._etcd.pid
+
+    @property
+    def serving(self) -> bool:
+        """It votes, has a leader, and its values have been checked."""
+        return self._phase is Phase.SERVING
+
+    def run(self, stop: threading.Event) -> None:
+        self._port.start({SERVICE: partial(serve, self._answer)})
+        try:
+            while not stop.is_set():
+                try:
+                    if self._phase is Phase.STOPPED:
+                        self._start_if_allowed()
+                    else:
+                        self._watch()
+                except (StoreError, OSError, BadInput) as error:
+                    self._say(f"{self._phase.value}: {error}")
+                    stop.wait(_TICK_S * random.random())  # Two that collided should not do so again.
+                stop.wait(_SERVING_TICK_S if self.serving else _TICK_S)
+        finally:
+            self._stop("stopped")
+            self._port.close()
+            for client in (*self._clients.values(), self._others_client):
+                client.close()
+
+    # Talking with the other guards.
+
+    def _answer(self, question: Question) -> Answer:
+        if question.give_up is not None:
+            log.warning("An operator accepts the loss of writes, and gives up on %s", question.give_up)
+            self._override = question.give_up, time.monotonic() + _OVERRIDE_FOR_S
+        return Answer(self._me.name, self._status(), self._report() if question.wants_report else None)
+
+    def _report(self) -> Report:
+        name, phase = self._me.name, self._phase
+        if phase is Phase.SERVING:
+            return Report(name, phase)
+        try:
+            disk = read_disk(self._etcd.data_dir)
+        except FileNotFoundError:
+            raise  # Its files are changing: better no report than a wrong one.
+        except OSError:
+            return Report(name, phase, damaged=True)
+        seats = {}
+        if phase is not Phase.STOPPED:
+            with suppress(StoreError):
+                members = self._own_client.get(f"{peer_url(self._me)}/members") or []  # Null while it starts.
+                seats = {self._name_of(member): member["id"] for member in members}
+        return Report(name, phase, disk, time.monotonic() < self._damaged_until, seats)
+
+    def _consult(self, *, aloud: bool = True) -> tuple[Decision, list[Report]]:
+        reports = [self._report(), *survey(self._config, self._others)]
+        given_up, until = self._override or (None, 0.0)
+        names = [each.name for each in self._config.coordinators]
+        decision = decide(self._me.name, names, reports, given_up if time.monotonic() < until else None)
+        if aloud:
+            self._say(decision.reason)
+        return decision, reports
+
+    # Starting.
+
+    def _start_if_allowed(self) -> None:
+        decision, reports = self._consult()
+        match decision.step:
+            case Step.JOIN:
+                self._join(reports)
+            case Step.RESUME:
+                self._start(Phase.RESUMING, [self._me.name])
+            case Step.FILL_SEAT:
+                seated = max((each for each in reports if each.seats and each.disk), key=_progress).seats
+                self._erase_disk(keep_copy=True)
+                self._start(Phase.RESUMING, list(seated))
+            case Step.FOUND:
+                self._erase_disk(keep_copy=True)
+                self._start(Phase.RESUMING, None)
+
+    def _join(self, reports: list[Report]) -> None:
+        call = self._others_client.call
+        call("kv/range", {"key": b"any"})  # Do not offer our seat to a quorum that has just ended.
+        members = call("cluster/member/list", {})["members"]
+        learning = {report.name for report in reports if report.phase is Phase.LEARNING}
+        for learner in [self._name_of(member) for member in members if member.get("isLearner")]:
+            if learner in learning:
+                self._say(f"waiting for {learner} to catch up first")
+                return
+        self._phase = Phase.LEARNING
+        try:
+            for member in members:
+                if member.get("isLearner") or self._name_of(member) == self._me.name:
+                    call("cluster/member/remove", {"ID": member["ID"]})
+            seat = {"peerURLs": [peer_url(self._me)], "isLearner": True}
+            members = call("cluster/member/add", seat)["members"]
+            self._erase_disk(keep_copy=False)
+            self._start(Phase.LEARNING, [self._name_of(member) for member in members])
+        except BaseException:
+            self._phase = Phase.STOPPED
+            raise
+
+    def _erase_disk(self, *, keep_copy: bool) -> None:
+        self._etcd.erase_disk(keep_copy=keep_copy)
+        self._damaged_until = 0.0
+
+    def _start(self, phase: Phase, member_names: list[str] | None) -> None:
+        self._etcd.start(member_names)
+        self._phase = phase
+        self._started_at = self._led_at = self._next_check_at = time.monotonic()
+        self._silent_since.clear()
+
+    def _stop(self, reason: str) -> None:
+        self._etcd.stop()
+        self._phase = Phase.STOPPED
+        self._say(reason)
+
+    # Running.
+
+    def _watch(self) -> None:
+        if (exit_code := self._etcd.exit_code()) is not None:
+            self._note_exit(exit_code)
+            return
+        is_new = self._phase in (Phase.LEARNING, Phase.RESUMING)
+        if is_new and time.monotonic() > self._started_at + _SERVE_WITHIN_S:
+            self._stop("could not catch up, and starts over")
+            return
+        status = _status(self._own_client)
+        if "leader" not in status:
+            if self._phase is Phase.SERVING:
+                self._phase = Phase.LEADERLESS
+                self._say("has no leader")
+            must_stop = time.monotonic() > self._led_at + _ELECTION_S and self._consult()[0].step is Step.STOP
+            # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
+            if must_stop and "leader" not in _status(self._own_client):
+                self._stop("has no vote and no leader")
+            return
+        if status.get("isLearner") and self._holds_up_a_restart():
+            self._stop("has no vote, and the voters have lost their quorum")
+            return
+
+        self._led_at = time.monotonic()
+        if self._led_at >= self._next_check_at and not self._values_are_intact():
+            self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
+            self._stop("found damaged values on its disk")
+        elif status.get("isLearner"):
+            # etcd refuses this until the learner has caught up.
+            self._others_client.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
+        else:
+            self._phase, self._override, self._crash_count = Phase.SERVING, None, 0
+            self._say("serving")
+            if self._led_at >= self._next_tidy_at:
+                self._next_tidy_at = self._led_at + _TIDY_EVERY_S
+                self._tidy(status)
+            if _leads(status):
+                self._unseat_silent_voter()
+            else:
+                self._silent_since.clear()
+
+    def _holds_up_a_restart(self) -> bool:
+        """A learner calls no elections, so it goes on naming a leader that is long gone. Ask the others."""
+        is_lingering = time.monotonic() > self._started_at + _ELECTION_S
+        return is_lingering and self._consult(aloud=False)[0].step is Step.STOP
+
+    def _note_exit(self, exit_code: int) -> None:
+        if self._phase is Phase.RESUMING and exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM):
+            self._crash_count += 1
+            if self._crash_count >= 2:
+                self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
+        self._stop(f"etcd ended with code {exit_code}: see {self._etcd.log_path}")
+
+    def _values_are_intact(self) -> bool:
+        """Damage that etcd cannot see would spread to each learner that copies this disk."""
+        with closing(EtcdStore(self._config, [self._me])) as store:
+            try:
+                for _ in store.pages("", stale=True):
+                    pass  # Reading a value checks it.
+            except StoreError as error:
+                if isinstance(error.__cause__, DamagedValue):
+                    return False
+                raise
+        self._next_check_at = time.monotonic() + _CHECK_EVERY_S
+        return True
+
+    def _tidy(self, status: dict[str, Any]) -> None:
+        """Nobody reads old revisions. Compacting frees their pages, and defragmenting shrinks the file."""
+        call = self._own_client.call
+        rotate_log(self._etcd.log_path)
+        compact_to, self._compact_to = self._compact_to, int(status["header"]["revision"])
+        used_bytes = int(status["dbSizeInUse"])
+        if int(status["dbSize"]) - used_bytes > max(used_bytes, self.defragment_from_bytes):
+            call("maintenance/defragment", {}, needs_quorum=False, timeout_s=60)
+        if not _leads(status):
+            return
+        if compact_to:
+            with suppress(StoreError):  # Refused when nothing has been written since the last time.
+                call("kv/compaction", {"revision": compact_to})
+        if status.get("errors"):  # A full store stays read-only until told otherwise, and will say so again.
+            for alarm in call("maintenance/alarm", {"action": "GET"}).get("alarms", []):
+                if alarm["alarm"] == "NOSPACE":
+                    call("maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+
+    def _unseat_silent_voter(self) -> None:
+        """Only etcd's leader does this, and it always leaves a majority of the coordinators seated."""
+        members = self._own_client.call("cluster/member/list", {})["members"]
+        voters = {self._name_of(member): member["ID"] for member in members if not member.get("isLearner")}
+        self._silent_since = {
+            name: self._silent_since.get(name, time.monotonic())
+            for name, client in self._clients.items()
+            if name in voters and not _status(client)
+        }
+        for name, since in self._silent_since.items():
+            if time.monotonic() - since > self.unseat_after_s and len(voters) - 1 > len(self._clients) // 2:
+                log.warning("The etcd member of %s is silent, and loses its vote until it returns", name)
+                self._own_client.call("cluster/member/remove", {"ID": voters[name]})
+                return
+
+    def _name_of(self, member: dict[str, Any]) -> str:
+        """etcd learns a member's name only once it has started, and its address may be out of date."""
+        at_address = [each.name for each in self._config.coordinators if peer_url(each) in member["peerURLs"]]
+        return at_address[0] if at_address else str(member.get("name"))
+
+    def _say(self, state: str) -> None:
+        if state != self.state:
+            log.info("etcd member %s: %s", self._me.name, state)
+        self.state = state
+
+
+def _status(client: EtcdClient) -> dict[str, Any]:
+    """Empty if the member does not answer, as it does not between its start and its first quorum."""
+    try:
+        return dict(client.call("maintenance/status", {}, needs_quorum=False, timeout_s=1))
+    except StoreError:
+        return {}
+
+
+def _leads(status: dict[str, Any]) -> bool:
+    return bool(status["leader"] == status["header"]["member_id"])
+
+
+def _progress(report: Report) -> tuple[int, ...]:
+    return report.disk.progress if report.disk else ()

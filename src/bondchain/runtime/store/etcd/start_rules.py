@@ -1,0 +1,126 @@
+"""When may an etcd member start? The rules only: member.py carries them out.
+
+Raft trusts every voter to remember what it confirmed. A member on an old or empty disk does not, and with a
+member that lags it can elect a leader that lacks confirmed writes. Nothing on a disk shows that it is old,
+so every member that starts is a suspect:
+
+1. While the others have a quorum, it gives up its seat and its disk, joins as a learner, and gets a vote
+   once it has caught up. The quorum that removes its seat thereby holds everything that it ever confirmed.
+2. Without a quorum, it waits until every voter has reported how far its log goes. Then they start one by one,
+   longest log first, and stop at a bare quorum. No leader can be elected without the longest log's vote, so
+   a write survives if one of its copies did. The rest then join by rule 1.
+3. A new store is founded only when every member reports that it has never seen an election.
+"""
+
+from collections.abc import Collection, Iterable
+from enum import Enum
+from typing import NamedTuple
+
+from msgspec import Struct
+
+from bondchain.runtime.store.etcd.log import Disk
+
+_OVERRIDE_HINT = "an operator can accept the loss"
+
+
+class Phase(Enum):
+    STOPPED = "stopped"
+    LEARNING = "learning"  # From asking for a seat until it is a voter.
+    RESUMING = "resuming"  # Runs by rule 2 or 3, and its values have not been checked yet.
+    LEADERLESS = "leaderless"
+    SERVING = "serving"
+
+
+class Report(Struct, frozen=True):
+    """What a member tells the others."""
+
+    name: str
+    phase: Phase
+    disk: Disk | None = None  # Left out while serving.
+    damaged: bool = False  # The disk cannot be read, or etcd cannot run on it.
+    seats: dict[str, int] = {}  # The member id of each name, as far as its running etcd knows.
+
+
+class Step(Enum):
+    WAIT = "wait"
+    JOIN = "join"  # Rule 1.
+    RESUME = "resume"  # Rule 2, on its own disk.
+    FILL_SEAT = "fill seat"  # Rule 2, on a blank disk in a seat whose disk was lost.
+    FOUND = "found"  # Rule 3.
+    STOP = "stop"
+
+
+class Decision(NamedTuple):
+    step: Step
+    reason: str
+
+
+def decide(
+    me: str, names: Collection[str], reports: Collection[Report], given_up: Collection[str] | None = None
+) -> Decision:
+    """The next step of a member that is stopped or has no leader, given the reports that came, with its own.
+
+    `given_up` is the operator's override: go on without these members, even if confirmed writes are lost.
+    """
+    mine = next(report for report in reports if report.name == me)
+    if any(report.phase is Phase.SERVING for report in reports):
+        if mine.phase is not Phase.STOPPED:
+            return Decision(Step.WAIT, "catching up with the others")
+        if unchecked := [report.name for report in reports if report.phase is Phase.RESUMING]:
+            return Decision(Step.WAIT, f"keeping its disk until that of {_list(unchecked)} is checked")
+        return Decision(Step.JOIN, "joining as a learner")
+
+    absent = set(names) - {report.name for report in reports} - set(given_up or ())
+    disks = [report.disk for report in reports if report.disk]
+    if not any(disk.has_history for disk in disks) and not any(report.damaged for report in reports):
+        if absent:
+            return Decision(Step.WAIT, f"has no data, and waits to hear whether {_list(absent)} has any")
+        return Decision(Step.FOUND if mine.phase is Phase.STOPPED else Step.WAIT, "founding a new store")
+
+    voters_ever = {voter for disk in disks for voter in disk.committed_voters | disk.latest_voters}
+    if absent and not (len(voters_ever) > 1 and voters_ever <= {disk.member_id for disk in disks}):
+        reason = f"no quorum: waiting for {_list(absent)}, which may hold writes that the others lack"
+        return Decision(Step.WAIT, f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
+    return _restart(mine, reports, may_lose=given_up is not None)
+
+
+def _restart(mine: Report, reports: Collection[Report], may_lose: bool) -> Decision:
+    disks = {report.name: report.disk for report in reports if report.disk}
+    if not disks:
+        return Decision(Step.WAIT, "no member's disk can be read")
+    longest = max(disks.values(), key=lambda disk: disk.progress)
+    # A change of membership at the end of the log may or may not be in force, so satisfy both.
+    voters = longest.committed_voters & longest.latest_voters
+    quorum = len(longest.committed_voters | longest.latest_voters) // 2 + 1
+    damaged = {report.name for report in reports if report.damaged}
+    running = {report.name for report in reports if report.phase is not Phase.STOPPED}
+    fit = [name for name, disk in disks.items() if disk.member_id in voters and name not in damaged]
+    fit.sort(key=lambda name: (disks[name].progress, name), reverse=True)
+    unfit = {report.name for report in reports} - set(fit)
+
+    if strays := running & unfit:  # They may believe in an earlier membership, with other quorums.
+        step = Step.STOP if mine.name in strays else Step.WAIT
+        return Decision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
+    if len(running) >= quorum:
+        return Decision(Step.WAIT, f"no quorum yet: waiting for {_list(running)} to elect a leader")
+
+    lost_seats = voters - {disks[name].member_id for name in fit}
+    known_commit = max(disk.commit_index for disk in disks.values())
+    if not fit:
+        return Decision(Step.WAIT, "no quorum: no voter has a disk that etcd can run on")
+    if not may_lose and (len(lost_seats) >= quorum or disks[fit[0]].last_index < known_commit):
+        reason = f"no quorum: confirmed writes may have been lost with the disks of {_list(unfit)}"
+        return Decision(Step.WAIT, f"{reason}. Put one back, or {_OVERRIDE_HINT}")
+
+    if waiting := [name for name in fit if name not in running]:
+        step = Step.RESUME if mine.name == waiting[0] else Step.WAIT
+        return Decision(step, f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts")
+    seats = next(report.seats for report in reports if report.name == fit[0])
+    if heirs := sorted(name for name in unfit if seats.get(name) in lost_seats):
+        step = Step.FILL_SEAT if mine.name == heirs[0] else Step.WAIT
+        return Decision(step, f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}")
+    return Decision(Step.WAIT, "no quorum: too few voters are left. Start a lost member with an empty disk")
+
+
+def _list(names: Iterable[str]) -> str:
+    return ", ".join(sorted(names))

@@ -1,0 +1,304 @@
+"""The store of a cluster on several machines: etcd, with one member beside each coordinator.
+
+    leader     a random token and the leader's name. The revision that wrote it is the term.
+    pulse      rewritten by the leader to renew its lease. Others take over when it stands still.
+    stamp      the term and serial number of the last commit. It only rises, so a commit that etcd gets
+               twice, or after a later one, changes nothing.
+    note/NAME  each coordinator's standing, which it alone writes.
+    data/...   the callers' keys, with values compressed and checksummed.
+
+The lease is ours because etcd's starts afresh after each election (journal/surviving/store-lease.md). It
+compares no clocks, and only decides when to take over: what fences a deposed leader is the term.
+"""
+
+import itertools
+import os
+import sys
+import threading
+import time
+import zlib
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Collection, Iterator, Mapping, Sequence, Set
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from bondchain.config.cluster import Config, Coordinator
+from bondchain.runtime.store.etcd.client import EtcdClient
+from bondchain.runtime.store.store import DamagedValue, StoreError, seal, unseal
+
+_LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
+_TOKEN_BYTES = 16
+_SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
+_COMPRESS_FROM_BYTES = 512
+_PAGE_KEYS = 16, 4096  # The fewest and the most in a page.
+_PAGE_BYTES = 2**23
+_STRETCH_KEYS = 1000
+_READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
+_PLAIN, _COMPRESSED = b"p", b"z"
+
+_Json = dict[str, Any]
+
+
+class _Entry(msgspec.Struct):
+    key: bytes = b""
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class _Range(msgspec.Struct):
+    kvs: list[_Entry] = []
+    count: int = 0
+
+
+class _Response(msgspec.Struct):
+    response_range: _Range = msgspec.field(default_factory=_Range)  # Empty for a write.
+
+
+class _Header(msgspec.Struct):
+    revision: int
+
+
+class _Answer(msgspec.Struct):
+    """etcd's answer to a transaction."""
+
+    header: _Header
+    succeeded: bool = False  # Its conditions held.
+    responses: list[_Response] = []
+    values: dict[str, bytes] = {}  # Not from etcd: `_read` puts the checked and unpacked values here.
+
+    def found(self, index: int) -> _Range:
+        return self.responses[index].response_range
+
+    def entry(self, index: int) -> _Entry:
+        """The key that this operation asked for. One that does not exist has revision 0."""
+        return next(iter(self.found(index).kvs), _Entry())
+
+
+_parse = msgspec.json.Decoder(_Answer, strict=False).decode  # Not strict: etcd sends integers as text.
+
+
+class _Lease:
+    """Tells when a pulse has stood still for `lease_s`."""
+
+    def __init__(self, lease_s: float) -> None:
+        self._lease_s = lease_s
+        self._revision = -1
+        self._deadline = 0.0
+        self._looked_at: float | None = None
+        self._on_last_chance = False
+
+    def has_lapsed(self, pulse_revision: int) -> bool:
+        now = time.monotonic()
+        earlier_look, self._looked_at = self._looked_at or now, now
+        if pulse_revision != self._revision:
+            self._revision, self._on_last_chance = pulse_revision, False
+            # A pulse first seen after one of etcd's elections may well date from before it.
+            self._deadline = earlier_look + 0.75 * self._lease_s
+        elif now >= self._deadline:
+            if self._on_last_chance:
+                return True
+            # If it was etcd that stood still, the leader could not renew. We know that it can from now on.
+            self._on_last_chance, self._deadline = True, now + 0.25 * self._lease_s
+        return False
+
+
+class EtcdStore:
+    def __init__(self, config: Config, members: Sequence[Coordinator]) -> None:
+        """Talks to these members, starting with the first."""
+        self._client = EtcdClient(config, members)
+        self._lease_lock = threading.Lock()
+        self._lease = _Lease(config.lease_s)
+        self._term: int | None = None
+        self._commit_lock = threading.Lock()
+        self._serials = itertools.count()
+
+    def lead(self, name: str) -> int | None:
+        with self._lease_lock:
+            if self._term is not None:
+                if self._transact([_put(_PULSE, b"")], only_if=[_written_at(_LEADER, self._term)]).succeeded:
+                    return self._term
+                self._term = None
+            seen = self._transact([_get(_LEADER), _get(_PULSE)])
+            leader, pulse = seen.entry(0), seen.entry(1)
+            if not leader.mod_revision or self._lease.has_lapsed(pulse.mod_revision):
+                claim = os.urandom(_TOKEN_BYTES) + name.encode()
+                unchanged = [
+                    _written_at(_LEADER, leader.mod_revision),
+                    _written_at(_PULSE, pulse.mod_revision),
+                ]
+                writes = [_put(_LEADER, claim), _put(_PULSE, b""), _put(_STAMP, b"0")]
+                self._term = self._write_once(writes, only_if=unchanged)
+            return self._term
+
+    def resign(self) -> None:
+        with self._lease_lock, suppress(StoreError):
+            term, self._term = self._term, None
+            if term is not None:
+                self._transact([_delete(_LEADER)], only_if=[_written_at(_LEADER, term)])
+
+    def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
+        all_notes = {"request_range": {"key": _NOTE, "range_end": _NOTE + b"\xff"}}
+        answer = self._transact([_put(_NOTE + name.encode(), seal(name, note)), all_notes])
+        notes: dict[str, bytes] = {}
+        for entry in answer.found(1).kvs:
+            with suppress(DamagedValue):  # Its owner will soon write it again.
+                notes.update([unseal(entry.key.removeprefix(_NOTE), entry.value)])
+        notes.pop(name, None)
+        return notes
+
+    def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
+        return self._read_span(prefix, _end_of(prefix), limit, stale)
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        return self._read([{"key": _DATA + key.encode()} for key in keys], stale=True).values
+
+    def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
+        """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
+        start, limit = prefix, _PAGE_KEYS[0]
+        while page := self._read_span(start, _end_of(prefix), limit, stale):
+            yield page
+            start = next(reversed(page)) + "\0"
+            fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
+            limit = max(_PAGE_KEYS[0], min(fitting_count, 4 * limit, _PAGE_KEYS[1]))
+
+    def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
+        if since:
+            revision, changes = self._read_changes_since(prefix, since, keys)
+            if revision >= since:
+                return revision, changes
+        revision = self._read([_span(prefix, prefix + "\0")]).header.revision
+        values = {key: value for page in self.pages(prefix) for key, value in page.items()}
+        revision, meanwhile = self._read_changes_since(prefix, revision, values.keys())
+        return revision, dict.fromkeys(keys - values.keys()) | values | meanwhile
+
+    def _read_changes_since(
+        self, prefix: str, since: int, keys: Set[str]
+    ) -> tuple[int, dict[str, bytes | None]]:
+        """etcd names the keys that were written, but not those that were deleted.
+
+        So it is also asked to count each stretch of the known keys, and to list those that come out short.
+        """
+        known = sorted(keys)
+        starts = [prefix, *known[_STRETCH_KEYS::_STRETCH_KEYS]]
+        spans = list(map(_span, starts, [*starts[1:], _end_of(prefix)]))
+        written = _span(prefix, _end_of(prefix)) | {"min_mod_revision": since + 1}
+        answer = self._read([*(span | {"count_only": True} for span in spans), written])
+        changes: dict[str, bytes | None] = {**answer.values}
+        new_counts = Counter(bisect_right(starts, key) - 1 for key in changes if key not in keys)
+        for number, span in enumerate(spans):
+            stretch = known[number * _STRETCH_KEYS : (number + 1) * _STRETCH_KEYS]
+            if answer.found(number).count < len(stretch) + new_counts[number]:
+                present = {entry.key for entry in self._read([span | {"keys_only": True}]).found(0).kvs}
+                changes |= {key: None for key in stretch if _DATA + key.encode() not in present}
+        return answer.header.revision, changes
+
+    def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
+        writes, size_bytes = [], 0
+        for key, value in changes.items():
+            stored_key, packed = _DATA + key.encode(), b"" if value is None else _pack(key, value)
+            writes.append(_delete(stored_key) if value is None else _put(stored_key, packed))
+            size_bytes += len(stored_key) + len(packed) + 100
+        with self._commit_lock:
+            stamp = f"{term:020}.{next(self._serials):020}".encode()
+            is_newer = {"key": _STAMP, "target": "VALUE", "result": "LESS", "value": stamp}
+            still_leads = _written_at(_LEADER, max(term, 1))  # Revision 0 would match a missing key.
+            extra_s = size_bytes / _SLOWEST_BYTES_PER_S
+            revision = self._write_once([_put(_STAMP, stamp), *writes], [still_leads, is_newer], extra_s)
+        if revision is None:
+            raise StoreError(f"term {term} no longer leads")
+        return revision
+
+    def close(self) -> None:
+        self.resign()
+        self._client.close()
+
+    def _read_span(self, start: str, end: str, limit: int, stale: bool) -> dict[str, bytes]:
+        """This is no transaction, because a member that is still a learner would refuse one."""
+
+        def parse(raw: bytes) -> dict[str, bytes]:
+            return dict(map(_unpack, msgspec.json.decode(raw, type=_Range, strict=False).kvs))
+
+        request = _span(start, end) | {"limit": limit, "serializable": stale}
+        return dict(
+            self._client.call("kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE)
+        )
+
+    def _read(self, ranges: list[_Json], stale: bool = False) -> _Answer:
+        """Read ranges of the callers' keys at one revision. If a member's copy is damaged, ask another."""
+
+        def parse(raw: bytes) -> _Answer:
+            answer = _parse(raw)
+            for index, asked in enumerate(ranges):
+                if not asked.get("keys_only"):
+                    answer.values.update(map(_unpack, answer.found(index).kvs))
+            return answer
+
+        request = {"success": [{"request_range": each | {"serializable": stale}} for each in ranges]}
+        answer: _Answer = self._client.call(
+            "kv/txn", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE
+        )
+        return answer
+
+    def _write_once(self, writes: list[_Json], only_if: list[_Json], extra_s: float = 0.0) -> int | None:
+        """Return the revision at which the writes were made, or None if the conditions forbade them.
+
+        etcd may get the request twice. The conditions then fail the second time, and that may be the answer
+        that we hear. So the first write must put a value that is ours alone, by which we can tell.
+        """
+        own = writes[0]["request_put"]
+        answer = self._transact(writes, only_if, otherwise=[_get(own["key"])], extra_s=extra_s)
+        if answer.succeeded:
+            return answer.header.revision
+        return answer.entry(0).mod_revision if answer.entry(0).value == own["value"] else None
+
+    def _transact(
+        self,
+        operations: list[_Json],
+        only_if: Sequence[_Json] = (),
+        otherwise: Sequence[_Json] = (),
+        extra_s: float = 0.0,
+    ) -> _Answer:
+        request = {"compare": only_if, "success": operations, "failure": otherwise}
+        answer: _Answer = self._client.call(
+            "kv/txn", request, slow_after_s=0.4 + extra_s, timeout_s=3 + 2 * extra_s, parse=_parse
+        )
+        return answer
+
+
+def _written_at(key: bytes, revision: int) -> _Json:
+    return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": revision}
+
+
+def _get(key: bytes) -> _Json:
+    return {"request_range": {"key": key}}
+
+
+def _span(start: str, end: str) -> _Json:
+    """Of the callers' keys."""
+    return {"key": _DATA + start.encode(), "range_end": _DATA + end.encode()}
+
+
+def _end_of(prefix: str) -> str:
+    return prefix + chr(sys.maxunicode)
+
+
+def _put(key: bytes, value: bytes) -> _Json:
+    return {"request_put": {"key": key, "value": value}}
+
+
+def _delete(key: bytes) -> _Json:
+    return {"request_delete_range": {"key": key}}
+
+
+def _pack(key: str, value: bytes) -> bytes:
+    """etcd keeps its last 5,000 or more commits in memory, so every byte saved here is saved many times."""
+    is_small = len(value) < _COMPRESS_FROM_BYTES
+    return seal(key, _PLAIN + value if is_small else _COMPRESSED + zlib.compress(value, 1))
+
+
+def _unpack(entry: _Entry) -> tuple[str, bytes]:
+    key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
+    return key, packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])

@@ -1,0 +1,171 @@
+"""The store of a cluster on one host: a SQLite file that any number of processes may open.
+
+The database says which term may commit. Whether that term's holder is still there is told by a file
+beside it: the holder keeps it locked, so its death frees the lease at once, and touches it to renew, so a
+pause frees the lease after `lease_s`. A wrong guess about either costs a change of leader and nothing else.
+"""
+
+import fcntl
+import os
+import sqlite3
+import threading
+import time
+from collections.abc import Collection, Iterator, Mapping, Set
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+from typing import BinaryIO, Literal
+
+from bondchain.runtime.store.store import StoreError, seal, unseal
+from bondchain.system.files import try_lock
+
+_BUSY_TIMEOUT_S = 5.0
+_SCHEMA = """
+    PRAGMA journal_mode = WAL;
+    BEGIN IMMEDIATE;
+    CREATE TABLE IF NOT EXISTS entries (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS head (revision INTEGER NOT NULL, term INTEGER NOT NULL, leader TEXT);
+    INSERT INTO head SELECT 0, 0, NULL WHERE NOT EXISTS (SELECT * FROM head);
+    COMMIT;
+"""
+
+
+def peek(path: Path, prefix: str) -> dict[str, bytes]:
+    """As `read`, but for a bystander: no file is made or changed. A store that is not there yet is empty."""
+    if not path.exists():
+        return {}
+    # Coordinators are only ever killed, so they leave their log behind. With none, the file stands alone.
+    has_log, has_index = (path.with_name(f"{path.name}-{suffix}").exists() for suffix in ("wal", "shm"))
+    mode = f"mode=ro&readonly_shm={has_index:d}" if has_log else "immutable=1"
+    try:
+        with closing(sqlite3.connect(f"{path.absolute().as_uri()}?{mode}", _BUSY_TIMEOUT_S, uri=True)) as db:
+            is_set_up = db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall()
+            return _select(db, prefix) if is_set_up else {}
+    except (sqlite3.Error, TypeError) as error:
+        raise StoreError(f"{path}: {error}") from error
+
+
+def _select(db: sqlite3.Connection, prefix: str, limit: int = 0) -> dict[str, bytes]:
+    query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+    return dict(
+        unseal(*row) for row in db.execute(query, [prefix.encode(), prefix.encode() + b"\xff", limit or -1])
+    )
+
+
+class SqliteStore:
+    def __init__(self, path: Path, lease_s: float) -> None:
+        self._path = path
+        self._lease_s = lease_s
+        self._idle: list[sqlite3.Connection] = []  # One per concurrent call, so no read delays a renewal.
+        self._lease_lock = threading.Lock()
+        self._held: tuple[int, BinaryIO] | None = None  # Our term and its locked file.
+
+    def lead(self, name: str) -> int | None:
+        with self._lease_lock:
+            with self._transaction("DEFERRED") as db:
+                term, leader = db.execute("SELECT term, leader FROM head").fetchone()
+                if self._held and self._held[0] == term:
+                    os.utime(self._held[1].fileno())
+                    return self._held[0]
+                self._release()
+                if leader is not None and self._is_held(term):
+                    return None
+            try:
+                return self._take_over(term, name)
+            except StoreError:
+                self._release()
+                raise
+
+    def resign(self) -> None:
+        with self._lease_lock:
+            if self._held:
+                with suppress(StoreError), self._transaction("IMMEDIATE") as db:
+                    db.execute("UPDATE head SET leader = NULL WHERE term = ?", [self._held[0]])
+                self._release()
+
+    def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
+        """Coordinators that share this store share a host, so they have nothing to compare."""
+        return {}
+
+    def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
+        with self._transaction("DEFERRED") as db:
+            return _select(db, prefix, limit)
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        with self._transaction("DEFERRED") as db:
+            return {key: value for key in keys if (value := _select(db, key, 1).get(key)) is not None}
+
+    def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
+        """It does not know which keys have changed, only whether any has."""
+        with self._transaction("DEFERRED") as db:
+            (revision,) = db.execute("SELECT revision FROM head").fetchone()
+            return revision, {} if revision == since else dict.fromkeys(keys) | _select(db, prefix)
+
+    def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
+        puts = [(key.encode(), seal(key, value)) for key, value in changes.items() if value is not None]
+        deletes = [(key.encode(),) for key, value in changes.items() if value is None]
+        with self._transaction("IMMEDIATE") as db:
+            revision, current_term, leader = db.execute("SELECT revision, term, leader FROM head").fetchone()
+            if term != current_term or leader is None:
+                raise StoreError(f"term {term} no longer leads")
+            db.executemany("INSERT OR REPLACE INTO entries VALUES (?, ?)", puts)
+            db.executemany("DELETE FROM entries WHERE key = ?", deletes)
+            db.execute("UPDATE head SET revision = revision + 1")
+            return int(revision) + 1
+
+    def close(self) -> None:
+        self.resign()
+        while self._idle:
+            self._idle.pop().close()
+
+    def _take_over(self, lapsed_term: int, name: str) -> int | None:
+        with self._transaction("IMMEDIATE") as db:
+            revision, term = db.execute("SELECT revision, term FROM head").fetchone()
+            if term != lapsed_term:
+                return None
+            term = int(revision) + 1
+            self._held = term, self._lease_path(term).open("wb")
+            fcntl.flock(self._held[1], fcntl.LOCK_EX)
+            db.execute("UPDATE head SET revision = ?, term = ?, leader = ?", [term, term, name])
+            self._lease_path(lapsed_term).unlink(missing_ok=True)
+            return term
+
+    def _release(self) -> None:
+        if self._held:
+            self._held[1].close()
+            self._held = None
+
+    def _is_held(self, term: int) -> bool:
+        with suppress(FileNotFoundError), self._lease_path(term).open("rb") as file:
+            is_fresh = abs(time.time() - os.fstat(file.fileno()).st_mtime) < self._lease_s
+            return is_fresh and not try_lock(file, fcntl.LOCK_SH)
+        return False
+
+    def _lease_path(self, term: int) -> Path:
+        return self._path.with_name(f"{self._path.name}-lease-{term}")
+
+    @contextmanager
+    def _transaction(self, mode: Literal["DEFERRED", "IMMEDIATE"]) -> Iterator[sqlite3.Connection]:
+        try:
+            try:
+                db = self._idle.pop()
+            except IndexError:
+                db = self._connect()
+            try:
+                with db:
+                    db.execute(f"BEGIN {mode}")
+                    yield db
+            finally:
+                self._idle.append(db)
+        except (sqlite3.Error, OSError) as error:
+            raise StoreError(f"{self._path}: {error}") from error
+
+    def _connect(self) -> sqlite3.Connection:
+        self._path.parent.mkdir(parents=True, exist_ok=True)
+        with self._path.with_name(f"{self._path.name}-setup").open("ab") as setup_lock:
+            db = sqlite3.connect(self._path, _BUSY_TIMEOUT_S, isolation_level=None, check_same_thread=False)
+            db.execute("PRAGMA synchronous = FULL")
+            if not db.execute("SELECT * FROM sqlite_master WHERE name = 'head'").fetchall():
+                fcntl.flock(setup_lock, fcntl.LOCK_EX)  # SQLite does not wait its turn to switch to WAL.
+                self._path.chmod(0o600)
+                db.executescript(_SCHEMA)
+        return db

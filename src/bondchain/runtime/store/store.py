@@ -1,0 +1,112 @@
+"""The store: a small map that only the leader may change. Only coordinators talk to it."""
+
+import zlib
+from collections.abc import Callable, Collection, Mapping, Set
+from typing import Protocol
+
+from bondchain.config.cluster import Config
+from bondchain.protocol.ledger import Ledger, history_key, history_prefix, run_key, saved_key, timeline_key
+from bondchain.protocol.run.timeline import decode_frames
+from bondchain.results.result import Frame
+
+Read = Callable[[str], dict[str, bytes]]  # Gives all keys with a prefix, in order, and their values.
+
+
+class StoreError(Exception):
+    """The store did not answer, or the caller no longer leads. A commit may or may not have happened."""
+
+
+class DamagedValue(StoreError):
+    """A key or its value is not what was committed."""
+
+
+class Store(Protocol):
+    """Calls block for a bounded time, and may come from several threads."""
+
+    def lead(self, name: str) -> int | None:
+        """Take the lease if it is free, or renew ours. Call it several times a second.
+
+        Returns our term, which is above every earlier term and revision, or None if another leads.
+        """
+
+    def resign(self) -> None:
+        """Give up our term, so that `lead` never returns it again. Never raises."""
+
+    def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
+        """Post a coordinator's note, whether it leads or not. Returns the last of each other coordinator."""
+
+    def read(self, prefix: str, *, stale: bool = False, limit: int = 0) -> dict[str, bytes]:
+        """The keys with this prefix at one revision, sorted: all, or the first `limit`.
+
+        A stale read needs no quorum.
+        """
+
+    def read_keys(self, keys: Collection[str]) -> dict[str, bytes]:
+        """Those of these keys that exist, in one stale read."""
+
+    def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
+        """For a caller that has `keys` as they were at revision `since`: a later revision, and the changes.
+
+        Deleted keys have None. Unchanged keys may be among them, and with `since` 0 all are.
+        """
+
+    def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
+        """Set keys, and delete those given None, all or nothing, if `term` still leads.
+
+        Returns the new revision once the change is durable.
+        """
+
+    def close(self) -> None: ...
+
+
+def open_store(config: Config, coordinator_name: str | None = None) -> Store:
+    """The cluster's store, as seen from one coordinator, or with no name from a command that only reads."""
+    # Imported here because both build on this module, and one host should not pay for loading httpx.
+    if config.store == "sqlite":
+        from bondchain.runtime.store.sqlite import SqliteStore
+
+        return SqliteStore(config.coordinators[0].data_dir / "store.sqlite", config.lease_s)
+
+    from bondchain.runtime.store.etcd.store import EtcdStore
+
+    return EtcdStore(config, sorted(config.coordinators, key=lambda each: each.name != coordinator_name))
+
+
+def seal(key: str, value: bytes) -> bytes:
+    """Add a checksum: neither SQLite nor etcd would notice a flipped bit in its database file."""
+    return zlib.crc32(value, zlib.crc32(key.encode())).to_bytes(4) + value
+
+
+def unseal(key: bytes, sealed: bytes) -> tuple[str, bytes]:
+    value = sealed[4:]
+    if zlib.crc32(value, zlib.crc32(key)).to_bytes(4) != sealed[:4]:
+        raise DamagedValue(f"the store's copy of {key.decode(errors='replace')!r} is damaged")
+    return key.decode(), value
+
+
+# Reading about runs straight from the store, for those who have no leader to ask.
+
+
+def read_ledger(read: Read, run: str | None = None) -> Ledger:
+    """All of it, or at least what it says of one run."""
+    found = Ledger()
+    for prefix in (run_key(run), saved_key(run)) if run else (Ledger.PREFIX,):
+        found.apply(read(prefix))
+    if run not in found.runs and run in found.saved:  # It was submitted between the two reads.
+        del found.saved[run]
+    return found
+
+
+def read_history(read: Read, run: str) -> bytes:
+    """JSON lines, oldest first."""
+    return b"".join(line + b"\n" for line in read(history_prefix(run)).values())
+
+
+def read_history_page(read: Read, run: str, first: int, digits: int) -> dict[int, bytes]:
+    """By serial: event `first`, and those after it whose serials differ only in their last `digits`."""
+    page = read(history_key(run, first)[:-digits])
+    return {serial: line for key, line in page.items() if (serial := int(key.rpartition("/")[2])) >= first}
+
+
+def read_frames(read: Read, run: str) -> list[Frame]:
+    return decode_frames(read(timeline_key(run)).get(timeline_key(run)))

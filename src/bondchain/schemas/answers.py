@@ -1,0 +1,119 @@
+"""What else crosses the API, besides submissions, statuses and results."""
+
+from itertools import islice
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from bondchain.protocol.leader.status import State
+from bondchain.protocol.ledger import MachineState, Priority
+from bondchain.results.result import Result
+
+LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
+LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
+
+RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(?!\n)$", examples=["r1"])]
+Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,127}(?!\n)$")]
+Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}(?!\n)$", description="The SHA-256 of the token.")]
+
+
+class Problem(Struct, frozen=True):
+    detail: str
+
+
+class Health(Struct, frozen=True):
+    leading: bool
+
+
+class Caller(Struct, frozen=True, forbid_unknown_fields=True):
+    """Whom a token stands for. An operator may read and change everything."""
+
+    user: Name
+    operator: bool = False
+
+
+class Token(Struct, frozen=True):
+    id: str  # The start of its digest.
+    user: str
+    operator: bool
+    created_at: float
+
+
+class Receipt(Struct, frozen=True):
+    run: str
+
+
+class Summary(Struct, frozen=True):
+    run: str
+    name: str
+    owner: str
+    state: State
+    reason: str
+    priority: int
+    gates_done: int
+    gate_count: int
+    node_count: int
+    kept_bytes: int  # What counts against its owner's quota.
+    submitted_at: float
+    started_at: float | None
+    ended_at: float | None
+
+
+class Share(Struct, frozen=True):
+    """One researcher's place in the queue, which everybody may see."""
+
+    owner: str
+    running: int
+    waiting: int
+    threads: float  # A node that several runs share counts for each in equal parts.
+
+
+class Event(Struct, frozen=True):
+    """A line of a run's history, without its lists of shards and ranges."""
+
+    time: float
+    event: str
+    reason: str = ""
+    gate_index: int | None = None
+    serial: int = 0
+    max_bond: int | None = None  # Of a ladder's rung.
+
+
+class Events(Struct, frozen=True):
+    events: list[Event]
+    more: bool
+
+
+class Value(Struct, frozen=True):
+    """An observable at the end of a run. If the run has no error bars, the last two are both null."""
+
+    name: str
+    value: float
+    error_bar: float | None
+    not_converged_from: int | None  # A layer.
+
+
+class Values(Struct, frozen=True):
+    values: list[Value]
+    count: int  # How many the run has in all.
+    warnings: list[str]  # The result's. They also tell of values beyond the limit that have not converged.
+
+    @classmethod
+    def of(cls, result: Result, limit: int) -> "Values":
+        bars, layers = result.error_bars, result.not_converged_from
+        values = [
+            Value(name[:LONGEST_NAME], value, bars.get(name), layers.get(name))
+            for name, value in islice(result.observables.items(), limit)
+        ]
+        return cls(values, len(result.observables), result.warnings)
+
+
+class Change(Struct, frozen=True, forbid_unknown_fields=True):
+    """What is left out stays as it is."""
+
+    priority: Priority | None = None
+    suspended: bool | None = None
+
+
+class Declaration(Struct, frozen=True, forbid_unknown_fields=True):
+    state: MachineState

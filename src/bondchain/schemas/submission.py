@@ -1,0 +1,45 @@
+"""What a client sends along with a circuit."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import force_setattr
+
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+
+# No control characters, because these end up on other people's terminals.
+Label = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]*(?!\n)$", min_length=1, max_length=255)]
+
+
+class Submission(Struct, frozen=True, forbid_unknown_fields=True):
+    """Sending the same key again never makes a second run."""
+
+    key: Label
+    name: Label
+    truncation: Truncation
+    request: Request = Request()
+    tuning: Tuning = Tuning()
+    keep_state: bool = False
+    ladder: Ladder | None = None  # Its largest cap is the truncation's.
+    # The circuit is a program that the sender has itself just compiled. Only an operator's word counts.
+    freshly_compiled: bool = False
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "request", self.request.seeded(self.key))
+        if self.ladder:
+            self.ladder.check(self.truncation, self.request)
+        if self.keep_state:
+            check_can_keep_state(self.request)
+
+
+def check_can_keep_state(request: Request) -> None:
+    """The sites have moved on by the time that the fidelity at a layer is known."""
+    if request.stop_below_fidelity is not None:
+        raise BadInput(
+            "a run that may stop early cannot keep its state.",
+            "leave out one of the two. To keep the state at that point, end the circuit there.",
+        )

@@ -1,0 +1,232 @@
+"""The HTTP API, as docs/api.md tells of it. Only the leader answers; the others say 503 and name it."""
+
+import logging
+from functools import cache
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+from starlette.applications import Starlette
+from starlette.concurrency import run_in_threadpool
+from starlette.exceptions import HTTPException
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response, StreamingResponse
+from starlette.routing import Route
+
+from bondchain.protocol.leader.commands import NotLeader, Refused
+from bondchain.protocol.leader.status import CoordinatorStatus, MachineStatus, Status, with_last_frame
+from bondchain.protocol.ledger import UNFINISHED, Shard
+from bondchain.results.result import Frame, Result
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.runtime.store.store import StoreError
+from bondchain.schemas import answers
+from bondchain.schemas.answers import Caller, Name, RunId
+from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound
+from bondchain.service import dashboard
+from bondchain.service.http.limits import Batches
+from bondchain.service.http.routing import JSON, Api
+from bondchain.service.phases import Phases
+from bondchain.service.queries import Desk
+from bondchain.service.submitting import FORM, Intake
+from bondchain.service.tokens import Tokens
+
+INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
+OWNED = Forbidden, NotFound
+Wait = Annotated[float, Meta(ge=0, le=30)]
+Count = Annotated[int, Meta(ge=0, le=10**9)]
+Time = Annotated[float, Meta(ge=0, le=1e12)]
+
+log = logging.getLogger(__name__)
+
+
+def make_app(process: CoordinatorProcess) -> Starlette:
+    desk, tokens = Desk(process), Tokens(process)
+    api = Api(tokens.identify)
+    phases = Phases(process)
+    _add_runs(api, desk, Intake(process, phases), phases)
+    _add_cluster(api, desk, process)
+    _add_tokens(api, tokens)
+    description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
+
+    async def refuse(_: Request, error: Exception) -> Response:
+        detail, headers = str(error), {}
+        code = next((code for kind, code in CODES.items() if isinstance(error, kind)), 503)
+        if isinstance(error, HTTPException):
+            detail, code, headers = error.detail, error.status_code, dict(error.headers or {})
+        elif code == 401:
+            headers["WWW-Authenticate"] = "Bearer"
+        elif code == 503:
+            detail = desk.explain(error if isinstance(error, NotLeader | OSError) else NotLeader())
+            if leader := next((each for each in process.coordinators() if each.leading), None):
+                headers[answers.LEADER_HEADER] = leader.url
+        return Response(msgspec.json.encode(answers.Problem(detail)), code, headers, JSON)
+
+    app = Starlette(
+        routes=[
+            *api.routes(),
+            *dashboard.routes(),
+            Route("/openapi.json", lambda _: Response(description(), media_type=JSON)),
+        ],
+        exception_handlers=dict.fromkeys(
+            [*CODES, HTTPException, StoreError, OSError, ClientDisconnect], refuse
+        ),
+    )
+    app.router.redirect_slashes = False
+    return app
+
+
+def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
+    statuses, last_frames = Batches(desk.statuses), Batches(desk.last_frames)
+
+    @api.endpoint("POST", "/runs", Refused, Busy, DiskTrouble, form=FORM)
+    async def submit(caller: Caller, request: Request) -> answers.Receipt:
+        """Queue a circuit: OpenQASM 2 or 3, QPY or a compiled program. The answer comes once it is durable.
+
+        Each `state` part is a shard of a saved state to start from.
+        """
+        return answers.Receipt(await intake.submit(caller, request))
+
+    @api.endpoint("GET", "/runs", large=True)
+    def runs(caller: Caller, limit: Count = 1000) -> list[answers.Summary]:
+        """Your unfinished runs and the newest `limit` of those that have ended. Operators get everybody's."""
+        return desk.runs(caller, limit)
+
+    @api.endpoint("GET", "/runs/{run}", *OWNED)
+    async def status(caller: Caller, run: RunId, stale: bool = False, wait_s: Wait = 0.0) -> Status:
+        """How far a run has got. With `wait_s`, the answer comes when it ends, or after so many seconds.
+
+        With `stale`, any coordinator answers, with no need of a quorum.
+        """
+        if wait_s and not stale:
+            desk.check_access(caller, run)
+            await phases.outlast(run, UNFINISHED, wait_s)
+        if stale:  # It may have to wait for the store, and must hold up nobody else.
+            found = await run_in_threadpool(desk.status, caller, run, stale)
+        else:
+            found = await statuses.get((caller, run))
+        has_left_its_nodes = found.attempt and not found.nodes
+        return with_last_frame(found, await last_frames.get(run)) if has_left_its_nodes else found
+
+    @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
+    def change(caller: Caller, run: RunId, body: answers.Change) -> None:
+        """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
+        desk.change(caller, run, body)
+
+    @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
+    def cancel(caller: Caller, run: RunId) -> None:
+        """End a run for good, and drop its checkpoints."""
+        desk.cancel(caller, run)
+
+    @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
+    def delete(caller: Caller, run: RunId) -> None:
+        """Remove a run that has ended, with its result, history and files."""
+        desk.delete(caller, run)
+        _note(caller, "deleted a run", run=run)
+
+    @api.endpoint("GET", "/runs/{run}/history", *OWNED, large=True, media_type="application/jsonl")
+    def history(caller: Caller, run: RunId, stale: bool = False) -> Response:
+        """Every layout, checkpoint, restart and pause, one JSON object a line, oldest first."""
+        return Response(desk.history(caller, run, stale), media_type="application/jsonl")
+
+    @api.endpoint("GET", "/runs/{run}/timeline", *OWNED, large=True)
+    def timeline(caller: Caller, run: RunId, after: Time = 0.0, stale: bool = False) -> list[Frame]:
+        """Bond dimensions, cuts and truncation error over time: the frames later than `after`."""
+        return [frame for frame in desk.timeline(caller, run, stale) if frame.time > after]
+
+    @api.endpoint("GET", "/runs/{run}/events", *OWNED)
+    def events(caller: Caller, run: RunId, after: Count = 0, stale: bool = False) -> answers.Events:
+        """The history in brief, a page at a time: the next events whose serial is above `after`."""
+        return desk.events(caller, run, after, stale)
+
+    @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, large=True)
+    def result(caller: Caller, run: RunId, partial: bool = False) -> Result:
+        """With `partial`, the time series so far of a run that is not done."""
+        return desk.result(caller, run, partial)
+
+    @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, large=True)
+    def observables(caller: Caller, run: RunId, limit: Count = 1000) -> answers.Values:
+        """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
+        return answers.Values.of(desk.result(caller, run), limit)
+
+    @api.endpoint("GET", "/runs/{run}/state", *OWNED, Refused)
+    def state(caller: Caller, run: RunId) -> list[Shard]:
+        """The shards of the final state of a run that was submitted with `keep_state`."""
+        return list(desk.state(caller, run))
+
+    @api.endpoint(
+        "GET",
+        "/runs/{run}/state/{number}",
+        *OWNED,
+        Refused,
+        large=True,
+        media_type="application/octet-stream",
+    )
+    def shard(caller: Caller, run: RunId, number: Count) -> Response:
+        """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
+        return StreamingResponse(desk.shard(caller, run, number), media_type="application/octet-stream")
+
+
+def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess) -> None:
+    @api.endpoint("GET", "/health")
+    async def health() -> answers.Health:
+        """Whether this coordinator is alive, and whether it leads."""
+        return answers.Health(process.is_leading)
+
+    @api.endpoint("GET", "/me")
+    async def me(caller: Caller) -> Caller:
+        """Whom the token stands for."""
+        process.term()
+        return caller
+
+    @api.endpoint("GET", "/queue")
+    def queue(caller: Caller) -> list[answers.Share]:
+        """Who is using the cluster, and who is waiting for it."""
+        return desk.queue()
+
+    @api.endpoint("GET", "/coordinators", any_coordinator=True)
+    def coordinators(caller: Caller) -> list[CoordinatorStatus]:
+        """The coordinators and their members of the store, as this one sees them."""
+        return process.coordinators()
+
+    @api.endpoint("GET", "/machines")
+    def machines(caller: Caller, stale: bool = False) -> list[MachineStatus]:
+        """The machines and their nodes."""
+        return desk.machines(caller, stale)
+
+    @api.endpoint("PUT", "/machines/{machine}", NotFound, Refused, operator_only=True)
+    def declare(caller: Caller, machine: Name, body: answers.Declaration) -> None:
+        """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
+        desk.declare(machine, body.state)
+        _note(caller, "declared a machine", machine=machine, state=body.state)
+
+    @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
+    def metrics(caller: Caller) -> Response:
+        """For Prometheus."""
+        from bondchain.service.metrics import Metrics  # Here, so that `bondchain run` starts sooner.
+
+        return Response(Metrics(process, desk, caller).text(), media_type="text/plain; version=0.0.4")
+
+
+def _add_tokens(api: Api, tokens: Tokens) -> None:
+    @api.endpoint("GET", "/tokens", operator_only=True)
+    def list_tokens(caller: Caller) -> list[answers.Token]:
+        """The tokens that are in force."""
+        return sorted(tokens.all().values(), key=lambda token: (token.user, token.created_at))
+
+    @api.endpoint("PUT", "/tokens/digests/{digest}", Refused, operator_only=True)
+    def add_token(caller: Caller, digest: answers.Digest, body: Caller) -> answers.Token:
+        """Put a token in force. The client draws it and sends only its digest, so a retry makes no second."""
+        token = tokens.add(digest, body)
+        _note(caller, "added a token", token=token.id, holder=token.user)
+        return token
+
+    @api.endpoint("DELETE", "/tokens/{name}", NotFound, operator_only=True)
+    def revoke_tokens(caller: Caller, name: Name) -> list[answers.Token]:
+        """Revoke the token with this id, or all those of this user."""
+        revoked = tokens.revoke(name)
+        _note(caller, "revoked tokens", tokens=[token.id for token in revoked])
+        return revoked
+
+
+def _note(caller: Caller, deed: str, **fields: object) -> None:
+    log.info(deed, extra={"fields": {"user": caller.user, **fields}})

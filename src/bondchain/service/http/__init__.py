@@ -1,0 +1,8 @@
+"""Serving HTTP so that no client can take the service from the others.
+
+    routing.py      typed functions as endpoints
+    connections.py  accepting and closing connections
+    limits.py       more requests than can be answered at once
+
+It may import whatever service/ may, and knows none of the endpoints.
+"""

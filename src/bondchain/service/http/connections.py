@@ -1,0 +1,180 @@
+"""Accepting the API's connections, so that nobody can hold them all or hold one for ever.
+
+Refusing newcomers at a limit would let whoever came first shut everybody else out. So a newcomer is always
+accepted, and a full pool drops the oldest connection of whoever holds the most. There are two pools. A
+connection begins among the *strangers*, who are told apart by address, and moves to the *token holders*, who
+are told apart by name, with its first valid token. No number of strangers can displace a token holder.
+
+uvicorn speaks HTTP on each connection, but we accept them: its own limit refuses newcomers, and cannot see a
+connection that never finishes its TLS handshake.
+"""
+
+import asyncio
+import resource
+import socket
+import traceback
+from asyncio.sslproto import SSLProtocol
+from collections.abc import Iterator
+from contextlib import suppress
+
+import uvicorn
+from uvicorn.protocols.http.h11_impl import H11Protocol
+from uvicorn.server import ServerState
+
+from bondchain.service.http.limits import Arrivals, has_hung_up
+
+TLS_BUFFER_BYTES = (
+    2**15
+)  # For each connection. asyncio would take eight times as much, even for a silent one.
+MOST_STRANGERS = 512
+MOST_TOKEN_HOLDERS = 2048
+STRANGER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
+TOKEN_HOLDER_PATIENCE_S = 60  # The same, and for each step of a long upload or download.
+UPLOAD_STEP_BYTES = 2**16  # So the slowest upload that is waited for sends 1 KiB a second.
+# The event loop needs so many rounds to answer a newcomer's hello. If more newcomers were let in meanwhile,
+# each of those rounds would take as long as a whole handshake, for them and for everybody else.
+ROUNDS_TO_GREET = 4
+
+
+class Pool:
+    """A bounded set of connections, grouped by who holds them."""
+
+    def __init__(self, capacity: int) -> None:
+        self.capacity = capacity
+        self._by_holder: dict[str, dict[Connection, None]] = {}  # Each holder's, oldest first.
+        self._holder_of: dict[Connection, str] = {}
+
+    def __iter__(self) -> Iterator["Connection"]:
+        return iter(list(self._holder_of))
+
+    def add(self, connection: "Connection", holder: str) -> None:
+        self.discard(connection)
+        if len(self._holder_of) >= self.capacity:
+            largest = max(self._by_holder.values(), key=len)
+            oldest = next(iter(largest))
+            self.discard(oldest)
+            oldest.drop()
+        self._by_holder.setdefault(holder, {})[connection] = None
+        self._holder_of[connection] = holder
+
+    def discard(self, connection: "Connection") -> None:
+        if (holder := self._holder_of.pop(connection, None)) is not None:
+            del self._by_holder[holder][connection]
+            if not self._by_holder[holder]:
+                del self._by_holder[holder]
+
+
+class Listener:
+    """Serves one listening socket with the application and the certificate that `settings` names."""
+
+    def __init__(self, settings: uvicorn.Config) -> None:
+        settings.load()
+        SSLProtocol.max_size = TLS_BUFFER_BYTES
+        self.settings, self.uvicorn_state = settings, ServerState()
+        most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for nodes and the store.
+        self.strangers = Pool(min(MOST_STRANGERS, most_files // 8))
+        self.token_holders = Pool(min(MOST_TOKEN_HOLDERS, most_files // 4))
+
+    async def serve(self, listening: socket.socket) -> None:
+        # Without TLS there is no handshake to waste. One connection waits at a time, so all stay in order.
+        arrivals = Arrivals(listening, self.strangers.capacity if self.settings.ssl else 1)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._drop_slow_clients())
+            while True:
+                link, address = await arrivals.next()
+                if self.settings.ssl and has_hung_up(link):  # It could never finish a handshake.
+                    link.close()
+                    await asyncio.sleep(0)
+                    continue
+                connection = Connection(self, link)
+                self.strangers.add(connection, address)
+                tasks.create_task(connection.begin())
+                for _ in range(ROUNDS_TO_GREET):
+                    await asyncio.sleep(0)
+
+    async def _drop_slow_clients(self) -> None:
+        """It counts its own rounds rather than reading a clock, so a pause of ours is blamed on nobody."""
+        pools = {self.strangers: STRANGER_PATIENCE_S, self.token_holders: TOKEN_HOLDER_PATIENCE_S}
+        while True:
+            await asyncio.sleep(1)
+            for pool, patience_s in pools.items():
+                for connection in pool:
+                    connection.waited_s = connection.waited_s + 1 if connection.waits_for_client() else 0
+                    if connection.waited_s > patience_s:
+                        connection.drop()
+
+
+class Connection(H11Protocol):
+    """One client's connection. An endpoint finds it as `request.state.connection`."""
+
+    def __init__(self, listener: Listener, link: socket.socket) -> None:
+        super().__init__(listener.settings, listener.uvicorn_state, {"connection": self})
+        self.waited_s = 0  # Since the client last made progress.
+        self._listener, self._link = listener, link
+        self._has_token, self._is_gone = False, False
+        self._received_bytes = 0  # Since then too.
+
+    async def begin(self) -> None:
+        try:
+            self._link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await self.loop.connect_accepted_socket(lambda: self, self._link, ssl=self.config.ssl)
+        except OSError as error:  # The handshake failed, or we dropped it.
+            traceback.clear_frames(error.__traceback__)  # Or its buffers would wait for the collector.
+            self._leave_pools()
+
+    def recognise(self, user: str) -> None:
+        """It has shown a valid token of this user."""
+        if not self._is_gone:
+            self._has_token = True
+            self._listener.strangers.discard(self)
+            self._listener.token_holders.add(self, user)
+
+    def waits_for_client(self) -> bool:
+        """To send a request, to send more of its body, or to read. Otherwise the client waits for us."""
+        if self.cycle is None or self.cycle.response_complete or self.flow.write_paused:
+            return True
+        return self.cycle.more_body and not self.flow.read_paused
+
+    def drop(self) -> None:
+        self._leave_pools()
+        with suppress(OSError):
+            self._link.shutdown(socket.SHUT_RDWR)  # It ends a handshake, which has no transport of ours yet.
+        if self.transport is not None:
+            self.transport.abort()
+
+    def _leave_pools(self) -> None:
+        self._is_gone = True
+        self._listener.strangers.discard(self)
+        self._listener.token_holders.discard(self)
+
+    def _note_progress(self) -> None:
+        self.waited_s = self._received_bytes = 0
+
+    # What asyncio and uvicorn call.
+
+    def data_received(self, data: bytes) -> None:
+        self._received_bytes += len(data)
+        if self._has_token and self._received_bytes >= UPLOAD_STEP_BYTES:
+            self._note_progress()
+        super().data_received(data)
+
+    def resume_writing(self) -> None:
+        self._note_progress()
+        super().resume_writing()
+
+    def on_response_complete(self) -> None:
+        self._note_progress()
+        super().on_response_complete()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._leave_pools()
+        super().connection_lost(exc)
+
+    def send_400_response(self, msg: str) -> None:
+        """uvicorn answers a malformed body itself, and would let the endpoint answer a second time."""
+        if self.cycle:
+            self.cycle.disconnected = True
+        if self.cycle and self.cycle.response_started and self.cycle.more_body:
+            self.transport.close()  # The request has had its answer already.
+        else:
+            super().send_400_response(msg)

@@ -1,0 +1,152 @@
+"""Serving more requests than a busy coordinator can answer at once.
+
+If all are served at once, or in order, each takes as long as all together. Clients with a time limit then all
+give up and ask again, so the crowd never shrinks, and all our work is for clients that have left. There is a
+remedy for each of the three things that cost most. journal/sharing/crowds.md has the measurements.
+
+- `Arrivals`. TLS handshakes cannot be made cheaper. They go to whoever came last, and not to those who have
+  left. Some clients are then in time, and keep their connections.
+- `Batches`. Statuses share a turn on a thread and a read of the store, so a larger crowd costs less a head.
+- `LargeAnswers`. Users take turns at answers that may be large, such as a result of hundreds of megabytes.
+"""
+
+import asyncio
+import select
+import socket
+from collections import Counter, defaultdict, deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from contextlib import asynccontextmanager, suppress
+from itertools import islice
+from time import monotonic
+from typing import Generic, TypeVar
+
+from starlette.concurrency import run_in_threadpool
+from starlette.requests import ClientDisconnect, Request
+from starlette.responses import Response, StreamingResponse
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from bondchain.schemas.refusals import Busy
+
+OVERDUE_S = 5.0  # A client that has waited this long is patient, and is passed over no more.
+KEYS_PER_BATCH = 32
+
+ALIVE_PER_USER = 2
+BUILT_AT_ONCE = 4  # More than one user may have, so that there is always room for another.
+ASKED_PER_USER = 256  # Alive or waiting. A request waits on even if its client has hung up.
+PIECE_BYTES = 2**18
+
+Key = TypeVar("Key")
+T = TypeVar("T")
+
+
+class Arrivals:
+    """The connections to a listening socket that have had no attention yet.
+
+    The kernel hands them out oldest first, so up to `capacity` of them are taken from it and wait here.
+    """
+
+    def __init__(self, listening: socket.socket, capacity: int) -> None:
+        listening.setblocking(False)
+        self._listening, self._capacity = listening, capacity
+        self._waiting = deque[tuple[float, socket.socket, str]]()  # Oldest first: when it came, and whence.
+
+    async def next(self) -> tuple[socket.socket, str]:
+        """The newest connection, unless the oldest is overdue, and its client's address."""
+        while not self._waiting:
+            try:
+                link, address = await asyncio.get_running_loop().sock_accept(self._listening)
+                self._waiting.append((monotonic(), link, address[0]))
+            except OSError:  # The client has gone already, or the process is out of files for now.
+                await asyncio.sleep(0.01)
+        with suppress(OSError):  # The same, or the kernel has no more.
+            while len(self._waiting) < self._capacity:
+                link, address = self._listening.accept()
+                self._waiting.append((monotonic(), link, address[0]))
+        is_overdue = monotonic() - self._waiting[0][0] > OVERDUE_S
+        return (self._waiting.popleft() if is_overdue else self._waiting.pop())[1:]
+
+
+def has_hung_up(link: socket.socket) -> bool:
+    """Also if what its client sent before is still unread."""
+    events = select.poll()
+    events.register(link, select.POLLRDHUP)
+    return bool(events.poll(0))
+
+
+class Batches(Generic[Key, T]):
+    """Look-ups that cost far less together than singly. Those that come during one make up the next."""
+
+    def __init__(self, look_up: Callable[[list[Key]], Mapping[Key, T | Exception]]) -> None:
+        """`look_up` may block, and returns for each key a value, or an exception to raise."""
+        self._look_up = look_up
+        self._asked: dict[Key, asyncio.Future[T]] = {}
+        self._worker: asyncio.Task[None] | None = None
+
+    async def get(self, key: Key) -> T:
+        answer = self._asked.setdefault(key, asyncio.get_running_loop().create_future())
+        if self._worker is None or self._worker.done():
+            self._worker = asyncio.create_task(self._work())
+        return await asyncio.shield(answer)  # Others may wait for it too.
+
+    async def _work(self) -> None:
+        while self._asked:
+            batch = {key: self._asked.pop(key) for key in list(islice(self._asked, KEYS_PER_BATCH))}
+            try:
+                found = await run_in_threadpool(self._look_up, list(batch))
+            except Exception as error:
+                found = dict.fromkeys(batch, error)
+            for key, answer in batch.items():
+                if isinstance(value := found[key], Exception):
+                    answer.set_exception(value)
+                else:
+                    answer.set_result(value)
+
+
+class LargeAnswers:
+    """A request costs its sender a hundred bytes, and its answer stays in our memory until it has been read.
+
+    So each user has only a few large answers alive, from building one to sending its last byte, and their
+    other requests wait without a thread. A slow reader thus holds up nobody but themselves. Building takes
+    several times the answer's size, so it also has a limit for all users together.
+    """
+
+    def __init__(self) -> None:
+        self._building = asyncio.Semaphore(BUILT_AT_ONCE)
+        self._alive: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(ALIVE_PER_USER))
+        self._asked: Counter[str] = Counter()
+
+    def in_turn(self, user: str, request: Request, build: Callable[[], Awaitable[Response]]) -> ASGIApp:
+        """A response that waits for the user's turn, then builds the answer and sends it."""
+
+        async def respond(scope: Scope, receive: Receive, send: Send) -> None:
+            async with self._turn(user):
+                async with self._building:
+                    if await request.is_disconnected():
+                        raise ClientDisconnect
+                    answer = await build()
+                await _in_pieces(answer)(scope, receive, send)
+
+        return respond
+
+    @asynccontextmanager
+    async def _turn(self, user: str) -> AsyncIterator[None]:
+        if self._asked[user] >= ASKED_PER_USER:
+            raise Busy(f"you are waiting for {ASKED_PER_USER} answers already")
+        self._asked[user] += 1
+        try:
+            async with self._alive[user]:
+                yield
+        finally:
+            self._asked[user] -= 1
+
+
+def _in_pieces(answer: Response) -> Response:
+    """Sent whole, it would be copied into the connection's buffer, and the turn would end at once."""
+    if isinstance(answer, StreamingResponse) or len(answer.body) <= PIECE_BYTES:
+        return answer
+
+    async def pieces(body: bytes | memoryview) -> AsyncIterator[bytes]:
+        for start in range(0, len(body), PIECE_BYTES):
+            yield bytes(body[start : start + PIECE_BYTES])
+
+    return StreamingResponse(pieces(answer.body), answer.status_code, answer.headers)

@@ -1,0 +1,227 @@
+"""Typed functions as HTTP endpoints. One signature gives both the checks and the OpenAPI description.
+
+    def change(caller: Caller, run: RunId, body: Change, stale: bool = False) -> Status
+
+`caller` asks for a token, `body` is JSON, `request` is the raw request, and any other parameter comes from
+the path or the query. Plain functions run on a thread. No byte of a body is read before the token is checked.
+"""
+
+import inspect
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property, partial
+from typing import Any, TypeVar, get_type_hints
+
+import msgspec
+from starlette.concurrency import run_in_threadpool
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route
+from starlette.types import ASGIApp
+
+from bondchain.errors import BadInput
+from bondchain.protocol.leader.commands import NotLeader
+from bondchain.schemas.answers import Caller, Problem
+from bondchain.schemas.refusals import CODES, Busy, Forbidden, TooLarge, Unauthorised
+from bondchain.service.http.limits import LargeAnswers
+
+BODY_BYTES = 2**16
+JSON = "application/json"
+_REFERENCE = "#/components/schemas/{name}"
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+Identify = Callable[[str, bool], Caller]  # Given a token, and whether a stale copy of the store will do.
+Schema = Callable[[Any], dict[str, Any]]  # The JSON schema of a type.
+
+
+@dataclass
+class Endpoint:
+    method: str
+    path: str
+    function: Callable[..., Any]
+    refusals: tuple[type[Exception], ...] = ()  # Beyond those that follow from the rest.
+    operator_only: bool = False
+    any_coordinator: bool = False  # Otherwise only the leader answers, unless the query says `stale`.
+    large: bool = False  # Its answer may be large, so each caller's requests take turns.
+    media_type: str = JSON  # With another, the function makes the response itself.
+    form: Mapping[str, Any] | None = None  # The parts of a multipart body, and their types.
+
+    @cached_property
+    def hints(self) -> dict[str, Any]:
+        return get_type_hints(self.function, include_extras=True)
+
+    @cached_property
+    def parameters(self) -> list[inspect.Parameter]:
+        every = inspect.signature(self.function).parameters.values()
+        return [each for each in every if each.name not in ("caller", "body", "request")]
+
+
+class Api:
+    def __init__(self, identify: Identify) -> None:
+        self._identify = identify
+        self._endpoints: list[Endpoint] = []
+        self._large_answers = LargeAnswers()
+
+    def endpoint(
+        self, method: str, path: str, *refusals: type[Exception], **options: Any
+    ) -> Callable[[Function], Function]:
+        def add(function: Function) -> Function:
+            self._endpoints.append(Endpoint(method, path, function, refusals, **options))
+            return function
+
+        return add
+
+    def routes(self) -> list[Route]:
+        return [
+            Route(path, partial(self._serve, methods), methods=list(methods))
+            for path, methods in self._by_path().items()
+        ]
+
+    def describe(self, info: Mapping[str, str]) -> dict[str, Any]:
+        """The OpenAPI 3.1 description."""
+        types: list[Any] = []
+
+        def schema(kind: Any) -> dict[str, Any]:
+            types.append(kind)
+            return msgspec.json.schema_components([kind], ref_template=_REFERENCE)[0][0]
+
+        paths = {
+            path: {method.lower(): _describe(endpoint, schema) for method, endpoint in methods.items()}
+            for path, methods in self._by_path().items()
+        }
+        components = {
+            "schemas": msgspec.json.schema_components(types, ref_template=_REFERENCE)[1],
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        }
+        return {"openapi": "3.1.0", "info": info, "paths": paths, "components": components}
+
+    def _by_path(self) -> dict[str, dict[str, Endpoint]]:
+        paths: dict[str, dict[str, Endpoint]] = {}
+        for endpoint in self._endpoints:
+            paths.setdefault(endpoint.path, {})[endpoint.method] = endpoint
+        return paths
+
+    async def _serve(self, methods: dict[str, Endpoint], request: Request) -> ASGIApp:
+        endpoint = methods.get(request.method) or methods["GET"]  # The other one is HEAD.
+        given = {**request.query_params, **request.path_params}
+        arguments: dict[str, Any] = {"request": request} if "request" in endpoint.hints else {}
+        if "caller" not in endpoint.hints:
+            with suppress(Unauthorised, NotLeader):  # A token is not needed, but protects the connection.
+                await self._authenticate(request, stale=False)
+        else:
+            stale = endpoint.any_coordinator or ("stale" in endpoint.hints and "stale" in given)
+            caller = await self._authenticate(request, stale)
+            if endpoint.operator_only and not caller.operator:
+                raise Forbidden("only an operator may do this")
+            arguments["caller"] = caller
+        for name in given.keys() & {parameter.name for parameter in endpoint.parameters}:
+            try:
+                arguments[name] = msgspec.convert(given[name], endpoint.hints[name], strict=False)
+            except msgspec.ValidationError as error:
+                raise BadInput(f"{name} cannot be {given[name][:60]!r}: {error}.") from None
+        if "body" in endpoint.hints:
+            arguments["body"] = decode(await _read_body(request), endpoint.hints["body"], "the body")
+        build = partial(_call, endpoint.function, arguments)
+        if endpoint.large:
+            return self._large_answers.in_turn(caller.user, request, build)
+        return await build()
+
+    async def _authenticate(self, request: Request, stale: bool) -> Caller:
+        scheme, _, token = request.headers.get("authorization", "").partition(" ")
+        identify = partial(self._identify, token if scheme.lower() == "bearer" else "", stale)
+        caller = await run_in_threadpool(identify) if stale else identify()
+        request.state.connection.recognise(caller.user)
+        return caller
+
+
+async def _call(function: Callable[..., Any], arguments: dict[str, Any]) -> Response:
+    if inspect.iscoroutinefunction(function):
+        return _respond(await function(**arguments))
+    return await run_in_threadpool(lambda: _respond(function(**arguments)))
+
+
+def decode(raw: bytes, kind: Any, what: str) -> Any:
+    try:
+        return msgspec.json.decode(raw, type=kind)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise BadInput(f"{what} is not valid: {str(error)[:300]}.") from None
+
+
+async def _read_body(request: Request) -> bytes:
+    body = b""
+    async for chunk in request.stream():
+        body += chunk
+        if len(body) > BODY_BYTES:
+            raise TooLarge(f"the body is larger than {BODY_BYTES:,} bytes")
+    return body
+
+
+def _respond(value: object) -> Response:
+    if isinstance(value, Response):
+        return value
+    if value is None:
+        return Response(status_code=204)
+    return Response(msgspec.json.encode(value), media_type=JSON)
+
+
+def _describe(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
+    hints = endpoint.hints
+
+    def parameter(name: str) -> dict[str, Any]:
+        in_path = f"{{{name}}}" in endpoint.path
+        place = "path" if in_path else "query"
+        return {"name": name, "in": place, "required": in_path, "schema": schema(hints[name])}
+
+    operation = {
+        "operationId": endpoint.function.__name__,
+        "description": inspect.getdoc(endpoint.function) or "",
+        "security": [{"token": []}] if "caller" in hints else [],
+        "parameters": [parameter(each.name) for each in endpoint.parameters],
+        "responses": _describe_responses(endpoint, schema),
+    }
+    if "body" in hints:
+        operation["requestBody"] = {"required": True, "content": {JSON: {"schema": schema(hints["body"])}}}
+    if endpoint.form:
+        form = _describe_form(endpoint.form, schema)
+        operation["requestBody"] = {"required": True, "content": {"multipart/form-data": form}}
+    return operation
+
+
+def _describe_responses(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
+    responses: dict[str, Any] = {"204": {"description": "Done."}}
+    if (answer := endpoint.hints["return"]) is not type(None):
+        content = {"schema": schema(answer)} if endpoint.media_type == JSON else {}
+        responses = {"200": {"description": "The answer.", "content": {endpoint.media_type: content}}}
+    for kind in sorted(_refusals(endpoint), key=CODES.__getitem__):
+        problem = {JSON: {"schema": schema(Problem)}}
+        responses[str(CODES[kind])] = {"description": kind.__doc__, "content": problem}
+    return responses
+
+
+def _describe_form(form: Mapping[str, Any], schema: Schema) -> dict[str, Any]:
+    file = {"type": "string", "format": "binary"}
+    files = {bytes: file, list[bytes]: {"type": "array", "items": file}}
+    return {
+        "schema": {
+            "type": "object",
+            "properties": {name: files.get(kind) or schema(kind) for name, kind in form.items()},
+            "required": [name for name, kind in form.items() if kind != list[bytes]],
+            "additionalProperties": False,
+        },
+        "encoding": {name: {"contentType": JSON} for name, kind in form.items() if kind not in files},
+    }
+
+
+def _refusals(endpoint: Endpoint) -> Iterable[type[Exception]]:
+    yield from endpoint.refusals
+    if "caller" in endpoint.hints:
+        yield from (Unauthorised, NotLeader)
+    if endpoint.operator_only:
+        yield Forbidden
+    if endpoint.large:
+        yield Busy
+    if endpoint.parameters:
+        yield BadInput
+    if "body" in endpoint.hints or endpoint.form:
+        yield from (BadInput, TooLarge)

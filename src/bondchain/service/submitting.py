@@ -1,0 +1,236 @@
+"""From an upload to a confirmed run. Whatever a researcher sends, only their own submissions wait for it."""
+
+import asyncio
+import math
+import re
+import secrets
+import shutil
+import threading
+import time
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from functools import partial
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+from starlette.requests import Request
+
+from bondchain.circuit import options
+from bondchain.circuit.sandbox.parent import check_state, compile_file, find_start_axes, warm_up
+from bondchain.errors import BadInput, Corrupt
+from bondchain.mps.program import Header, Program
+from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S
+from bondchain.protocol.files import content_of, size_of
+from bondchain.protocol.leader.commands import NotLeader, Refused, Submit
+from bondchain.protocol.ledger import Inputs, Shard, Spec
+from bondchain.readout.request import MAX_TEXT, check_truncation
+from bondchain.reference.state import check_needs_no_state
+from bondchain.runtime.coordinator import CoordinatorProcess
+from bondchain.schemas.answers import Caller
+from bondchain.schemas.refusals import Busy, DiskTrouble
+from bondchain.schemas.submission import Submission
+from bondchain.service.http.routing import decode
+from bondchain.service.phases import Phases
+from bondchain.service.upload import DiskShare, Upload, check_size, receive
+
+FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes]}
+UNDER_WAY_PER_USER = 16
+CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
+
+
+class Turns:
+    """Who may compile. Up to `count` at once; as many again are kept for those who have nothing compiling."""
+
+    def __init__(self, count: int) -> None:
+        self._count = count
+        self._changed = threading.Condition()
+        self._running: Counter[str] = Counter()
+        self._waiting: dict[object, str] = {}  # In order of arrival.
+
+    @contextmanager
+    def take(self, user: str) -> Iterator[None]:
+        with self._changed:
+            self._waiting[ticket := object()] = user
+            self._changed.wait_for(lambda: self._next() is ticket)
+            del self._waiting[ticket]
+            self._running[user] += 1
+            self._changed.notify_all()
+        try:
+            yield
+        finally:
+            with self._changed:
+                self._running[user] -= 1
+                self._changed.notify_all()
+
+    def _next(self) -> object:
+        ticket, user = min(self._waiting.items(), key=lambda item: self._running[item[1]])
+        return ticket if self._running.total() < self._count * (1 if self._running[user] else 2) else None
+
+
+class Intake:
+    def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
+        self._process, self._phases, self._limits = process, phases, process.config.limits
+        self._turns = Turns(self._limits.compile_count)
+        self._threads = ThreadPoolExecutor(1024, "intake")  # Its own, so that no other call waits for one.
+        self._under_way: Counter[str] = Counter()
+        self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
+        self._folder = "incoming_" + re.sub(r"\W", "_", process.settings.name)
+        with suppress(OSError):
+            process.disk.delete(self._folder)
+        may_take_over = len(process.config.coordinators) > 1  # It would then have a backlog waiting for it.
+        self._threads.submit(warm_up, with_qiskit=may_take_over)
+
+    async def submit(self, caller: Caller, request: Request) -> str:
+        """Return the run's id, once its inputs are durable."""
+        most_bytes = math.inf if caller.operator else self._limits.upload_bytes
+        self._process.term()
+        check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
+        if self._under_way[caller.user] >= UNDER_WAY_PER_USER:
+            raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
+        self._under_way[caller.user] += 1
+        folder = f"{self._folder}/{secrets.token_hex(8)}"
+        share = DiskShare(self._process.disk_root / folder, self._held_bytes[caller.user])
+        on_thread = partial(asyncio.get_running_loop().run_in_executor, self._threads)
+        try:
+            await on_thread(self._make_room, share, size)
+            upload = await receive(request, share, most_bytes)
+            spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
+            run_id = await on_thread(self._process.ask, Submit(spec, folder))
+            copying_s = sum(map(size_of, spec.inputs.contents())) / SLOWEST_COPY_BYTES_PER_S
+            phase = await self._phases.outlast(run_id, ["staging"], CONFIRM_WITHIN_S + copying_s)
+            if phase in ("staging", None):
+                raise NotLeader(
+                    "the circuit could not be saved on enough machines, so the run is not confirmed"
+                )
+            return run_id
+        except OSError as error:
+            if reason := self._process.better_rival:
+                raise NotLeader(f"this coordinator is handing over: {reason}") from None
+            raise DiskTrouble(
+                f"{self._process.settings.machine} cannot write the submission to its disk: "
+                f"{error.strerror or error}. Nothing was queued; tell the operator, and try again"
+            ) from None
+        finally:
+            self._under_way[caller.user] -= 1
+            self._threads.submit(self._clean_up, folder, share)
+
+    def _make_room(self, share: DiskShare, declared_bytes: int) -> None:
+        share.folder.mkdir(parents=True)
+        share.check_room(declared_bytes)
+
+    def _clean_up(self, folder: str, share: DiskShare) -> None:
+        try:
+            self._process.disk.delete(folder)
+        finally:
+            share.release()
+
+    def _prepare_in_turn(self, caller: Caller, upload: Upload, folder: str) -> Spec:
+        """Even decoding the settings waits for the turn: they can take ten times their size in memory."""
+        with self._turns.take(caller.user):
+            return self._prepare(caller, upload, folder)
+
+    def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
+        if strangers := upload.parts.keys() - FORM.keys():
+            raise BadInput(f"the form has a part named {min(strangers)[:60]!r}.", f"send {', '.join(FORM)}.")
+        check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
+        submission: Submission = decode(upload.only("submission").read_bytes(), Submission, "the submission")
+        check_truncation(submission.truncation)
+        if submission.request.start_bits and "state" in upload.parts:
+            raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
+        if not caller.operator:
+            self._check_quota(caller.user, submission.key)
+
+        disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
+        free_bytes = shutil.disk_usage(upload.folder).free
+        limits = options.Limits(
+            time_s=self._limits.compile_s,
+            memory_bytes=self._limits.compile_bytes,
+            file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
+            folder=bytes(upload.folder.absolute()),
+        )
+        is_trusted = submission.freshly_compiled and caller.operator
+        header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
+        header = header or self._compile(upload, path, submission, limits)
+        program = self._keep(path, folder, ".program")
+        start = self._start_state(upload.parts.get("state", []), header, folder, limits)
+        raw = msgspec.msgpack.encode(submission.request)
+        request = disk.write(folder, ".request", lambda file: file.write(raw))
+        truncation, ladder = submission.truncation, submission.ladder
+        if ladder:
+            ladder.check_size(submission.request, header)
+            truncation = replace(truncation, max_bond=ladder.first_cap)
+        return Spec(
+            owner=caller.user,
+            key=submission.key,
+            name=submission.name,
+            inputs=Inputs(
+                content_of(program), content_of(request), truncation, start, probes=ladder is not None
+            ),
+            site_count=header.site_count,
+            gate_count=header.gate_count,
+            tuning=submission.tuning,
+            keep_state=submission.keep_state,
+            compile_s=time.monotonic() - began_s,
+            ladder=ladder,
+        )
+
+    def _check_quota(self, user: str, key: str) -> None:
+        """Nothing is ever deleted to make room: only its owner knows which result can go."""
+        with self._process.leading() as term:
+            if term.ledger.find(user, key):
+                return
+            own = [term.ledger.saved[run.id] for run in term.ledger.runs_of(user)]
+        kept_bytes, limits = sum(saved.size_bytes for saved in own), self._limits
+        if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
+            raise Refused(
+                f"you keep {len(own):,} runs of {kept_bytes / 2**30:.3g} GiB in all, and the limits are "
+                f"{limits.kept_runs:,} runs and {limits.kept_bytes / 2**30:.3g} GiB.\n"
+                "  To fix: fetch the results that you need, then `bondchain delete` some runs."
+            )
+
+    def _compile(self, upload: Upload, out: Path, submission: Submission, limits: options.Limits) -> Header:
+        """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
+        circuit = upload.only("circuit")
+        chosen = options.Options(
+            keep_barriers=submission.request.at_barriers,
+            every_layers=submission.request.every_layers,
+            may_stop=submission.request.stop_below_fidelity is not None,
+            start_axes=find_start_axes(circuit, upload.parts.get("state", []), limits),
+            max_bond=None if submission.ladder else submission.truncation.max_bond,
+            name=submission.name,
+            allow_includes=False,
+        )
+        request = replace(submission.request, probes=True) if submission.ladder else submission.request
+        return compile_file(circuit, out, chosen, limits, request)
+
+    def _start_state(
+        self, paths: list[Path], header: Header, folder: str, limits: options.Limits
+    ) -> tuple[Shard, ...]:
+        """Nodes only ever see what we wrote ourselves, from sites that passed the checks."""
+        if not paths:
+            check_needs_no_state(header)
+            return ()
+        shards = [
+            Shard(content_of(self._keep(path, folder, ".npz")), sites)
+            for path, sites in zip(paths, check_state(paths, header, limits), strict=True)
+        ]
+        return tuple(sorted(shards, key=lambda shard: shard.sites))
+
+    def _keep(self, path: Path, folder: str, suffix: str) -> str:
+        """Make a checked file durable, under the name of its content."""
+        with path.open("rb") as file:
+            name = self._process.disk.write(folder, suffix, partial(shutil.copyfileobj, file))
+        path.unlink()
+        return name
+
+
+def _take_as_it_is(program: Path, out: Path) -> Header | None:
+    """None if it is no program after all."""
+    with suppress(Corrupt), program.open("rb") as file:
+        header = Program(file).header
+        program.rename(out)
+        return header
+    return None

@@ -1,0 +1,11 @@
+"""What any process needs from the operating system. Nothing here knows about circuits or clusters.
+
+    memory.py      how much memory is left, and a budget for it
+    files.py       private files, whole writes, locks, and logs of bounded size
+    children.py    starting another Python process early, and making sure that it ends
+    supervisor.py  starting a host's processes again when they die
+    rate.py        how fast something has lately been going
+    login.py       which login is at the other end of a local connection
+
+It may import only errors.py.
+"""

@@ -1,0 +1,108 @@
+"""Starting another Python process for one of our modules, if possible before it is needed.
+
+Importing takes each process a few tenths of a second, which is most of a short job. So a command that will
+probably need a child starts it first of all, and the two import side by side. That is why this module may
+import only a little of the standard library, and why supervisor.py is not a part of it.
+
+No child may outlive whoever needs it. The two ways to make sure of that are here too.
+"""
+
+import atexit
+import fcntl
+import os
+import select
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from typing import NamedTuple
+
+SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.worker"
+_ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
+_PR_SET_PDEATHSIG = 1
+
+
+class Child(NamedTuple):
+    process: subprocess.Popen[bytes]
+    control: socket.socket  # The child's standard input. It does nothing until it is told to here.
+
+    def kill(self) -> None:
+        self.control.close()
+        self.process.kill()
+        self.process.wait()
+
+
+_started_ahead: dict[str, Child] = {}
+
+
+def usable_cores() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def start_ahead(module: str) -> None:
+    _started_ahead[module] = start(module)
+
+
+def start(module: str) -> Child:
+    if module in _started_ahead:
+        return _started_ahead.pop(module)
+    ours, theirs = socket.socketpair()
+    with theirs:
+        process = subprocess.Popen(
+            # With -P, a module in the working folder cannot stand in for one of ours.
+            [sys.executable, "-P", "-m", module],
+            stdin=theirs.fileno(),
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL if module == COMPILER else None,  # Qiskit's Rust prints its panics.
+            env=os.environ | _ONE_THREAD,
+            start_new_session=True,  # Ctrl-C is for the caller to handle.
+        )
+    return Child(process, ours)
+
+
+@atexit.register
+def _kill_unused() -> None:
+    while _started_ahead:
+        _started_ahead.popitem()[1].kill()
+
+
+def die_with_parent(parent_pid: int) -> None:
+    """Call it in the child. On Linux the child is killed when the thread that started it ends."""
+    import ctypes  # Here, because it would delay the start of every child.
+
+    def watch_parent() -> None:
+        while os.getppid() == parent_pid:
+            time.sleep(1.0)
+        os._exit(1)
+
+    if sys.platform == "linux":  # This also ends a child that is stopped, or has become another program.
+        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    else:
+        threading.Thread(target=watch_parent, name="parent", daemon=True).start()
+    if os.getppid() != parent_pid:  # It died before we asked.
+        os._exit(1)
+
+
+def dying_with_us(program: str) -> list[str]:
+    """A command that calls `die_with_parent`, and then becomes the program. (`preexec_fn` can deadlock.)"""
+    return [sys.executable, "-IS", __file__, str(os.getpid()), program]
+
+
+def die_when_closed(caller: socket.socket) -> None:
+    """For a process that serves a caller who is not its parent: end when the caller hangs up.
+
+    SIGIO does it, which ends the process even inside native code that never lets a Python thread run.
+    """
+    signal.signal(signal.SIGIO, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGIO])
+    fcntl.fcntl(caller, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(caller, fcntl.F_SETFL, os.O_ASYNC)
+    if select.select([caller], [], [], 0)[0]:  # It hung up before we asked.
+        os._exit(0)
+
+
+if __name__ == "__main__":  # See `dying_with_us`.
+    die_with_parent(int(sys.argv[1]))
+    os.execv(sys.argv[2], sys.argv[2:])

@@ -1,0 +1,184 @@
+"""Starting a host's processes, starting them again when they die, and leaving none behind.
+
+The supervisor has one thread and forks, so a node is back within milliseconds, with NumPy already loaded.
+"""
+
+import json
+import logging
+import mmap
+import multiprocessing
+import os
+import resource
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
+from multiprocessing.connection import wait
+from multiprocessing.process import BaseProcess
+from pathlib import Path
+from typing import ParamSpec
+
+from bondchain.errors import BadInput
+from bondchain.system import files
+from bondchain.system.children import die_with_parent
+
+RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
+_BAD_INPUT = 2
+
+P = ParamSpec("P")
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class Inheritance:
+    """What a child is left by the one that it replaces."""
+
+    page: mmap.mmap = field(default_factory=lambda: mmap.mmap(-1, 2**18))  # Shared, so it outlives a child.
+    exit_code: int | None = None  # Negative for a signal. None for the first child of its name.
+
+
+_inheritance: Inheritance | None = None  # Set in each child.
+
+
+def inheritance() -> Inheritance:
+    """This process's. One that has no supervisor inherits nothing."""
+    return _inheritance or Inheritance()
+
+
+class Notice:
+    """Word from a supervisor that it will soon stop its children, and theirs that they are ready for it.
+
+    It lies in shared memory, so a child that is started again sees it too.
+    """
+
+    def __init__(self, awaited: Collection[str], period_s: float) -> None:
+        self._places = {name: place for place, name in enumerate(awaited, start=1)}
+        self._flags = mmap.mmap(-1, 1 + len(awaited))
+        self._period_s, self._deadline_s = period_s, float("inf")
+
+    def give(self) -> None:
+        self._flags[0], self._deadline_s = 1, min(self._deadline_s, time.monotonic() + self._period_s)
+
+    @property
+    def is_given(self) -> bool:
+        return bool(self._flags[0])
+
+    def answer(self, name: str, is_ready: bool) -> None:
+        self._flags[self._places[name]] = is_ready
+
+    def is_over(self) -> bool:
+        late = [name for name, place in self._places.items() if not self._flags[place]]
+        if not self.is_given or (late and time.monotonic() < self._deadline_s):
+            return False
+        if late:
+            log.warning("stopping before %s could hand over; runs go back to a checkpoint", ", ".join(late))
+        return True
+
+
+def supervise(
+    children: Mapping[str, Callable[[], object]],
+    until_stdin_closes: bool = False,
+    notice: Notice | None = None,
+    log_paths: Collection[Path] = (),
+    sigterm_reaches_all: bool = True,
+) -> None:
+    """Keep the children running until SIGINT, or until the notice that SIGTERM or SIGUSR1 gives is over.
+
+    A child that cannot start at all ends everything. All that the children write is private. The logs
+    that are named are rotated.
+    """
+    _log_as_json()
+    os.umask(files.PRIVATE_UMASK)
+    # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
+    on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
+    notice = notice or Notice((), 0.0)
+    signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
+    for number in (signal.SIGTERM, signal.SIGUSR1):
+        signal.signal(number, lambda *_: notice.give())
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most_files != resource.RLIM_INFINITY:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    running: dict[str, BaseProcess] = {}
+    started_s: dict[str, float] = {}
+    inheritances = {name: Inheritance() for name in children}
+    try:
+        while not notice.is_over():
+            for name, child in children.items():
+                if name not in running and time.monotonic() - started_s.get(name, -1e9) >= RESTART_EVERY_S:
+                    process = multiprocessing.get_context("fork").Process(
+                        target=_be, args=(child, os.getpid(), on_term, inheritances[name]), name=name
+                    )
+                    process.start()
+                    running[name], started_s[name] = process, time.monotonic()
+            for path in log_paths:
+                files.rotate_log(path)
+            watched = [process.sentinel for process in running.values()] + [0] * until_stdin_closes
+            if 0 in wait(watched, 0.1):
+                return
+            for name in [name for name, process in running.items() if not process.is_alive()]:
+                code = running.pop(name).exitcode
+                if code == _BAD_INPUT and inheritances[name].exit_code is None:
+                    raise BadInput(f"{name} could not start; its reason is logged above.")
+                inheritances[name].exit_code = code
+                log.warning("%s ended with code %s; starting it again", name, code)
+    finally:
+        for each in running.values():
+            each.kill()  # Every process is built to be killed, so there is no other way to stop.
+        for each in running.values():
+            each.join()
+
+
+def crash_on_error(function: Callable[P, object]) -> Callable[P, None]:
+    """A thread that dies must take its process along, or the process would seem well and do nothing."""
+
+    def guarded(*args: P.args, **kwargs: P.kwargs) -> None:
+        try:
+            function(*args, **kwargs)
+        except BadInput as error:
+            log.error("%s", error)
+            os._exit(_BAD_INPUT)
+        except BaseException:
+            log.exception("crashed")
+            os._exit(1)
+
+    return guarded
+
+
+def start_thread(name: str, function: Callable[..., object], *arguments: object) -> None:
+    """Start a thread that lives as long as its process. Under a supervisor, an error in it ends both."""
+    threading.Thread(target=function, args=arguments, name=name, daemon=True).start()
+
+
+def _log_as_json() -> None:
+    """One JSON object a line, on stderr. A record may add to it with `extra={"fields": ...}`."""
+
+    class Formatter(logging.Formatter):
+        def format(self, record: logging.LogRecord) -> str:
+            line = {
+                "time": round(record.created, 3),
+                "level": record.levelname.lower(),
+                "process": record.processName,
+            }
+            return json.dumps(line | {"message": super().format(record)} | getattr(record, "fields", {}))
+
+    handler = logging.StreamHandler()
+    handler.setFormatter(Formatter())
+    logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
+    logging.getLogger("bondchain").setLevel(logging.INFO)
+
+
+def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inherited: Inheritance) -> None:
+    global _inheritance
+    _inheritance = inherited
+    for number in (signal.SIGINT, signal.SIGUSR1):  # A terminal, or Slurm, sends these to the whole group.
+        signal.signal(number, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, on_term)
+    die_with_parent(parent)
+
+    def reraise(failure: threading.ExceptHookArgs) -> None:
+        raise failure.exc_value or RuntimeError()
+
+    threading.excepthook = crash_on_error(reraise)
+    crash_on_error(child)()

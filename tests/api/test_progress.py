@@ -1,9 +1,0 @@
-"""The progress display."""
-
-from bondchain.api.progress import Display
-
-
-def test_no_rate_is_given_before_there_is_one(capsys):
-    with Display() as display:
-        display.update(5, 10, bond=2, error=0.0)
-    assert capsys.readouterr().err == "5/10 gates, bond 2, truncation error 0.00e+00\n"

@@ -1,0 +1,58 @@
+import os
+import socket
+import subprocess
+import sys
+
+import pytest
+
+from bondchain.circuit.options import Limits, Options
+from bondchain.circuit.sandbox.confinement import landlock_version
+from bondchain.circuit.sandbox.parent import compile_file
+from bondchain.errors import BadInput
+from tests.circuit.programs import QASM2, QASM3, compiled
+
+pytestmark = pytest.mark.skipif(not landlock_version(), reason="this kernel has no Landlock")
+
+
+@pytest.fixture
+def upload(tmp_path):
+    (tmp_path / "secret").write_text(QASM2)
+    (tmp_path / "upload").mkdir()
+    return tmp_path / "upload"
+
+
+def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
+    limits, text = Limits(folder=bytes(upload)), QASM3 + "for int i in [0:3] { ctrl @ rx(i) q[0], q[1]; }"
+    (upload / "own").write_text(text)
+    assert compile_file(upload / "own", upload / "out", Options(), limits) == compiled(text).header
+    with pytest.raises(BadInput, match="Permission denied"):
+        compile_file(upload.parent / "secret", upload / "out", Options(), limits)
+
+
+@pytest.mark.parametrize(
+    ("deed", "from_version"),
+    [
+        ("open('../secret')", 1),
+        ("open('../new', 'w')", 1),
+        ("os.listdir('..')", 1),
+        ("os.symlink('../secret', 'out')", 1),
+        ("os.link('../secret', 'out')", 1),
+        ("open(f'/proc/{os.getppid()}/environ')", 1),
+        ("os.execv(sys.executable, ['python', '-c', ''])", 1),
+        ("os.truncate('../secret', 0)", 3),
+        ("socket.create_connection(('127.0.0.1', port))", 4),
+        ("os.kill(os.getppid(), 0)", 6),
+    ],
+)
+def test_a_child_that_was_taken_over_reaches_nothing(upload, deed, from_version):
+    if landlock_version() < from_version:
+        pytest.skip("this kernel's Landlock is too old for that")
+    with socket.create_server(("127.0.0.1", 0)) as door:
+        script = (
+            "import os, pathlib, socket, sys\nfrom bondchain.circuit.sandbox.confinement import confine_to\n"
+            f"port = {door.getsockname()[1]}\nconfine_to(pathlib.Path.cwd())\nprint('confined')\n{deed}"
+        )
+        command, environment = [sys.executable, "-Pc", script], os.environ | {"PYTHONPATH": ""}
+        done = subprocess.run(command, cwd=upload, env=environment, capture_output=True, text=True)
+    assert done.stdout == "confined\n"
+    assert "PermissionError" in done.stderr or "cross-device link" in done.stderr

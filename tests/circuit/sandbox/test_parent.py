@@ -1,0 +1,105 @@
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from bondchain.circuit.options import Limits, Options
+from bondchain.circuit.sandbox.parent import compile_file
+from bondchain.errors import BadInput
+from tests.circuit.programs import QASM2, QASM3, compiled
+
+SLOW = QASM3 + "for int i in [0:90000000] { rx(i*0.1) q[0]; }"
+
+
+@pytest.fixture
+def compile_text(tmp_path):
+    def run(text, name="job", **limits):
+        (source := tmp_path / f"{name}.qasm").write_text(text)
+        return compile_file(source, tmp_path / f"{name}.out", Options(), Limits(**limits))
+
+    return run
+
+
+def compilers(process):
+    """The helper first, then its children."""
+    return [
+        child for child in process.children(True) if "bondchain.circuit.sandbox.worker" in command_of(child)
+    ]
+
+
+def command_of(process):
+    try:
+        return process.cmdline()
+    except psutil.Error:
+        return []
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def test_many_threads_get_their_own_answers(compile_text):
+    texts = [f"{QASM2}rx({angle}) q;" for angle in range(12)]
+    with ThreadPoolExecutor(6) as pool:
+        headers = list(pool.map(compile_text, texts, range(12)))
+    assert headers == [compiled(text).header for text in texts]
+
+
+def test_refusals_and_disk_errors_keep_their_kind(compile_text, tmp_path):
+    with pytest.raises(BadInput, match=r"job\.qasm:4: `reset`(.|\n)*To fix"):
+        compile_text(QASM2 + "reset q;")
+    with pytest.raises(FileNotFoundError):
+        compile_file(tmp_path / "job.qasm", tmp_path / "missing" / "out", Options())
+
+
+def test_a_slow_file_is_stopped_and_holds_up_nobody(compile_text, tmp_path):
+    with ThreadPoolExecutor() as pool:
+        slow = pool.submit(compile_text, SLOW, "slow", time_s=3)
+        assert compile_text(QASM2).qubit_count == 4
+        with pytest.raises(BadInput, match="more than 3 s"):
+            slow.result()
+    wait_until(lambda: len(compilers(psutil.Process())) == 1)
+    assert [path.name for path in tmp_path.glob("slow*")] == ["slow.qasm"]
+
+
+def test_a_greedy_file_is_stopped(compile_text):
+    with pytest.raises(BadInput, match="memory"):
+        compile_text("qreg q[100000];" + "h q;" * 900, memory_bytes=2**28)
+
+
+def test_a_crash_of_the_compiler_is_blamed_on_the_file(compile_text, tmp_path):
+    with ThreadPoolExecutor() as pool:
+        slow = pool.submit(compile_text, SLOW)
+        wait_until((tmp_path / "job.out.partial").exists)
+        compilers(psutil.Process())[-1].send_signal(signal.SIGSEGV)
+        with pytest.raises(BadInput, match=r"job\.qasm: reading it crashed"):
+            slow.result()
+
+
+def test_a_helper_that_died_is_replaced(compile_text):
+    compile_text(QASM2)
+    compilers(psutil.Process())[0].kill()
+    assert compile_text(QASM2).qubit_count == 4
+
+
+def test_the_compiler_dies_with_its_caller_who_never_imports_qiskit(tmp_path):
+    (tmp_path / "slow.qasm").write_text(SLOW)
+    script = (
+        "import sys; from bondchain.circuit.sandbox.parent import *; assert 'qiskit' not in sys.modules;"
+        "compile_file(Path('slow.qasm'), Path('out'), Options())"
+    )
+    with psutil.Popen([sys.executable, "-c", script], cwd=tmp_path, stdout=subprocess.DEVNULL) as caller:
+        try:
+            wait_until((tmp_path / "out.partial").exists)
+            processes = compilers(caller)
+        finally:
+            caller.kill()
+    assert len(processes) == 2
+    wait_until(lambda: not any(map(command_of, processes)))

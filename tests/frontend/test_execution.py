@@ -1,0 +1,91 @@
+"""A series, as its owner sees it, while cuts jump and processes are killed."""
+
+import json
+import os
+import signal
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.client import Client
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.job import Job
+from bondchain.launch import one_host
+from bondchain.launch.host import Host
+from bondchain.mps.gate import Truncation
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from bondchain.results.result import Result
+from tests.command import bondchain, workload
+from tests.faults.cluster import wait_for
+from tests.faults.scene import Traps
+
+REQUEST = Request(every_layers=10, entropies=True, start_bits="01" * 12)
+STRIDE = 100  # Layers between two blows. The run is held there, so no blow can come too late.
+VICTIMS = ["node", "coordinator", "everything", "node", "node"]
+RUN = "r2"  # The larger cap's.
+
+
+class PowerCut(Exception):
+    pass
+
+
+def kill(victim: str, folder, client: Client) -> None:
+    """Only once the run has a checkpoint and all its nodes, so that each blow is felt."""
+
+    def is_well():
+        status = client.status(RUN)
+        return status if status.state == "running" and status.saved_gate_index else None
+
+    status = wait_for("a checkpoint", is_well)
+    for process in one_host.processes(folder):
+        if victim == "everything" or process.name == {"node": status.nodes[0], "coordinator": "c0"}[victim]:
+            os.kill(process.pid, signal.SIGKILL)
+    if victim == "node":
+        wait_for("a restart", lambda: client.status(RUN).attempt > status.attempt)
+
+
+def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
+    circuit, folder = workload("lab", tmp_path, 24, STRIDE * (len(VICTIMS) + 1)), tmp_path / "run"
+    jobs = [Job(circuit, Truncation(cap), replace(REQUEST, probes=True)) for cap in (6, 12)]
+    expected = Execution(jobs, Display(quiet=True)).in_this_process()
+    traps, victims, seen = Traps(tmp_path / "traps"), list(VICTIMS), []
+    for setting in traps.launcher[1:]:
+        monkeypatch.setenv(*setting.split("=", 1))
+    traps.put("shuffle")
+    traps.put("hold", layer=STRIDE)
+
+    def strike(so_far: Result) -> None:
+        if so_far.settings.max_bond == 12:
+            seen.append(so_far.series)
+            held_at = STRIDE * (len(VICTIMS) - len(victims) + 1)
+            if victims and so_far.series.layers[-1] >= held_at - STRIDE / 2:
+                kill(victim := victims.pop(0), folder, Client.as_operator(one_host.load_config(folder), 240))
+                traps.put("hold", layer=held_at + STRIDE)
+                if victim == "everything":
+                    raise PowerCut
+
+    def run(nodes: int):
+        execution = Execution(jobs, Display(), Tuning(checkpoint_every_s=0), strike)
+        return execution.on_this_host(Host(nodes, machines=2, folder=folder))
+
+    with pytest.raises(PowerCut):
+        run(nodes=4)
+    before_cut, records = len(seen), run(nodes=3)
+
+    history = list(map(json.loads, bondchain("history", RUN, "--dir", folder).stdout.splitlines()))
+    restarts = [event["gate_index"] for event in history if event["event"] == "restart"]
+    assert not victims and len(restarts) >= 4 and min(restarts) > 0 and records[1].counts.layout_epochs > 8
+
+    whole = expected[1].series
+    assert whole.layers.tolist() == list(range(0, expected[1].depth + 1, 10))
+    for ours, theirs in zip(records, expected, strict=True):
+        assert (ours.series, ours.state_digest) == (theirs.series, theirs.state_digest)
+    counts = [len(series.layers) for series in seen]
+    for series, count in zip(seen, counts, strict=True):
+        assert series.plain_observables == {
+            key: values[:count] for key, values in whole.plain_observables.items()
+        }
+    assert counts[before_cut] >= counts[before_cut - 1], "a point that had been shown was lost"
+    assert all(told == sorted(set(told)) for told in (counts[:before_cut], counts[before_cut:]))

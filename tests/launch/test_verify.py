@@ -1,0 +1,174 @@
+"""Each promise is broken in turn, in a real run's records and files, and `verify` must say so."""
+
+import copy
+import json
+import shutil
+from functools import partial
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from bondchain.launch import one_host as local
+from bondchain.launch.verify import check_history, verify
+from bondchain.mps.site import read_sites, write_sites
+from bondchain.protocol.files import folder_of
+from bondchain.protocol.ledger import Shard, Tuning
+from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.store.store import read_ledger
+from tests.command import workload
+from tests.etcd_cluster import eventually
+from tests.service.clusters import one_host, submission
+
+
+def layout(epoch, attempt, *stops):
+    ranges = [
+        {"node": f"n{k}", "start": a, "stop": b}
+        for k, (a, b) in enumerate(zip((0, *stops), stops, strict=False))
+    ]
+    return {"event": "layout", "epoch": epoch, "attempt": attempt, "ranges": ranges}
+
+
+def checkpoint(gate):
+    copies = [{"machine": "m0"}, {"machine": "m1"}]
+    shards = [{"sites": sites, "gate_index": gate, "copies": copies[:]} for sites in ([0, 1], [2, 3])]
+    return {"event": "checkpoint", "gate_index": gate, "shards": shards, "computed_s": 2.0 * gate}
+
+
+HISTORY = [
+    {"event": "submitted"},
+    layout(1, 1, 2, 4),
+    *map(checkpoint, (10, 20, 30)),
+    layout(2, 1, 1, 4),
+    {"event": "retired", "gate_index": 30},
+    {"event": "restart", "attempt": 2, "gate_index": 20},
+    layout(3, 2, 4),
+    {"event": "retired", "gate_index": 20},
+    {"event": "restart", "attempt": 3, "gate_index": 0},
+    *map(checkpoint, (10, 40)),
+    {
+        "event": "retired",
+        "gate_index": 40,
+        "fallback_gate_index": 10,
+        "out_of_reach_s": 61,
+        "recompute_s": 60,
+    },
+    {"event": "restart", "attempt": 4, "gate_index": 10},
+]
+
+
+def test_a_sound_history_passes_also_without_its_beginning():
+    assert [list(check_history(HISTORY[k:], 4)) for k in range(len(HISTORY))] == [[]] * len(HISTORY)
+
+
+@pytest.mark.parametrize(
+    ("spoil", "complaint"),
+    [
+        (lambda h: h[1]["ranges"][1].update(start=3), "exactly one owner"),
+        (lambda h: h[1]["ranges"][1].update(start=1), "exactly one owner"),
+        (lambda h: h[5].update(epoch=1), "follows layout 1"),
+        (lambda h: h[8].update(attempt=1), "during attempt 2"),
+        (lambda h: h[2]["shards"].pop(), "every site"),
+        (lambda h: h[3]["shards"][1].update(gate_index=21), "torn"),
+        (lambda h: h[3]["shards"][1].update(copies=[{"machine": "m0"}] * 2), "too few machines"),
+        (lambda h: h.pop(6), "newest checkpoint was at gate 30"),
+        (lambda h: h[7].update(gate_index=0), "newest checkpoint was at gate 20"),
+        (lambda h: h[10].update(gate_index=10), "newest checkpoint was at gate 0"),
+        (lambda h: h[13].update(out_of_reach_s=59), "computing it again takes 60 s"),
+        (lambda h: h[13].update(out_of_reach_s=30, recompute_s=1), "computing it again takes 60 s"),
+        (lambda h: h[13].update(fallback_gate_index=30), "which was not saved"),
+    ],
+)
+def test_a_breach_in_the_history_is_named(spoil, complaint):
+    spoil(history := copy.deepcopy(HISTORY))
+    assert complaint in "\n".join(check_history(history, 4))
+
+
+@pytest.fixture(scope="module")
+def stopped(tmp_path_factory):
+    """The folder of a run that was stopped with two checkpoints of at least two shards each."""
+    folder = tmp_path_factory.mktemp("verify")
+    with one_host(folder / "cluster") as cluster:
+        settings = submission(32, tuning=Tuning(checkpoint_every_s=0.1, balance=False))
+        run = cluster.operator.submit(workload("lab", folder, 30, 8000), settings)
+        eventually(lambda: cluster.operator.status(run).checkpoint_count > 2)
+    return cluster.folder
+
+
+class Copy:
+    def __init__(self, source, folder):
+        shutil.copytree(source, folder)
+        self.config, self.keys = local.load_config(folder), local.read_store(folder, "")
+        self.saved = read_ledger(self.read).saved["r1"]
+
+    def read(self, prefix):
+        return {key: value for key, value in self.keys.items() if key.startswith(prefix)}
+
+    def path(self, name, which=0):
+        return self.config.machine(self.saved.copies[name][which]).data_dir / name
+
+    def swap_first_shard(self, change):
+        """For a file that matches its name, so that only a look inside can tell."""
+        newest, *older = self.saved.manifests
+        first, *rest = newest.shards
+        with self.path(first.file).open("rb") as file:
+            fill = partial(write_sites, sites=change(read_sites(file)))
+        for machine in self.config.machines:
+            name = Disk(FileSystem(machine.data_dir)).write(folder_of(first.file), ".npz", fill)
+        manifests = replace(newest, shards=(Shard(name, first.sites), *rest)), *older
+        self.save(manifests=manifests, copies=self.saved.copies | {name: ("m0", "m1")})
+
+    def save(self, **fields):
+        self.keys["ledger/saved/r1"] = msgspec.msgpack.encode(replace(self.saved, **fields))
+
+    def breaches(self):
+        return "\n".join(verify(self.config, self.read)[0].breaches)
+
+
+@pytest.fixture
+def run(stopped, tmp_path):
+    run = Copy(stopped, tmp_path / "copy")
+    assert run.breaches() == ""
+    return run
+
+
+def test_a_missing_copy(run):
+    (path := run.path(run.saved.manifests[1].shards[0].file, 1)).unlink()
+    assert run.breaches() == f"{path} is missing"
+
+
+def test_a_file_that_is_saved_once(run):
+    run.save(copies={name: machines[:1] for name, machines in run.saved.copies.items()})
+    assert ".program is saved on 1 machines, not 2" in run.breaches()
+
+
+def test_shards_swapped_between_checkpoints(run):
+    newest, older = (run.path(manifest.shards[0].file) for manifest in run.saved.manifests)
+    shutil.copy(older, newest)
+    assert run.breaches() == f"{newest} is damaged"
+
+
+def test_a_manifest_whose_shards_are_at_another_gate_index(run):
+    newest, older = run.saved.manifests
+    run.save(manifests=(replace(newest, shards=older.shards), older))
+    assert "have not had exactly their gates" in run.breaches()
+
+
+@pytest.mark.parametrize("field", ["clock", "history"])
+def test_a_site_that_had_other_gates(run, field):
+    run.swap_first_shard(
+        lambda sites: [replace(sites[0], **{field: getattr(sites[0], field) ^ 1}), *sites[1:]]
+    )
+    assert "have not had exactly their gates" in run.breaches()
+
+
+def test_a_shard_that_lacks_a_site(run):
+    run.swap_first_shard(lambda sites: sites[1:] or [replace(sites[0], index=29)])
+    assert "does not hold sites" in run.breaches()
+
+
+def test_a_history_with_a_hole(run):
+    del run.keys[
+        next(key for key, line in run.read("history/").items() if json.loads(line)["event"] == "checkpoint")
+    ]
+    assert "lacks 1 events" in run.breaches()

@@ -1,0 +1,74 @@
+"""Commands that wait together are committed together, and nobody hears an answer before that."""
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.protocol.effects import Tick
+from bondchain.protocol.leader.commands import Cancel, Delete, NotLeader, Put, Refused, Submit, carry_out
+from bondchain.protocol.leader.coordinator import Ask, Commit, Committed, Coordinator, Deposed, Elected
+from bondchain.protocol.ledger import Inputs, Ledger, Spec
+from bondchain.results.ladder import Ladder
+
+
+def submit(key: str, max_bond: int = 4) -> Submit:
+    return Submit(Spec("ada", key, "name", Inputs("a-1.p", "b-1.r", Truncation(max_bond)), 2, 1), "folder")
+
+
+@pytest.fixture
+def asked():
+    coordinator, answers = Coordinator("here", "m0", 10.0, 1), []
+    coordinator.handle(Elected(1, Ledger()))
+    for command in (
+        submit("a"),
+        submit("b"),
+        submit("a"),
+        submit("a", 5),
+        Cancel("r2"),
+        Delete("r2"),
+        Put("k", b"v"),
+    ):
+        coordinator.handle(Ask(command, answers.append))
+    (commit,) = [effect for effect in coordinator.handle(Tick(0.0)) if isinstance(effect, Commit)]
+    assert answers == [] and coordinator.term.ledger == Ledger()
+    return coordinator, answers, commit
+
+
+def test_each_sees_the_effects_of_those_before_it(asked):
+    coordinator, answers, commit = asked
+    coordinator.handle(Committed(1))
+    assert isinstance(answers.pop(3), Refused) and answers == ["r1", "r2", "r1", "r2", "r2", ""]
+    stored = Ledger()
+    stored.apply({key: value for key, value in commit.changes.items() if value is not None})
+    assert stored == coordinator.term.ledger
+    assert (list(stored.runs), stored.cluster.last_run, stored.notes) == (["r1"], 2, {"k": b"v"})
+
+
+def test_if_the_commit_is_in_doubt_so_is_every_answer(asked):
+    coordinator, answers, _ = asked
+    coordinator.handle(Deposed())
+    assert [type(answer) for answer in answers] == [NotLeader] * 7
+
+
+def resubmit(*ladders: Ladder | None) -> Ledger:
+    """Send one key with each ladder in turn. None is a plain run at cap 8."""
+    ledger = Ledger()
+    for ladder in ladders:
+        spec = submit("a", ladder.first_cap if ladder else 8).spec
+        spec = replace(spec, inputs=replace(spec.inputs, probes=ladder is not None), ladder=ladder)
+        ledger.apply(carry_out(Submit(spec, "folder"), ledger, 0.0, bool)[0])
+    return ledger
+
+
+@pytest.mark.parametrize("ladder", [Ladder((4, 8)), Ladder((8, 16)), Ladder((8, 15, 16)), Ladder((64,), 0.1)])
+def test_error_bars_cannot_rest_on_a_plain_run(ladder):
+    with pytest.raises(Refused, match="readings that error bars need"):
+        resubmit(None, ladder)
+
+
+def test_a_plain_run_may_be_a_rung_that_no_bar_rests_on():
+    assert resubmit(None, ladder := Ladder((8, 16, 32))).runs["r1"].spec.ladder == ladder
+
+
+def test_a_ladder_of_one_cap_may_be_repeated_without_the_ladder():
+    assert resubmit(Ladder((8,)), None, Ladder((8,))) == resubmit(Ladder((8,)))

@@ -1,0 +1,30 @@
+"""A step of a reading takes many small sites. That hides none of them from blame."""
+
+import pytest
+
+from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
+from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.run.quarantine import suspect_layers
+from bondchain.readout.reading import WINDOW_SITES, Reader, Request
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
+
+
+@pytest.mark.parametrize("wanted", [{}, {"shots": 3}, {"probes": True}])
+def test_the_last_reading_of_a_long_chain_takes_few_tasks(monkeypatch, wanted):
+    """The observer compares the result with the reference's."""
+    sites, steps, run = 3 * WINDOW_SITES, [], Reader.run
+    workload = Workload(sites, brickwork(sites, 4), Request(**wanted))
+    monkeypatch.setattr(Reader, "run", lambda reader, step, threads: steps.append(step) or run(reader, step))
+    with scene(machine_count=3) as cluster:
+        cluster.submit_workload(workload, Tuning(balance=False))
+        cluster.finish()
+    assert len(steps) < sites / 2
+
+
+@pytest.mark.parametrize(("last_site", "is_batch"), [(31, True), (0, False)])
+def test_after_a_failed_reading_its_steps_run_one_at_a_time(last_site, is_batch):
+    spot = Spot("r1", "reading", 0, last_site, 40, 40)
+    strike = Strike(Failure("error", "inflicted", (spot,)), "n0", "m0")
+    assert spot.is_batch == is_batch
+    assert suspect_layers(Suspicion(strikes=(strike,))) == (40, 41)

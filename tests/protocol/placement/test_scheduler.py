@@ -1,0 +1,283 @@
+from collections import Counter
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from bondchain.protocol.placement.balancer import Worker
+from bondchain.protocol.placement.scheduler import TURN_S, Claim, Isolation, Scheduler
+
+GIB = 2**30
+
+
+class Lab:
+    """Calls a scheduler as a coordinator does."""
+
+    def __init__(self, node_count: int, threads: int = 1) -> None:
+        self.workers = [Worker(f"n{k}", f"m{k}", threads, 10 * GIB) for k in range(node_count)]
+        self.arithmetic = {worker.name: "a" for worker in self.workers}
+        self.scheduler, self.now_s = Scheduler(), 0.0
+        self.claims: dict[str, Claim] = {}
+
+    def submit(self, run: str, owner: str, useful: int = 1, **changes: object) -> None:
+        self.now_s += 1e-3
+        self.claims[run] = replace(Claim(run, owner, 0, self.now_s, None, useful, 0, 0, ()), **changes)
+
+    def tick(self, after_s: float = 0.1) -> dict[str, set[str]]:
+        self.now_s += after_s
+        grants = self.scheduler.grant(self.now_s, list(self.claims.values()), self.workers, self.arithmetic)
+        names = {run: tuple(worker.name for worker in workers) for run, workers in grants.items()}
+        assert all(nodes and len(set(nodes)) == len(nodes) for nodes in names.values())
+        self.claims = {run: replace(claim, nodes=names.get(run, ())) for run, claim in self.claims.items()}
+        return {run: set(nodes) for run, nodes in names.items()}
+
+    def settle(self, seconds: int = 30) -> dict[str, set[str]]:
+        """The grants once running runs have had time to give up nodes, or to take them back."""
+        return [self.tick(1.0) for _ in range(seconds)][-1]
+
+
+def test_a_lone_run_gets_every_node() -> None:
+    lab = Lab(7)
+    assert lab.tick() == {}
+    lab.submit("r", "ann")
+    assert len(lab.tick()["r"]) == 7
+    lab.workers = []
+    assert lab.tick() == {}
+
+
+@pytest.mark.parametrize("owner", ["ann", "bob"])
+def test_a_small_run_starts_at_once_beside_a_large_one(owner: str) -> None:
+    lab = Lab(16)
+    lab.submit("large", "ann", 500)
+    lab.tick()
+    lab.submit("small", owner)
+    grants = lab.tick()
+    assert len(grants["small"]) == 1 and len(grants["large"]) == 16, "it may be over in a moment"
+    grants = lab.settle(5)
+    assert len(grants["large"]) == 15 and not grants["small"] & grants["large"]
+    del lab.claims["small"]
+    assert len(lab.tick()["large"]) == 15, "another may come in a moment"
+    assert len(lab.settle()["large"]) == 16
+
+
+@pytest.mark.parametrize("threads", [1, 8])
+@pytest.mark.parametrize("mean_gap_s", [0.3, 1.5, 10.0])
+def test_a_stream_of_small_runs_seldom_moves_a_large_one(threads: int, mean_gap_s: float) -> None:
+    lab, rng, history = Lab(10, threads), np.random.default_rng(0), []
+    lab.submit("large", "ann", 500)
+    for tick in range(3000):
+        if rng.random() < 0.1 / mean_gap_s:
+            lab.submit(f"small {tick}", f"owner {tick % 5}", int(rng.choice([1, 1, 2, 4])))
+        lab.claims.pop(f"small {tick - 12}", None)
+        grants = lab.tick()
+        assert grants.keys() == lab.claims.keys() or mean_gap_s < 1
+        history.append(grants["large"])
+    assert sum(before != after for before, after in pairwise(history)) <= 15
+
+
+@pytest.mark.parametrize(("work_left_s", "large_keeps"), [(20.0, 10), (2000.0, 5)])
+def test_a_large_run_makes_way_at_once_only_for_a_run_that_will_last(work_left_s, large_keeps) -> None:
+    lab = Lab(10, threads=8)
+    lab.submit("large", "ann", 500)
+    lab.tick()
+    lab.submit("wide", "bob", 80, work_left_s=work_left_s)
+    assert {run: len(nodes) for run, nodes in lab.tick().items()} == {"large": large_keeps, "wide": 5}
+
+
+def test_small_runs_go_to_the_nodes_that_a_large_one_does_not_use() -> None:
+    lab, used = Lab(8, threads=8), ("n1", "n4", "n5", "n6", "n7")
+    lab.submit("large", "ann", 40)
+    lab.tick()
+    lab.claims["large"] = replace(lab.claims["large"], unused=frozenset({"n0", "n2", "n3"}))
+    for k in range(3):
+        lab.submit(f"r{k}", "bob", 8)
+    for grants in lab.tick(), lab.settle():
+        assert grants.pop("large") == set(used) and set().union(*grants.values()) == {"n0", "n2", "n3"}
+
+
+def test_shares_go_by_owner_and_not_by_run() -> None:
+    lab = Lab(24)
+    lab.submit("large", "ann", 500)
+    for k in range(100):
+        lab.submit(f"r{k}", "bob")
+    for _ in range(30):
+        grants = lab.tick()
+    assert len(grants["large"]) == 12
+    assert set(grants) == {"large", *(f"r{k}" for k in range(24))}  # Two to a node, the oldest first.
+
+
+def test_past_use_counts_and_fades() -> None:
+    lab = Lab(30)
+    lab.submit("old", "ann", 500)
+    lab.tick()
+    lab.tick(36_000)
+    lab.submit("new", "bob", 500)
+    assert len(lab.tick()["new"]) == pytest.approx(20, abs=1)
+    for _ in range(100):
+        grants = lab.tick(600)
+    assert len(grants["new"]) == 15
+
+
+def test_priority_orders_only_the_owners_own_runs() -> None:
+    lab = Lab(20)
+    lab.submit("low", "ann", 500)
+    lab.submit("other", "bob", 500)
+    lab.tick()
+    lab.submit("high", "ann", 500, priority=9)
+    sizes = {run: len(nodes) for run, nodes in lab.tick().items()}
+    assert sizes == pytest.approx({"high": 9, "low": 1, "other": 10}, abs=1)
+
+
+def test_small_runs_fill_the_threads_of_one_node() -> None:
+    lab = Lab(4, threads=8)
+    lab.submit("large", "ann", 500)
+    for k in range(6):
+        lab.submit(f"r{k}", "bob")
+    grants = lab.tick()
+    assert len(grants) == 7 and len(grants["large"]) == 3
+
+
+def test_a_run_stays_within_one_arithmetic() -> None:
+    lab = Lab(5)
+    lab.arithmetic |= {"n0": "b", "n1": "b"}
+    lab.submit("free", "ann", 9)
+    lab.submit("bound", "ann", 9, arithmetic="b")
+    lab.submit("orphan", "ann", 9, arithmetic="c")
+    assert lab.tick() == {"free": {"n2", "n3", "n4"}, "bound": {"n0", "n1"}}
+
+
+def test_a_vast_bound_is_no_reason_to_wait() -> None:
+    lab = Lab(4)
+    lab.submit("first", "ann", 9)
+    lab.submit("vast", "bob", 9, state_bytes_bound=10**6 * GIB)
+    assert set(lab.tick()) == {"first", "vast"}
+
+
+@pytest.mark.parametrize("owner_count", [1, 4])
+def test_room_to_grow_never_displaces_a_state_that_exists(owner_count: int) -> None:
+    lab = Lab(4)
+    lab.submit("large", "ann", 9, state_bytes=4 * GIB, state_bytes_bound=4 * GIB)
+    lab.tick()
+    lab.tick(TURN_S)
+    for k in range(40):
+        lab.submit(f"tiny {k}", f"owner {k % owner_count}", state_bytes_bound=10**6 * GIB)
+        lab.claims.pop(f"tiny {k - 4}", None)
+        assert "large" in lab.tick(TURN_S / 5)
+
+
+@pytest.mark.parametrize(("owner_count", "bound_bytes"), [(1, 10**6 * GIB), (4, 2**20)])
+def test_vast_bounds_keep_no_other_owner_waiting(owner_count: int, bound_bytes: int) -> None:
+    lab = Lab(16)
+    for k in range(8):
+        lab.submit(f"tiny {k}", f"owner {k % owner_count}", state_bytes_bound=10**6 * GIB)
+        lab.tick()
+    lab.submit("newcomer", "ann", state_bytes_bound=bound_bytes)
+    assert "newcomer" in lab.tick()
+
+
+def test_ever_higher_priorities_take_nothing_from_another_owner() -> None:
+    lab = Lab(24)
+    lab.submit("large", "ann", 500)
+    for k in range(100):
+        lab.submit(f"r{k}", "bob", priority=k)
+        grants = lab.tick()
+        assert f"r{k}" in grants and len(grants["large"]) >= 12
+
+
+def test_small_runs_that_came_first_give_way_once_they_have_had_their_turn() -> None:
+    lab = Lab(24)
+    for k in range(100):
+        lab.submit(f"r{k}", "bob")
+    for _ in range(30):
+        lab.tick()
+    lab.submit("large", "ann", 500)
+    lab.tick()
+    assert len(lab.tick(TURN_S)["large"]) >= 11
+
+
+def test_runs_that_do_not_fit_together_take_long_turns() -> None:
+    lab = Lab(4)
+    for owner in ("ann", "bob"):
+        lab.submit(owner, owner, 9, state_bytes=12 * GIB, state_bytes_bound=12 * GIB)
+    history = [lab.tick(TURN_S / 10) for _ in range(200)]
+    assert all(len(grants) == 1 for grants in history)
+    assert Counter(next(iter(grants)) for grants in history)["ann"] == pytest.approx(100, abs=15)
+    assert sum(a.keys() != b.keys() for a, b in pairwise(history)) <= 20
+
+
+def test_a_run_keeps_the_nodes_that_its_state_needs() -> None:
+    lab = Lab(10)
+    lab.submit("big", "ann", 500, state_bytes=27 * GIB)
+    lab.tick()
+    for k in range(30):
+        lab.submit(f"r{k}", f"owner{k}")
+    assert len(lab.tick()["big"]) >= 7
+
+
+@pytest.mark.parametrize(("node_count", "threads"), [(1, 1), (16, 1), (96, 1), (12, 8)])
+def test_a_busy_queue_drains_with_no_idle_node_suspension_or_churn(node_count: int, threads: int) -> None:
+    rng, lab = np.random.default_rng(node_count), Lab(node_count, threads)
+    lab.submit("large", "owner0", 500)
+    for k in range(200):
+        lab.submit(f"r{k}", f"owner{min(int(rng.pareto(0.7)), 39)}", 1 + int(rng.pareto(1.5)))
+    grants = lab.tick()
+    while len(lab.claims) > 1:
+        small = sorted(grants.keys() - {"large"})
+        del lab.claims[rng.choice(small)]
+        before, grants = grants, lab.tick()
+        assert before.keys() & lab.claims.keys() <= grants.keys()
+        if len(lab.claims) % 20 == 0:
+            settled = [lab.tick(0.5) for _ in range(40)]
+            grants = settled[-1]
+            assert settled[-2] == grants and len(set().union(*grants.values())) == node_count
+
+
+@pytest.mark.parametrize("threads", [1, 4])
+def test_an_isolated_run_shares_no_node(threads: int) -> None:
+    lab = Lab(3, threads)
+    for owner in "ann", "bob", "cy", "dee":
+        lab.submit(owner, owner)
+    lab.submit("suspect", "mal", isolation=Isolation(avoided=frozenset({"n0"})))
+    grants = lab.tick()
+    own = grants.pop("suspect")
+    assert len(grants) == 4 and "n0" not in own and not any(own & nodes for nodes in grants.values())
+    assert lab.tick(2 * TURN_S) == grants | {"suspect": own}
+
+
+def test_on_one_node_isolated_runs_and_the_others_take_turns() -> None:
+    lab = Lab(1)
+    lab.submit("usual", "ann")
+    for run in "first", "second":
+        lab.submit(run, run, isolation=Isolation())
+    turns = [list(lab.tick(TURN_S + 1)) for _ in range(3)]
+    assert sorted(turns) == [["first"], ["second"], ["usual"]]
+
+
+def test_suspects_leave_a_node_for_a_newcomer() -> None:
+    lab = Lab(2)
+    for run in "first", "second":
+        lab.submit(run, run, isolation=Isolation())
+    assert len(lab.tick()) == 2
+    lab.submit("newcomer", "ann")
+    assert "newcomer" in lab.tick()
+
+
+def test_a_run_that_needs_the_memory_of_every_node_gets_a_turn_with_all() -> None:
+    lab = Lab(4)
+    lab.submit("usual", "ann", 100)
+    lab.submit("large", "bob", isolation=Isolation(least_threads=4))
+    assert lab.tick() == {"large": {"n0", "n1", "n2", "n3"}}
+    assert "usual" in lab.tick(TURN_S + 1)
+
+
+def test_a_busy_queue_leaves_a_reading_on_its_nodes() -> None:
+    lab, rng = Lab(8, threads=2), np.random.default_rng(1)
+    lab.submit("large", "bob", 16)
+    nodes = lab.tick()["large"]
+    lab.claims["large"] = replace(lab.claims["large"], useful_threads=1, is_reading=True)
+    for tick in range(100):
+        lab.submit(f"small {tick}", f"owner {tick % 5}", int(rng.choice([1, 2, 4, 6])))
+        lab.claims.pop(f"small {tick - 3}", None)
+        grants = lab.tick()
+        assert grants["large"] == nodes and grants[f"small {tick}"]

@@ -1,0 +1,54 @@
+"""Status names the phase, and its time left is honest."""
+
+from itertools import groupby
+
+import numpy as np
+import pytest
+
+from bondchain.protocol.run.progress import Progress, TimeLeft
+from tests.simulation.harness.scripted import scene
+
+
+def test_a_run_passes_through_its_phases_in_order():
+    with scene() as cluster:
+        cluster.submit(qubit_count=24, keep_state=True)
+        cluster.until(lambda: cluster.run and cluster.run.plan)
+        statuses = []
+        cluster.until(lambda: statuses.append(cluster.status()) or statuses[-1].state == "done")
+    phases = [phase for phase, _ in groupby(status.phase for status in statuses)]
+    assert [phase for phase in phases if phase != "saving"] == ["loading", "gates", "reading", None]
+    assert all(0 <= status.phase_done <= 1 for status in statuses)
+
+
+def paced(bonds_at_second, steps_a_second, seconds):
+    """A chain of 20 sites with 1,000 steps each, watched once a second."""
+    progress = Progress(20, 0, (), 0.0)
+    time_left = TimeLeft(np.full(20, 1000), progress)
+    for second in range(seconds):
+        progress.bonds[1:-1] = bonds_at_second(second)
+        progress.clocks += steps_a_second(second)
+        progress.computed_s = float(second)
+        time_left.observe()
+    return time_left.stage()
+
+
+def test_cheap_gates_that_are_behind_it_do_not_flatter_the_time_left():
+    stage = paced(lambda second: 2 if second < 5 else 256, lambda second: 100 if second < 5 else 1, 25)
+    assert stage.left_s == pytest.approx(480, rel=0.25)  # By the count of gates it would be 27.
+    assert not stage.is_slowing
+
+
+def test_while_bonds_grow_the_time_left_is_only_a_lower_limit():
+    assert paced(lambda second: 2**second, lambda _: 1, 8).is_slowing
+
+
+def test_nothing_is_claimed_before_any_work_has_been_seen():
+    assert paced(lambda _: 2, lambda _: 0, 3).left_s is None
+
+
+def test_a_site_that_no_report_caught_is_not_taken_to_lag():
+    progress = Progress(6, 0, (), 0.0)
+    progress.layers[:], progress.horizon = [300, 301, 40, 41, 304, 305], 1000
+    assert progress.chain().layers[2] == 40
+    progress.is_reported[2:4] = False
+    assert progress.chain().layers.tolist() == [300, 301, 302, 303, 304, 305] and progress.slowest == 40

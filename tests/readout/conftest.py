@@ -1,0 +1,1 @@
+from tests.mps.conftest import oracles_on_one_thread  # noqa: F401

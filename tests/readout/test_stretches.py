@@ -1,0 +1,237 @@
+"""Stretches that are read at once, against the exact sweep; and blocks, against the same state made dense."""
+
+import math
+from collections import Counter
+from functools import cache
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from scipy.linalg import expm
+
+from bondchain.mps.basis import USERS_AXIS, frame_matrices
+from bondchain.mps.gate import Truncation
+from bondchain.mps.tensor import BlockTensor
+from bondchain.readout import environment, stretches, walks
+from bondchain.readout import reading as readout
+from bondchain.readout.board import read
+from bondchain.readout.reading import Reader, Request
+from bondchain.readout.steps import Purpose, Wave
+from bondchain.reference.loop import run_reference
+from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings, untimed
+from tests.mps.symmetries import KINDS, evolved, symmetric_brickwork
+from tests.readout.test_reading import everything, memory_taken, read_in_any_order
+
+QUBITS = 150
+X, Y, Z = PAULIS.values()
+CNOT, HADAMARD = np.eye(4)[[0, 1, 3, 2]], np.kron((X + Z) / 2**0.5, np.eye(2))
+LOCAL = tuple(f"{p}{q}" for q in range(QUBITS) for p in "XYZ") + tuple(
+    f"Z{q} Z{q + 1}" for q in range(QUBITS - 1)
+)
+
+
+@pytest.fixture(autouse=True)
+def guess_at_any_bond(monkeypatch):
+    monkeypatch.setitem(readout.LEAST_GUESSED_BOND, Purpose.FINAL, 1)
+
+
+def repeated(matrix, depth, first_layer=0):
+    return [(first_layer + layer, bond, matrix) for layer, bond, _ in brickwork(QUBITS, depth)]
+
+
+@cache
+def state(family):
+    cat = [(0, 0, HADAMARD), *((1 + bond, bond, CNOT) for bond in range(QUBITS - 1))]
+    kick = expm(0.4j * np.kron(Z, Z)) @ expm(0.2j * np.kron(X, np.eye(2)))
+    exchange = sum(np.kron(pauli, pauli) for pauli in (X, Y, Z))
+    gates, cap, start = {
+        "untruncated": (brickwork(QUBITS, 3), 64, ""),
+        "product": ([], 1, "01" * 75),
+        "cat": (cat, 2, ""),
+        "random": (brickwork(QUBITS, 8), 8, ""),
+        "far too small a cap": (repeated(expm(0.2j * exchange), 30), 4, "01" * 75),
+        "fine steps": (repeated(expm(0.02j * exchange), 60), 6, "01" * 75),
+        "kicked cat": (cat + repeated(kick, 12, QUBITS), 6, ""),
+    }[family]
+    program = program_of(QUBITS, gates)
+    return program, run_reference(program, Truncation(cap), Request(("I",), start_bits=start))[1]
+
+
+def reading(program, sites, **wanted):
+    """The point, and how often each site was crossed by each sweep on average."""
+    reader, counts = Reader(program, Request(**wanted)), Counter()
+
+    def watch(step):
+        wave = step.piece.payload
+        if isinstance(wave, Wave) and (wave.environment or not wave.is_settled):
+            is_for_seam = reader.readings[Purpose.FINAL]._sweeps[wave.side].is_for_seam(wave, step.sites[0])
+            counts.update(crossings=0 if is_for_seam else len(step.sites))
+
+    point = read_in_any_order(reader, program.depth, sites, 0, watch)
+    return point, counts["crossings"] / 2 / len(sites)
+
+
+def without_sectors(sites):
+    return [replace(site, tensor=BlockTensor.from_dense(site.tensor.dense())) for site in sites]
+
+
+def largest_difference(point, other):
+    return max(abs(value - other.observables[key]) for key, value in point.observables.items())
+
+
+@pytest.mark.parametrize("family", ["untruncated", "product", "cat"])
+def test_a_canonical_state_is_read_in_one_pass_and_exactly(family):
+    wanted = {"observables": (*LOCAL, f"Z0 Z{QUBITS - 1}"), "entropies": True, "amplitudes": ("01" * 75,)}
+    point, passes = reading(*state(family), **wanted)
+    exact, _ = reading(*state(family), **wanted, exact_readout=True)
+    assert passes == 1
+    assert largest_difference(point, exact) < 1e-10 and point.readout_mismatch < 1e-11
+    np.testing.assert_allclose(point.entropies, exact.entropies, atol=1e-10)
+    for bits, amplitude in point.amplitudes.items():
+        assert complex(amplitude) == pytest.approx(complex(exact.amplitudes[bits]), rel=1e-10, abs=0)
+
+
+@pytest.mark.parametrize("family", ["random", "far too small a cap", "fine steps", "kicked cat"])
+def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family):
+    program, sites = state(family)
+    point, passes = reading(program, sites, observables=LOCAL)
+    exact, exact_passes = reading(program, sites, observables=LOCAL, exact_readout=True)
+    allowance = stretches.allowance(max(site.discarded for site in sites))
+    assert (exact_passes, exact.readout_mismatch) == (1, 0)
+    assert passes > 1, "the guess alone would have done"
+    assert 0 < point.readout_mismatch <= allowance
+    assert largest_difference(point, exact) <= allowance
+
+
+@pytest.mark.parametrize("precision", [np.complex64, np.complex128])
+def test_connected_correlations_have_no_floor_at_long_range(precision):
+    """A seam's mismatch between the two ends of a correlation once looked like long-range order."""
+    program, sites = state("random")
+    sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(precision))) for s in sites]
+    ends = [("Z40", "Z125"), ("X38 Y39", "X122 Y123")]
+    strings = tuple(text for left, right in ends for text in (left, right, f"{left} {right}"))
+    point, passes = reading(program, sites, observables=strings)
+    assert passes > 1, "the rest of the chain should still be read by stretches"
+    for left, right in ends:
+        values = point.observables
+        assert abs(values[f"{left} {right}"] - values[left] * values[right]) < 1e-13
+
+    point, _ = reading(program, sites, correlations=("ZZ 5 20 130 145",))
+    means = [point.observables[f"Z{qubit}"] for qubit in (5, 20, 130, 145)]
+    connected = np.array(point.correlations["ZZ 5 20 130 145"].values) - np.outer(means, means)
+    assert abs(connected[:2, 2:]).max() < 1e-13
+
+
+def test_a_flaw_that_is_never_forgotten_reaches_the_far_end():
+    """Each stretch of this cat state looks canonical, but one site far away favours a branch."""
+    program, sites = state("cat")
+    sites = without_sectors(sites)
+    tilted = BlockTensor.from_dense(sites[3].tensor.dense() * np.array([[2], [1]]))
+    point, passes = reading(program, [*sites[:3], replace(sites[3], tensor=tilted), *sites[4:]])
+    np.testing.assert_allclose(list(point.observables.values()), 0.6, atol=1e-12)
+    assert passes < 3
+
+
+def test_a_state_that_has_vanished_far_away_is_seen_to_have():
+    program, sites = state("cat")
+    ruined = without_sectors(sites)
+    for index, kept in ((3, [[1], [0]]), (5, [[0], [1]])):
+        ruined[index] = replace(
+            sites[index], tensor=BlockTensor.from_dense(sites[index].tensor.dense() * kept)
+        )
+    point, _ = reading(program, ruined, observables=("Z140",))
+    assert point.wiped_out and point.observables == {"Z140": 0}
+
+
+@pytest.mark.parametrize("most_waves", [1, 2, 16])
+def test_with_nothing_allowed_the_passes_end_in_the_exact_sweep(monkeypatch, most_waves):
+    monkeypatch.setattr(stretches, "allowance", lambda discarded: 0.0)
+    monkeypatch.setattr(stretches, "MOST_WAVES", most_waves)
+    point, passes = reading(*state("far too small a cap"))
+    assert point.observables == reading(*state("far too small a cap"), exact_readout=True)[0].observables
+    assert passes <= most_waves + 1
+
+
+@pytest.mark.parametrize("least_bond", [1, 8, math.inf])
+def test_bits_depend_on_neither_order_nor_memory_layout(monkeypatch, least_bond):
+    """Only the middle of this chain has bonds of 8, so seams that guess meet seams that wait."""
+    monkeypatch.setitem(readout.LEAST_GUESSED_BOND, Purpose.FINAL, least_bond)
+    program = program_of(100, [gate for gate in brickwork(100, 8) if 20 < gate[1] < 70 or gate[0] < 2])
+    sites = run_reference(program, Truncation(8))[1]
+    reader = Reader(program, everything(100))
+    expected = msgspec.msgpack.encode(untimed(read(reader, 8, sites)))
+    for seed in range(2):
+        assert msgspec.msgpack.encode(read_in_any_order(reader, 8, sites, seed)) == expected
+
+
+@pytest.mark.parametrize("smallest_sectors", [1, 2, 8])
+@pytest.mark.parametrize("is_broken", [False, True])
+@pytest.mark.parametrize("kind", KINDS)
+def test_blocks_read_as_the_dense_state_does(monkeypatch, kind, is_broken, smallest_sectors):
+    monkeypatch.setattr(environment, "SMALLEST_SECTORS", smallest_sectors)
+    monkeypatch.setattr(walks, "LEAST_SORTED_BOND", 2 * smallest_sectors)
+    gates = symmetric_brickwork(kind, 12, 12) + [(12, 4, brickwork(2, 1)[0][2])] * is_broken
+    sites = evolved(kind, 12, gates, Truncation(12))
+    whole = without_sectors(sites)
+    reader = Reader(program_of(12, []), replace(everything(12), amplitudes=("01" * 6, "0" * 12, "0110" * 3)))
+    point, expected = read_in_any_order(reader, 0, sites, 0), read(reader, 0, whole)
+    assert largest_difference(point, expected) < 1e-12 and point.samples == expected.samples
+    np.testing.assert_allclose(point.entropies, expected.entropies, atol=1e-10)
+    np.testing.assert_allclose(point.spectra[3], expected.spectra[3], atol=1e-7)
+    for key, table in point.correlations.items():
+        np.testing.assert_allclose(table.values, expected.correlations[key].values, atol=1e-12)
+    for bits, amplitude in point.amplitudes.items():
+        assert complex(amplitude) == pytest.approx(complex(expected.amplitudes[bits]), abs=1e-12)
+
+
+def test_a_site_in_blocks_is_never_expanded(monkeypatch):
+    monkeypatch.setattr(readout, "WINDOW_SITES", 1)
+    sites = evolved("U(1)", 20, symmetric_brickwork("U(1)", 20, 24), Truncation(256))
+    reader = Reader(program_of(20, []), Request(("X8 X11", "Z9"), entropies=True, shots=8))
+
+    def watch(step):
+        assert max(memory_taken(reader, step), step.piece.nbytes) < sites[9].tensor.dense().nbytes
+
+    read_in_any_order(reader, 0, sites, 0, watch)
+
+
+def test_lanes_undo_the_basis_in_which_a_site_is_stored():
+    rng = np.random.default_rng(0)
+    sites = evolved("U(1)", 8, symmetric_brickwork("U(1)", 8, 8), Truncation(6))
+    axes = rng.normal(size=(8, 3)) * [1, 1, 0] + [0, 0, 0.5]
+    axes /= np.linalg.norm(axes, axis=1, keepdims=True)
+    axes[5] = USERS_AXIS
+    bases = frame_matrices(axes)
+    turned = [
+        replace(site, tensor=BlockTensor.from_dense(basis @ site.tensor.dense()))
+        for site, basis in zip(sites, bases, strict=True)
+    ]
+    program, pair = program_of(8, []), tuple(f"{p}3 {q}4" for p in "XYZ" for q in "XYZ")
+    request = Request(random_strings(8, 30, rng) + pair + ("X0", "Y1", "Z2"), shots=50)
+    samples = read(Reader(program, request), 0, turned).samples
+    program.header = replace(program.header, final_axes=tuple(map(tuple, axes.tolist())))
+    program.axis = lambda site, clock: program.header.final_axes[site]
+    point = untimed(read(reader := Reader(program, request), 0, sites))
+    assert repr(read_in_any_order(reader, 0, sites, 0)) == repr(point)
+    assert point.observables == pytest.approx({key: mean(dense(turned), key) for key in point.observables})
+    assert point.samples == samples
+
+
+def test_single_precision_sites_are_crossed_in_it_only_where_that_is_allowed(monkeypatch):
+    program, sites = state("random")
+    sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(np.complex64))) for s in sites]
+    run, precisions = environment.Contractions.run, set()
+
+    def watched(*arguments):
+        results = run(*arguments)
+        precisions.update(made[2].dtype.name for made in results.made if made)
+        return results
+
+    monkeypatch.setattr(environment.Contractions, "run", watched)
+    exact, _ = reading(program, sites, observables=LOCAL, exact_readout=True)
+    reading(program, sites, entropies=True)
+    reading(program, [replace(site, discarded=1e-6) for site in sites])
+    assert precisions == {"complex128"}
+    point, _ = reading(program, sites, observables=LOCAL)
+    assert "complex64" in precisions and largest_difference(point, exact) < point.readout_mismatch

@@ -1,0 +1,61 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.mps.tensor import BlockTensor
+from bondchain.reference.loop import run_reference
+from bondchain.reference.state import load_state, save_state
+from tests.mps.oracles import brickwork, program_of
+from tests.mps.pairs import branching_state, canonical_sites, dense_site, noise
+
+VECTOR = noise(np.random.default_rng(0), 64)
+EXACT = canonical_sites(VECTOR / np.linalg.norm(VECTOR))
+
+
+def reloaded(folder, sites):
+    save_state(folder, sites)
+    return load_state(folder)
+
+
+@pytest.mark.parametrize("cutoff", [1e-14, 1e-8, 1e-4])
+@pytest.mark.parametrize("cap", [1, 2, 8, 31, 32])
+def test_what_a_run_saved_can_go_on_however_hard_it_truncated(tmp_path, cap, cutoff):
+    _, sites = run_reference(program_of(10, brickwork(10, 12)), Truncation(cap, cutoff))
+    assert len(reloaded(tmp_path, sites[::-1])) == 10
+
+
+def test_a_state_written_by_hand_is_taken(tmp_path):
+    assert len(reloaded(tmp_path, EXACT)) == 6
+
+
+@pytest.mark.parametrize("angle", [0, 0.7])
+def test_a_state_of_norm_zero_is_refused_whatever_truncation_it_declares(tmp_path, angle):
+    program = program_of(6, [(0, 1, np.eye(4)), (0, 3, np.eye(4))])
+    _, sites = run_reference(program, Truncation(1), start=branching_state(angle))
+    with pytest.raises(BadInput, match=r"has norm 0: the tensors of sites 2 and 3 .*\n  To fix"):
+        reloaded(tmp_path, sites)
+
+
+def test_a_state_in_another_gauge_is_refused(tmp_path):
+    """The same state, with every site normalised, but the Schmidt values now weigh the wrong vectors."""
+    left = replace(EXACT[2], tensor=BlockTensor.from_dense(EXACT[2].tensor.dense()[:, :, ::-1]))
+    right = replace(EXACT[3], tensor=BlockTensor.from_dense(EXACT[3].tensor.dense()[::-1]))
+    with pytest.raises(BadInput, match=r"far from right-canonical form: at site 3 .*\n  To fix"):
+        reloaded(tmp_path, [*EXACT[:2], left, right, *EXACT[4:]])
+
+
+def test_a_bond_that_is_turned_further_than_warm_gates_leave_it_is_refused(tmp_path):
+    schmidt = np.sqrt([0.7, 0.3])
+    turn = np.array([[np.cos(0.25), np.sin(0.25)], [-np.sin(0.25), np.cos(0.25)]], complex)
+    first = dense_site(0, (schmidt[:, None] * turn).reshape(1, 2, 2), np.ones(1))
+    with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
+        reloaded(tmp_path, [first, dense_site(1, turn.T.reshape(2, 2, 1), schmidt)])
+
+
+def test_rows_that_are_not_orthogonal_are_refused(tmp_path):
+    first = dense_site(0, np.eye(2, dtype=complex).reshape(1, 2, 2) / 2**0.5, np.ones(1))
+    second = dense_site(1, np.array([[1, 0], [0.6, 0.8]], complex).reshape(2, 2, 1), np.full(2, 0.5**0.5))
+    with pytest.raises(BadInput, match="far from right-canonical form: at site 1"):
+        reloaded(tmp_path, [first, second])

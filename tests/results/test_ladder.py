@@ -1,0 +1,103 @@
+import io
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program, write_program
+from bondchain.readout.request import Request
+from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.results.ladder import Climber, Ladder, choose_ladder, largest_bar
+
+
+def circuit(qubit_count: int, depth: int, angle: float, calm: int = 0) -> Program:
+    """Random gates of some strength. In the first `calm` layers only one bond has any."""
+    places = [(at, bond) for at in range(depth) for bond in range(at % 2, qubit_count - 1, 2)]
+    layers, bonds = np.array([(at, bond) for at, bond in places if at >= calm or bond == 2]).T
+    noise = np.random.default_rng(0).normal(size=(len(bonds), 4, 4, 2)) @ [1, 1j]
+    values, vectors = np.linalg.eigh(noise + noise.conj().swapaxes(1, 2))
+    matrices = vectors * np.exp(1j * angle * values)[:, None] @ vectors.conj().swapaxes(1, 2)
+    write_program(file := io.BytesIO(), qubit_count, layers, bonds, np.arange(len(bonds)), matrices)
+    return Program(file)
+
+
+def climb(program, ladder, request=None, **options):
+    return climb_reference(program, Truncation(ladder.max_bond), request or Request(), ladder, **options)[0]
+
+
+def test_a_tolerance_is_met_at_every_point_and_in_every_table():
+    program, request = circuit(16, 24, 0.14), Request(correlations=("ZZ 5-9",), every_layers=8)
+    result = climb(program, Ladder((256,), 1e-3), request)
+    exact, _ = run_reference(program, Truncation(256), request)
+    assert result.tolerance_met and 32 < result.settings.max_bond < 256
+    assert largest_bar(result) == result.rungs[-1].largest_bar < 1e-3 <= result.rungs[-2].largest_bar
+    for ours, theirs in [
+        (result.series.observables, exact.series.observables),
+        (result.series.correlations, exact.series.correlations),
+    ]:
+        assert np.allclose(list(ours.values()), list(theirs.values()), rtol=0, atol=1e-3)
+
+
+def test_the_largest_cap_gives_the_best_answer_if_the_tolerance_is_out_of_reach():
+    result = climb(circuit(16, 24, 0.14), Ladder((40,), 1e-6))
+    assert (
+        result.tolerance_met is False and result.settings.max_bond == 40 and all(result.error_bars.values())
+    )
+    assert "was not met" in result.warnings[-1] and "A cap of about" in result.warnings[-1]
+
+
+def test_a_cap_that_cut_nothing_ends_the_ladder():
+    met, missed = (climb(circuit(6, 20, 1.0), Ladder((1024,), tolerance)) for tolerance in (1e-6, 1e-14))
+    assert [rung.max_bond for rung in met.rungs] == [rung.max_bond for rung in missed.rungs] == [16]
+    assert met.tolerance_met and not missed.tolerance_met and "Lower the cutoff" in missed.warnings[-1]
+
+
+def test_a_hopeless_rung_is_given_up_at_the_same_point_however_late_that_is_seen():
+    program, ladder, request = circuit(12, 100, 1.0), Ladder((128,), 1e-3), Request(probes=True)
+    result = climb(program, ladder)
+    assert result.tolerance_met and result.rungs[0].given_up and result.rungs[0].layer < 50
+    points = {rung.max_bond: [] for rung in result.rungs}
+    for cap, own in points.items():
+        run_reference(program, Truncation(cap), request, on_point=own.append)
+    assert Climber(ladder, program.header, Truncation(128), request).climb(points).rungs == result.rungs
+
+
+@pytest.mark.parametrize("caps", [(8, 16), (8, 9, 32), (64, 128)])
+def test_rungs_share_the_layers_before_a_cap_matters_and_keep_their_bits(caps):
+    program, request, gates = circuit(12, 80, 1.0, calm=64), Request(every_layers=4), []
+    result = climb(program, Ladder(caps), request, on_gate=lambda done, _: gates.append(done))
+    assert gates.count(32) == 1 and gates.count(program.header.gate_count) == (1 if 64 in caps else len(caps))
+    for cap, rung in zip(caps, result.ladder, strict=True):
+        alone, _ = run_reference(program, Truncation(cap), replace(request, probes=True))
+        assert rung.state_digest == alone.state_digest and np.array_equal(
+            rung.series.values, alone.series.values
+        )
+
+
+@pytest.mark.parametrize(
+    ("caps", "tolerance", "message"),
+    [([64], 0.0, "above 0"), ([64], np.nan, "above 0"), ([8, 64], 0.1, "its own"), ([1], 0.1, "2 or more")],
+)
+def test_a_senseless_ladder_is_refused(caps, tolerance, message):
+    with pytest.raises(BadInput, match=message):
+        choose_ladder(caps, False, tolerance).check(Truncation(max(caps)), Request())
+
+
+def test_many_caps_may_not_have_a_long_series_each():
+    header, ladder = circuit(4, 2000, 1.0).header, Ladder(tuple(range(2, 12)))
+    ladder.check_size(Request(every_layers=2), header)
+    with pytest.raises(BadInput, match="fewer caps"):
+        ladder.check_size(Request(every_layers=1), header)
+
+
+@pytest.mark.parametrize("ladder", [Ladder(tuple(range(1, 65))), Ladder((2**31 - 1,), tolerance=1e-300)])
+@pytest.mark.parametrize(
+    "asked", [Request(shots=2**20), Request(correlations=("ZZ",))], ids=["shots", "table"]
+)
+def test_the_limits_on_a_result_hold_for_all_rungs_together(ladder, asked):
+    header = circuit(64 if asked.shots else 1500, 1, 1.0).header
+    Ladder((16, 32, 64)).check_size(asked, header)
+    with pytest.raises(BadInput, match="too large together"):
+        ladder.check_size(asked, header)

@@ -1,0 +1,208 @@
+import math
+import os
+import socket
+import threading
+from contextlib import suppress
+from functools import partial
+from queue import Empty, SimpleQueue
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import BlockTensor
+from bondchain.protocol.messages import (
+    Convoy,
+    Envelope,
+    Identity,
+    Inventory,
+    Orders,
+    Packet,
+    Probe,
+    Report,
+    Traveller,
+)
+from bondchain.protocol.placement.speeds import NO_TIMINGS
+from bondchain.runtime.net.encoding import FrameWriter
+from bondchain.runtime.net.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
+from bondchain.runtime.net.stream import Listener, Stream, Trust, call, frame
+from tests.trusts import trust_of
+
+HOST, SENDER, COORDINATOR = "127.0.0.1", trust_of("a"), trust_of("c", "coordinator")
+ORDERS = Orders((1, 1), "b-0", "127.0.0.1:9", 1.0, (), None)
+ENDLESS_NAME = Inventory((1, 1), 1, (f"r{'9' * 5000}/input/x",), (), True, True)  # Too long for int().
+
+
+def envelope(stamp: int, bond: int) -> Envelope:
+    rng = np.random.default_rng(stamp)
+    site = Site(
+        3, BlockTensor.from_dense(rng.normal(size=(bond, 2, 2 * bond)).view(complex)), rng.random(bond)
+    )
+    return Envelope(
+        "r1", 1, 1, "a-0", 1, "b-0", 1, Packet(stamp, stamp, Convoy([Traveller(site)]), True, 0, (), 0)
+    )
+
+
+def contents(message: Envelope) -> tuple:
+    site = message.packet.parcel.travellers[0].site
+    return message.packet.stamp, site.tensor.shape, site.tensor.data.tobytes(), site.schmidt.tobytes()
+
+
+def report(node: str, machine: str, guest: bool = False) -> Report:
+    identity = Identity(node, 1, machine, "127.0.0.1:9", "127.0.0.1:9", 1, 1, "", guest=guest)
+    return Report(identity, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, "")
+
+
+def listen(service, trust: Trust | None = None, port: int = 0) -> str:
+    listener = Listener(trust or trust_of("b"), HOST, HOST, port)
+    listener.start({SERVICE: service})
+    return listener.address
+
+
+def test_a_peer_that_does_not_read_blocks_no_sender_and_later_gets_all_in_order():
+    arrived, may_read = SimpleQueue(), threading.Event()
+
+    def deliver(message: Envelope) -> None:
+        arrived.put(message)
+        may_read.wait()
+
+    address, peers = listen(partial(receive_messages, deliver)), Peers(SENDER)
+    sent = [envelope(stamp, bond) for stamp, bond in enumerate([2, 700, 1, 64, 65, 300, 700, 3])]
+    peers.post(address, sent[0]).flush()
+    assert contents(arrived.get(timeout=60)) == contents(sent[0])
+    for message in sent[1:]:  # Far more than the sockets hold.
+        peers.post(address, message).flush()
+    may_read.set()
+    assert [contents(arrived.get(timeout=60)) for _ in sent[1:]] == [contents(each) for each in sent[1:]]
+
+
+def test_after_a_connection_breaks_in_a_packet_later_ones_arrive_whole():
+    arrived, first_call = SimpleQueue(), threading.Lock()
+
+    def service(stream: Stream) -> None:
+        if first_call.acquire(blocking=False):
+            stream.receive(2**20)
+        else:
+            receive_messages(arrived.put, stream)
+
+    address, peers, later = listen(service), Peers(SENDER), envelope(2, 100)
+    peers.post(address, envelope(1, 700)).flush()
+    for _ in range(600):  # As a link would.
+        peers.post(address, later).flush()
+        try:
+            assert contents(arrived.get(timeout=0.1)) == contents(later)
+            return
+        except Empty:
+            pass
+    raise AssertionError("nothing arrived")
+
+
+def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**30) -> bool:
+    arrived = SimpleQueue()
+    caller = call(sender, listen(partial(receive_messages, arrived.put, most_bytes=most_bytes)), SERVICE, 60)
+    with caller.socket, suppress(OSError):
+        for piece in pieces:
+            caller.write(piece)
+        caller.socket.shutdown(socket.SHUT_WR)
+        caller.receive()  # It ends once the listener has hung up too.
+    return not arrived.empty()
+
+
+@pytest.mark.parametrize(
+    ("machine", "role", "message", "counts"),
+    [
+        ("c", "coordinator", ORDERS, True),
+        ("a", "node", ORDERS, False),
+        ("a", "guest", Probe("127.0.0.1:9", 1), False),
+        ("a", "guest", envelope(1, 2), True),
+        ("x", "node", envelope(1, 2), False),
+        ("a", "node", report("a-0", "a"), True),
+        (
+            "a",
+            "node",
+            replace(report("a-0", "a"), busy_s=math.nan),
+            False,
+        ),  # No client could read the status.
+        ("a", "node", replace(report("a-0", "a"), timings=()), False),
+        ("a", "node", replace(report("a-0", "a"), inventory=ENDLESS_NAME), False),
+        ("a", "node", report("b-0", "a"), False),
+        ("a", "node", report("a-1-0", "a"), False),  # That is a node of the machine a-1.
+        ("a", "node", report("a-0", "b"), False),
+        ("a", "node", report("job1.a-0", "job1.a"), False),
+        ("a", "guest", report("a-0", "a"), False),  # Copies there would count.
+        ("a", "guest", report("job1.a-0", "job1.a", guest=True), True),
+    ],
+)
+def test_a_message_counts_only_from_whoever_may_send_it(machine, role, message, counts):
+    assert is_delivered(trust_of(machine, role), FrameWriter().pieces(message)) == counts
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        ["(,)f8", [1], None],
+        ["O", [1], bytes(8)],
+        [[], [1], None],
+        ["<f8", [-1], b""],
+        ["<f8", [2**60], None],
+        7,
+    ],
+)
+def test_a_malformed_array_ends_only_its_stream(array, monkeypatch):
+    crashes = []
+    monkeypatch.setattr(os, "_exit", crashes.append)
+    message = msgspec.msgpack.decode(FrameWriter().pieces(envelope(1, 2))[0][8:])
+    assert is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))])
+    site = message["packet"]["parcel"][Convoy.__struct_fields__[0]][0]["site"]
+    site["schmidt" if isinstance(site, dict) else 2] = array
+    assert not is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))]) and not crashes
+
+
+@pytest.mark.parametrize("bond", [60, 100])
+def test_a_message_that_is_too_large_is_refused(bond):
+    assert not is_delivered(SENDER, FrameWriter().pieces(envelope(1, bond)), most_bytes=100_000)
+
+
+def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
+    inbox = Inbox()
+    address, long_report = (
+        listen(inbox.adopt, COORDINATOR),
+        replace(report("a-0", "a"), disk_error="x" * 50_000),
+    )
+    slow, vast, quick = (call(SENDER, address, SERVICE, 60) for _ in range(3))
+    (whole,) = FrameWriter().pieces(long_report)
+
+    def next_report() -> Report:
+        return next(message for _ in range(600) for message in inbox.receive(0.1))
+
+    with slow.socket, vast.socket, quick.socket:
+        slow.write(whole[:20_000])
+        vast.write(memoryview((LARGEST_REPORT_BYTES + 1).to_bytes(8)))
+        while not vast.has_hung_up():
+            assert not list(inbox.receive(0.1))
+        quick.write(FrameWriter().pieces(report("a-1", "a"))[0])
+        assert next_report().identity.name == "a-1"
+        slow.write(whole[20_000:])
+        assert next_report().disk_error == long_report.disk_error
+
+
+def test_nothing_is_sent_to_the_wrong_machine_or_for_an_attempt_that_is_over():
+    arrived, peers = SimpleQueue(), Peers(SENDER, is_due=lambda each: getattr(each, "attempt", 2) == 2)
+    address, old = listen(partial(receive_messages, arrived.put)), envelope(1, 2)
+    for message in report("a-0", "a"), old, replace(old, attempt=2, receiver="x-0"), replace(old, attempt=2):
+        peers.post(address, message).flush()
+    first = arrived.get(timeout=60)
+    assert (first.attempt, first.receiver) == (2, "b-0")
+
+
+def test_orders_wait_for_a_peer_that_is_still_starting():
+    arrived, peers = SimpleQueue(), Peers(COORDINATOR)
+    with socket.create_server((HOST, 0)) as starting:
+        port = starting.getsockname()[1]
+        peers.post(f"{HOST}:{port}", ORDERS).flush()
+        starting.accept()[0].close()
+    listen(partial(receive_messages, arrived.put), port=port)
+    assert arrived.get(timeout=60) == ORDERS
+    peers.post(f"{HOST}:{port}", ORDERS).close()

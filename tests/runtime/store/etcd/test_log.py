@@ -1,0 +1,62 @@
+"""What we read from a disk is held against what the etcd that wrote it said."""
+
+import random
+import shutil
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from bondchain.runtime.store.etcd.client import EtcdClient
+from bondchain.runtime.store.etcd.log import read_disk
+from tests.etcd_cluster import running_cluster
+
+
+@pytest.fixture(scope="module")
+def stopped(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Path, dict[str, Any], set[int]]]:
+    """A disk with a snapshot and a later change of membership, its etcd's last status, and the voters."""
+    with (
+        running_cluster(tmp_path_factory.mktemp("disk")) as cluster,
+        closing(EtcdClient(cluster.config, cluster.config.coordinators[:1])) as client,
+    ):
+        while not list(cluster.disk("c0").glob("member/snap/*.snap")):
+            client.call("kv/put", {"key": b"any"})
+        cluster.kill("c2")
+        cluster.start("c2")
+        cluster.wait_until_serving()
+        cluster.kill("c2")
+        cluster.write(late=b"1")
+        cluster.kill("c1")
+        status = client.call("maintenance/status", {}, needs_quorum=False)
+        members = client.call("cluster/member/list", {}, needs_quorum=False)["members"]
+        cluster.kill("c0")
+        yield cluster.disk("c0"), status, {int(member["ID"]) for member in members}
+
+
+def test_the_disk_says_what_etcd_said(stopped: tuple[Path, dict[str, Any], set[int]]) -> None:
+    folder, status, voters = stopped
+    disk = read_disk(folder)
+    assert disk.member_id == int(status["header"]["member_id"])
+    assert disk.last_term == int(status["raftTerm"])
+    assert 2000 < disk.commit_index <= int(status["raftIndex"]) <= disk.last_index <= disk.commit_index + 5
+    assert disk.committed_voters == disk.latest_voters == voters
+    assert read_disk(folder / "nowhere") is None
+
+
+def test_damage_never_makes_a_log_look_longer(stopped: tuple[Path, Any, Any], tmp_path: Path) -> None:
+    whole, draw = read_disk(stopped[0]), random.Random(0)
+    folder = shutil.copytree(stopped[0], tmp_path / "disk", ignore=shutil.ignore_patterns("*.tmp"))
+    (log,) = folder.glob("member/wal/*.wal")
+    original = log.read_bytes().rstrip(b"\0") + bytes(8)
+    shorter_count = 0
+    for _ in range(200):
+        damaged = bytearray(original)
+        damaged[-draw.randrange(1, 1500)] ^= 1 << draw.randrange(8)
+        log.write_bytes(damaged)
+        with suppress(OSError):
+            progress = read_disk(folder).progress
+            assert progress <= whole.progress
+            shorter_count += progress < whole.progress
+    assert shorter_count > 100

@@ -1,0 +1,301 @@
+"""The guard, on real etcd processes. Its rules are searched more widely in test_start_rules.py."""
+
+import random
+import shutil
+import signal
+import socket
+import time
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.config import keys
+from bondchain.errors import BadInput
+from bondchain.runtime.store.etcd import member as etcd_member
+from bondchain.runtime.store.etcd.client import EtcdClient, tls_context
+from bondchain.runtime.store.etcd.member import EtcdMember
+from bondchain.runtime.store.etcd.process import EtcdProcess
+from bondchain.runtime.store.etcd.start_rules import Decision, Phase, Step
+from bondchain.runtime.store.etcd.survey import accept_loss, survey
+from bondchain.runtime.store.store import StoreError
+from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
+
+CONFIRMED = b"confirmed as saved"
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[EtcdCluster]:
+    with running_cluster(tmp_path) as cluster:
+        cluster.write(early=CONFIRMED)
+        yield cluster
+
+
+def assert_no_answer(cluster: EtcdCluster) -> None:
+    with closing(cluster.store()) as store, pytest.raises(StoreError):
+        store.read("")
+
+
+def confirm_a_write_without(cluster: EtcdCluster, *laggards: str) -> None:
+    """The laggards keep running, and keep their vote, but are left paused."""
+    for name in laggards:
+        cluster.signal(name, signal.SIGSTOP)
+    for _ in range(8):  # More than the sockets hold, or the laggards would read the write on waking.
+        cluster.write(filler=random.randbytes(2_000_000))
+    cluster.write(late=CONFIRMED, filler=b"")
+
+
+def stage_worst_case(cluster: EtcdCluster, how: str) -> None:
+    """c0 holds the write and is down, c1 held it and has lost it, and c2 runs and never got it."""
+    cluster.back_up("c1")
+    confirm_a_write_without(cluster, "c2")
+    cluster.kill("c0", "c1")
+    cluster.spoil("c1", how)
+    cluster.signal("c2", signal.SIGCONT)
+
+
+@pytest.mark.parametrize("how", ["empty", "old"])
+def test_without_the_guard_the_worst_case_loses_a_confirmed_write(cluster: EtcdCluster, how: str) -> None:
+    stage_worst_case(cluster, how)
+    unguarded = EtcdProcess(cluster.config, cluster.config.coordinator("c1"))
+
+    def answer() -> dict[str, bytes]:
+        if unguarded.exit_code() is not None:  # As a service manager would.
+            unguarded.start(cluster.names)
+        with closing(cluster.store("c2")) as store:
+            return store.read("")
+
+    try:
+        assert "late" not in eventually(answer)
+    finally:
+        unguarded.stop()
+
+
+@pytest.mark.parametrize("how", ["empty", "old", "garbled"])
+@pytest.mark.parametrize("laggard_restarts", [False, True])
+def test_the_worst_case_waits_and_loses_nothing(
+    cluster: EtcdCluster, how: str, laggard_restarts: bool
+) -> None:
+    stage_worst_case(cluster, how)
+    if laggard_restarts:
+        cluster.kill("c2")
+        cluster.start("c2")
+    cluster.start("c1")
+    cluster.wait_until_saying("c1", "waiting for c0")
+    assert_no_answer(cluster)
+    cluster.start("c0")
+    cluster.wait_until_serving()
+    for name in cluster.names:
+        assert cluster.contents(name)["late"] == CONFIRMED
+
+
+def test_five_members_with_two_laggards_and_two_bad_disks(tmp_path: Path) -> None:
+    with running_cluster(tmp_path, member_count=5) as cluster:
+        cluster.write(early=CONFIRMED)
+        cluster.back_up("c1")
+        confirm_a_write_without(cluster, "c3", "c4")
+        cluster.kill("c0", "c1", "c2", "c3")
+        cluster.spoil("c1", "old")
+        cluster.spoil("c2", "empty")
+        cluster.signal("c4", signal.SIGCONT)
+        cluster.start("c1", "c2", "c3")
+        cluster.wait_until_saying("c1", "waiting for c0")
+        assert_no_answer(cluster)
+        cluster.start("c0")
+        cluster.wait_until_serving()
+        assert cluster.contents()["late"] == CONFIRMED
+        assert cluster.voter_count() == 5
+
+
+def test_each_member_in_turn_comes_back_with_a_bad_disk_and_then_all_lose_power(cluster: EtcdCluster) -> None:
+    for name, how in zip(cluster.names, ["empty", "old", "garbled"], strict=True):
+        cluster.back_up(name)
+        cluster.write(**{name: CONFIRMED})
+        cluster.kill(name)
+        cluster.spoil(name, how)
+        cluster.start(name)
+        cluster.wait_until_serving()
+    cluster.kill(*cluster.names)
+    cluster.start(*cluster.names)
+    cluster.wait_until_serving()
+    assert cluster.contents() == dict.fromkeys(["early", *cluster.names], CONFIRMED)
+    assert cluster.voter_count() == 3
+
+
+def test_a_killed_etcd_is_started_again(cluster: EtcdCluster) -> None:
+    first_pid = cluster.members["c0"].pid
+    cluster.signal("c0", signal.SIGKILL)
+    eventually(lambda: cluster.members["c0"].pid not in (None, first_pid))
+    assert cluster.contents("c0") == {"early": CONFIRMED}
+
+
+def test_a_flipped_bit_that_etcd_cannot_see_is_not_copied_to_the_others(cluster: EtcdCluster) -> None:
+    cluster.kill("c0")
+    cluster.write(late=CONFIRMED)
+    time.sleep(1)  # etcd moves writes from its log to its database every 0.1 s.
+    cluster.kill("c1", "c2")
+    database = cluster.disk("c2") / "member/snap/db"
+    assert CONFIRMED in database.read_bytes()
+    database.write_bytes(database.read_bytes().replace(CONFIRMED, b"confirmed as raved"))
+    cluster.start(*cluster.names)
+    cluster.wait_until_serving()
+    for name in cluster.names:
+        assert cluster.contents(name) == {"early": CONFIRMED, "late": CONFIRMED}
+
+
+def test_a_member_gone_for_good_is_not_waited_for(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(EtcdMember, "unseat_after_s", 0.0)
+    cluster.kill("c0")
+    eventually(lambda: cluster.voter_count() == 2)
+    cluster.write(late=CONFIRMED)
+    cluster.kill("c1", "c2")
+    cluster.start("c1", "c2")
+    cluster.wait_until_serving()
+    assert cluster.contents()["late"] == CONFIRMED
+
+    # Both voters have every write, so one of them may even lose its disk.
+    cluster.kill("c1")
+    cluster.spoil("c1", "empty")
+    monkeypatch.undo()
+    cluster.start("c0", "c1")
+    cluster.wait_until_serving()
+    assert cluster.contents("c1")["late"] == CONFIRMED
+    assert cluster.voter_count() == 3
+
+
+def test_the_operator_can_give_up_a_member_that_was_lost_with_the_quorum(cluster: EtcdCluster) -> None:
+    with pytest.raises(BadInput, match="has a quorum"):
+        accept_loss(cluster.config, ["c0"])
+    cluster.kill(*cluster.names)
+    cluster.start("c1", "c2")
+    cluster.wait_until_saying("c1", "waiting for c0")
+    with pytest.raises(BadInput, match="do not answer are: c0"):
+        accept_loss(cluster.config, ["c2"])
+    assert "lost for good" in accept_loss(cluster.config, ["c0"])
+    cluster.wait_until_serving()
+    assert cluster.contents() == {"early": CONFIRMED}
+
+
+def test_two_emptied_disks_found_nothing_and_wait_for_the_operator(cluster: EtcdCluster) -> None:
+    cluster.kill(*cluster.names)
+    cluster.spoil("c1", "empty")
+    cluster.spoil("c2", "empty")
+    cluster.start("c1", "c2")
+    cluster.wait_until_saying("c1", "whether c0 has any")
+    assert_no_answer(cluster)
+    cluster.start("c0")
+    cluster.wait_until_saying("c0", "lost with the disks of c1, c2")
+    assert [member.pid for member in cluster.members.values()] == [None] * 3
+    accept_loss(cluster.config)
+    cluster.wait_until_serving()
+    assert cluster.contents("c2") == {"early": CONFIRMED}
+
+
+def test_the_database_shrinks_again(cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(EtcdMember, "defragment_from_bytes", 100_000)
+    for _ in range(10):
+        cluster.write(filler=random.randbytes(1_000_000))
+
+    def is_small() -> bool:
+        cluster.write(filler=b"")  # etcd frees pages only at later writes, such as a leader's renewals.
+        return all((cluster.disk(name) / "member/snap/db").stat().st_size < 1e6 for name in cluster.names)
+
+    eventually(is_small)
+    assert cluster.contents() == {"early": CONFIRMED, "filler": b""}
+
+
+def test_strangers_and_garbage_change_nothing(cluster: EtcdCluster, tmp_path: Path) -> None:
+    pids = [member.pid for member in cluster.members.values()]
+    stranger = replace(cluster.config, keys_dir=tmp_path / "other keys")
+    keys.generate(stranger)
+    shutil.copyfile(cluster.config.keys_dir / "ca.crt", stranger.keys_dir / "ca.crt")  # It is public.
+    api_only = replace(
+        cluster.config, keys_dir=shutil.copytree(cluster.config.keys_dir, tmp_path / "api keys")
+    )
+    for suffix in ("key", "crt"):
+        shutil.copyfile(api_only.keys_dir / f"api.{suffix}", api_only.keys_dir / f"store.{suffix}")
+    for outsider in (stranger, api_only):
+        assert survey(outsider, outsider.coordinators, give_up=[]) == []
+        with closing(EtcdClient(outsider, outsider.coordinators)) as client, pytest.raises(StoreError):
+            client.call("kv/deleterange", {"key": b"data/early"}, needs_quorum=False)
+
+    garbage = [
+        b"",
+        b"\n",
+        b'{"give_up": 3}\n',
+        b"GET / HTTP/1.1\r\n\r\n",
+        random.Random(0).randbytes(3_000_000),
+    ]
+    member, tls = cluster.config.coordinators[0], tls_context(cluster.config)
+    for port in (member.etcd_client_port, member.etcd_peer_port, member.etcd_guard_port):
+        for payload in garbage:
+            with suppress(OSError), socket.create_connection((member.host, port), 1) as plain:
+                plain.sendall(payload)
+            with (
+                suppress(OSError),
+                socket.create_connection((member.host, port), 1) as plain,
+                tls.wrap_socket(plain, server_hostname=member.host) as link,
+            ):
+                link.sendall(payload)
+    idlers = [socket.create_connection((member.host, member.etcd_guard_port)) for _ in range(150)]
+    eventually(lambda: survey(cluster.config, [member]))
+    for idler in idlers:
+        idler.close()
+    assert [member.pid for member in cluster.members.values()] == pids
+    assert cluster.contents("c0") == {"early": CONFIRMED}
+
+
+def test_a_member_cannot_be_kept_twice(cluster: EtcdCluster) -> None:
+    with pytest.raises(BadInput, match="running already"):
+        EtcdMember(cluster.config, "c0")
+
+
+def test_an_etcd_that_lists_no_members_yet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    member = EtcdMember(etcd_config(tmp_path), "c0")
+    member._phase = Phase.RESUMING
+    monkeypatch.setattr(EtcdClient, "get", lambda *_: None)
+    with closing(member._port):
+        assert member._report().seats == {}
+
+
+@pytest.mark.parametrize(
+    ("later_status", "phase"), [({"leader": "1"}, Phase.LEADERLESS), ({}, Phase.STOPPED)]
+)
+def test_a_member_that_finds_a_leader_while_it_consults_the_others_keeps_its_vote(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, later_status: dict[str, str], phase: Phase
+) -> None:
+    config = etcd_config(tmp_path)
+    member, statuses = EtcdMember(config, config.coordinators[0].name), iter([{}, later_status])
+    member._phase = Phase.LEADERLESS
+    monkeypatch.setattr(member._etcd, "exit_code", lambda: None)
+    monkeypatch.setattr(member, "_consult", lambda: (Decision(Step.STOP, "it has no log yet"), []))
+    monkeypatch.setattr(etcd_member, "_status", lambda _: next(statuses))
+    member._watch()
+    assert member._phase is phase
+
+
+def test_a_learner_whose_voters_lose_their_quorum_makes_way_for_them(
+    cluster: EtcdCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call, asked_for_promotion = EtcdClient.call, list[object]()
+
+    def refuse_promotion(client: EtcdClient, path: str, *arguments: Any, **options: Any) -> Any:
+        if path == "cluster/member/promote":
+            asked_for_promotion.append(arguments)
+            raise StoreError("it has not caught up")
+        return call(client, path, *arguments, **options)
+
+    monkeypatch.setattr(EtcdClient, "call", refuse_promotion)
+    cluster.kill("c0")
+    cluster.start("c0")
+    eventually(lambda: asked_for_promotion)
+    cluster.kill("c2")
+    monkeypatch.undo()
+    cluster.start("c2")
+    cluster.wait_until_serving()
+    assert cluster.contents() == {"early": CONFIRMED}

@@ -1,0 +1,47 @@
+"""What only SQLite does. The promises of both stores are in test_store.py."""
+
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from bondchain.runtime.store.sqlite import SqliteStore
+from bondchain.runtime.store.store import StoreError
+
+HOLDER = """
+import pathlib, sys
+from bondchain.runtime.store.sqlite import SqliteStore
+store = SqliteStore(pathlib.Path(sys.argv[1]), 3600)
+print(store.commit(store.lead("first"), {"key": b"kept"}), flush=True)
+input()
+"""
+
+
+def test_a_killed_holder_frees_the_lease_at_once_and_its_commits_stay(tmp_path: Path) -> None:
+    store = SqliteStore(tmp_path / "store", lease_s=3600)
+    command = [sys.executable, "-c", HOLDER, tmp_path / "store"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        revision = int(holder.stdout.readline())
+        assert store.lead("second") is None
+        holder.kill()
+    assert store.lead("second") > revision
+    assert store.read("") == {"key": b"kept"}
+
+
+def test_many_may_open_a_new_file_at_once(tmp_path: Path) -> None:
+    stores = [SqliteStore(tmp_path / "store", lease_s=3600) for _ in range(8)]
+    with ThreadPoolExecutor(8) as pool:
+        terms = list(pool.map(lambda store: store.lead("any"), stores))
+    assert terms.count(None) == 7
+
+
+def test_a_flipped_bit_is_an_error_and_not_a_value(tmp_path: Path) -> None:
+    path = tmp_path / "store"
+    store = SqliteStore(path, lease_s=1)
+    store.commit(store.lead("c0"), {"key": b"gate 80000"})
+    store.close()
+    path.write_bytes(path.read_bytes().replace(b"gate 80000", b"gate 80200"))
+    with pytest.raises(StoreError, match="damaged"):
+        SqliteStore(path, lease_s=1).read("")

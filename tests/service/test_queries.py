@@ -1,0 +1,107 @@
+"""What can be read from a run, and done to it."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from bondchain.circuit.options import Options
+from bondchain.circuit.sandbox.parent import compile_file
+from bondchain.errors import BadInput, RunFailed
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from bondchain.reference.loop import run_reference
+from bondchain.reference.state import load_state
+from tests.command import workload
+from tests.etcd_cluster import eventually
+from tests.service.clusters import bell, one_host, submission
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with one_host(tmp_path_factory.mktemp("desk"), nodes=4, machines=4) as cluster:
+        # A run that began before the last node had joined could leave all its shards on the leader's machine.
+        machines = cluster.operator.machines
+        eventually(lambda: sum(node.threads for each in machines() for node in each.nodes) == 4)
+        yield cluster
+
+
+def reference(circuit, max_bond, request=Request(), **options):  # noqa: B008
+    compile_file(circuit, path := circuit.with_suffix(".program"), Options(every_layers=request.every_layers))
+    with path.open("rb") as file:
+        return run_reference(Program(file), Truncation(max_bond), request, **options)
+
+
+def test_a_final_state_comes_from_other_machines_and_starts_the_next_run(cluster, tmp_path):
+    client, circuit = cluster.user().client, workload("lab", tmp_path, 40, 20)
+    first = client.submit(circuit, submission(16, keep_state=True, tuning=Tuning(balance=False)))
+    client.wait(first)
+    shards = {path.name for path in cluster.folder.glob(f"machines/*/{first}/checkpoint-*/*")}
+    assert shards > {path.name for path in cluster.folder.glob(f"machines/m0/{first}/checkpoint-*/*")}
+    client.save_state(first, tmp_path / "state")
+    state, (_, expected) = load_state(tmp_path / "state"), reference(circuit, 16)
+    assert all(np.array_equal(a.tensor, b.tensor) for a, b in zip(state, expected, strict=True))
+
+    second = client.submit(circuit, submission(16, key="on"), start=tmp_path / "state")
+    assert client.wait(second).state_digest == reference(circuit, 16, start=state)[0].state_digest
+    assert client.submit(circuit, submission(16, key="on"), start=tmp_path / "state") == second
+    with pytest.raises(BadInput, match="not asked to keep"):
+        client.save_state(second, tmp_path / "none")
+
+    with pytest.raises(BadInput, match=r"more qubits|40 qubits"):
+        client.submit(bell(tmp_path), submission(), start=tmp_path / "state")
+    shard = next((tmp_path / "state").iterdir())
+    shutil.copy(shard, shard.with_stem("again"))
+    with pytest.raises(BadInput, match="twice"):
+        client.submit(circuit, submission(), start=tmp_path / "state")
+    shard.write_bytes(shard.read_bytes()[:-100])
+    with pytest.raises(BadInput, match="not a sound shard"):
+        client.submit(circuit, submission(), start=tmp_path / "state")
+
+
+def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_right(cluster, tmp_path):
+    client, circuit = cluster.user().client, workload("lab", tmp_path, 24, 1200)
+    request = Request(observables=("Z3",), every_layers=20)
+    run = client.submit(circuit, submission(24, request=request, tuning=Tuning(run_ahead_layers=8)))
+    eventually(lambda: client.status(run).point_count > 1)
+    client.change(run, priority=7, suspended=True)
+    held = eventually(
+        lambda: (status := client.status(run)).state == "paused" and not status.nodes and status
+    )
+    assert held.priority == 7 and 0 < held.saved_gate_index < held.gate_count and held.largest_bond == 24
+    with pytest.raises(BadInput, match="has not ended"):
+        client.result(run)
+    with pytest.raises(BadInput, match="cancel it first"):
+        client.delete(run)
+    so_far, frames = client.result(run, partial=True).series.plain_observables["Z3"], client.timeline(run)
+
+    client.change(run, suspended=False)
+    result, (expected, _) = client.wait(run), reference(circuit, 24, request)
+    assert (result.state_digest, result.series) == (expected.state_digest, expected.series)
+    assert 1 < len(so_far) < 61 and so_far == expected.series.plain_observables["Z3"][: len(so_far)]
+    assert frames[0] == client.timeline(run)[0] and client.timeline(run)[-1].gates_done == held.gate_count
+    assert client.status(run).truncation_error == pytest.approx(expected.truncation_error)
+
+
+def test_a_cancelled_run_stays_cancelled_and_can_be_deleted(cluster, tmp_path):
+    client = cluster.user().client
+    run = client.submit(workload("lab", tmp_path, 30, 4000), submission(64))
+    client.cancel(run)
+    client.cancel(run)
+    with pytest.raises(RunFailed, match="cancelled"):
+        client.wait(run)
+    with pytest.raises(BadInput, match="has ended"):
+        client.change(run, suspended=False)
+    client.delete(run)
+    with pytest.raises(BadInput, match="no run"):
+        client.delete(run)
+
+
+def test_the_list_holds_the_newest_runs_in_order(cluster, tmp_path):
+    client = cluster.user().client
+    runs = [client.submit(bell(tmp_path), submission()) for _ in range(12)]
+    for run in runs:
+        client.wait(run)
+    assert [each.run for each in client.runs(limit=11)] == runs[1:]

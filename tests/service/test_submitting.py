@@ -1,0 +1,255 @@
+"""Submissions: limits, quotas, retries, and that nobody waits for another's upload or circuit."""
+
+import io
+import socket
+import struct
+import threading
+import zlib
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from typing import get_type_hints
+
+import msgspec
+import numpy as np
+import pytest
+from hypothesis import Phase, given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from bondchain.client import Client
+from bondchain.errors import BadInput, NotSaved
+from bondchain.launch import one_host as local
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import write_program
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from bondchain.service.submitting import UNDER_WAY_PER_USER, Turns
+from tests.command import bondchain
+from tests.etcd_cluster import eventually
+from tests.service.clusters import BELL, bell, one_host, submission
+
+UPLOAD_BYTES = 100_000
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with one_host(tmp_path_factory.mktemp("intake"), upload_bytes=UPLOAD_BYTES, kept_runs=3) as cluster:
+        yield cluster
+
+
+def begin_upload(cluster, token: str, size: int) -> socket.socket:
+    """Sends the headers, and not one byte of the body."""
+    return cluster.connect(
+        f"POST /runs HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {token}\r\nContent-Length: {size}\r\n"
+        "Content-Type: multipart/form-data; boundary=b\r\n\r\n"
+    )
+
+
+def test_a_stranger_or_a_large_upload_is_refused_before_its_body(cluster):
+    with begin_upload(cluster, "wrong", 10**12) as link:
+        assert link.recv(12) == b"HTTP/1.1 401"
+    with begin_upload(cluster, cluster.user().token, UPLOAD_BYTES + 1) as link:
+        assert link.recv(12) == b"HTTP/1.1 413"
+
+
+def test_an_upload_that_hides_its_size_is_stopped_at_the_limit(cluster):
+    head = b'--b\r\nContent-Disposition: form-data; name="circuit"\r\n\r\n'
+    headers = {"Content-Type": "multipart/form-data; boundary=b"}
+    answer = cluster.user().http.post("/runs", content=iter([head, *[b" " * 10_000] * 20]), headers=headers)
+    assert answer.status_code == 413
+
+
+def test_half_an_upload_is_no_run(cluster):
+    user = cluster.user()
+    request = user.http.build_request(
+        "POST", "/runs", files={"submission": msgspec.json.encode(submission()), "circuit": BELL}
+    )
+    half = request.read().partition(b"cx q")[0]
+    answer = user.http.post("/runs", content=half, headers={"Content-Type": request.headers["Content-Type"]})
+    assert answer.status_code == 422 and "cut short" in answer.text
+
+
+def test_an_upload_can_name_no_file_of_the_server(cluster, tmp_path):
+    user, asked = cluster.user(), msgspec.json.encode(submission())
+    (tmp_path / "secret.inc").write_text("gate secret a { }")
+    circuit = f'OPENQASM 2.0;\ninclude "{tmp_path}/secret.inc";\nqreg q[1];\nsecret q[0];'
+    files = {"submission": (f"{tmp_path}/written", asked), "circuit": ("../../written", circuit)}
+    assert user.http.post("/runs", files=files).status_code == 422
+    assert not [*tmp_path.rglob("written"), *cluster.folder.rglob("written")]
+
+
+def program_of(matrix: np.ndarray, barrier_layers: tuple[int, ...] = ()) -> bytes:
+    first = np.array([0])
+    write_program(file := io.BytesIO(), 2, first, first, first, matrix[None], 0, barrier_layers)
+    return file.getvalue()
+
+
+def test_an_operators_program_is_checked_like_anyones(cluster, tmp_path):
+    operator, path, sound = cluster.user(operator=True).client, tmp_path / "program", program_of(np.eye(4))
+    one_bit_flipped = sound[:21] + bytes([sound[21] ^ 1]) + sound[22:]
+    for data, words in [(program_of(np.ones((4, 4))), "not unitary"), (one_bit_flipped, "are damaged")]:
+        path.write_bytes(data)
+        with pytest.raises(BadInput, match=words):
+            operator.submit(path, submission())
+
+
+def test_no_table_of_an_uploaded_program_reaches_the_coordinator(cluster, tmp_path):
+    operator, path, sound = cluster.user(operator=True).client, tmp_path / "program", program_of(np.eye(4))
+    start = int.from_bytes(sound[-8:], "little")
+    index = msgspec.msgpack.decode(zlib.decompress(sound[start:-8])) | {"census": b"not even compressed"}
+    path.write_bytes(sound[:start] + zlib.compress(msgspec.msgpack.encode(index)) + sound[-8:])
+    assert operator.status(operator.submit(path, submission()), wait_s=30).state == "done"
+    assert "Traceback" not in (cluster.folder / "log").read_text()
+
+
+def test_a_small_upload_cannot_hold_a_million_barriers(cluster, tmp_path):
+    client, path = cluster.user().client, tmp_path / "circuit"
+    asked = submission(request=Request(at_barriers=True))
+    path.write_bytes(program_of(np.eye(4), (0,) * 10**6))
+    with pytest.raises(BadInput, match="larger than any circuit's"):
+        client.submit(path, asked)
+    path.write_text(BELL + "barrier q;\n" * 100_001)
+    with pytest.raises(BadInput, match="more than 100,000 barriers"):
+        cluster.operator.submit(path, asked)
+
+
+@pytest.mark.parametrize("size_bytes", [16 * 2**20, 32 * 2**20])
+def test_a_hostile_start_state_takes_none_of_the_coordinators_memory(cluster, tmp_path, size_bytes):
+    """The archive is all directory. Python makes objects of 13 times its size from that."""
+    entry = struct.pack(
+        "<4s4B4HL2L5H2L", b"PK\1\2", 20, 3, 20, *[0] * 3, *[999] * 3, 0, 0, 2, 0, 0, 0, *[999] * 3
+    )
+    directory = (entry + b"ab") * (size_bytes // len(entry))
+    end = struct.pack("<4s4H2LH", b"PK\5\6", 0, 0, 1, 1, len(directory), 0, 0)
+    (tmp_path / "hostile.npz").write_bytes(directory + end)
+    before_bytes = cluster.peak_bytes()
+    with pytest.raises(BadInput, match="more arrays" if size_bytes > 20 * 2**20 else "not a sound shard"):
+        cluster.operator.submit(bell(tmp_path), submission(), start=tmp_path)
+    assert cluster.peak_bytes() - before_bytes < size_bytes
+
+
+def test_a_circuit_is_compiled_for_the_frames_of_its_start_state(cluster, tmp_path):
+    step = "rzz(0.9) q[0],q[1]; rzz(0.9) q[2],q[3]; rzz(0.9) q[1],q[2]; rx(0.6) q;" * 4
+    (tmp_path / "first.qasm").write_text(f"qreg q[4]; h q; {step}")
+    (tmp_path / "second.qasm").write_text(f"qreg q[4]; {step}")
+    bondchain("reference", tmp_path / "first.qasm", "--max-bond", 4, "--save-state", tmp_path / "state")
+    client = cluster.user().client
+    result = client.wait(client.submit(tmp_path / "second.qasm", submission(), start=tmp_path / "state"))
+    assert result.symmetry.name == "Z2" and result.counts.block_gates == result.gate_count
+
+
+def test_stalled_uploads_hold_up_only_their_own_sender(cluster, tmp_path):
+    hogs, other = [cluster.user() for _ in range(4)], cluster.user()
+    with ExitStack() as stack:
+        for hog in hogs * UNDER_WAY_PER_USER:
+            stack.enter_context(begin_upload(cluster, hog.token, 1000))
+        eventually(lambda: all(hog.http.post("/runs").status_code == 429 for hog in hogs))
+        assert other.client.wait(other.client.submit(bell(tmp_path), submission())).gate_count == 1
+    eventually(lambda: hogs[0].http.post("/runs").status_code == 422)
+
+
+def test_one_key_is_one_run_for_each_owner(cluster, tmp_path):
+    first, second, circuit = cluster.user().client, cluster.user().client, bell(tmp_path)
+    with ThreadPoolExecutor(24) as pool:
+        (run,) = set(pool.map(lambda _: first.submit(circuit, submission(key="k")), range(24)))
+    first.wait(run)
+    assert first.submit(circuit, submission(key="k")) == run != second.submit(circuit, submission(key="k"))
+    with pytest.raises(BadInput, match="same key"):
+        first.submit(circuit, submission(max_bond=9, key="k"))
+    assert len(first.runs()) == 1
+
+
+def test_a_full_quota_refuses_new_runs_and_loses_no_old_one(cluster, tmp_path):
+    client, circuit = cluster.user().client, bell(tmp_path)
+    runs = [client.submit(circuit, submission(key=key)) for key in "abc"]
+    with pytest.raises(BadInput, match=r"3 runs(.|\n)*bondchain delete"):
+        client.submit(circuit, submission())
+    assert client.submit(circuit, submission(key="c")) == runs[2]
+    assert all(client.wait(run).gate_count == 1 for run in runs)
+
+    client.delete(runs[0])
+    eventually(lambda: not list(cluster.folder.glob(f"machines/*/{runs[0]}")))
+    assert client.submit(circuit, submission()) not in runs
+
+
+def test_a_disk_error_is_told_clearly_and_the_same_submission_succeeds_later(tmp_path):
+    with one_host(tmp_path / "cluster") as cluster:
+        user, obstacle = cluster.user(), cluster.folder / "machines" / "m0" / "incoming_c0"
+        obstacle.parent.mkdir(parents=True, exist_ok=True)
+        obstacle.touch()
+        with pytest.raises(NotSaved, match=r"m0 cannot write .* Nothing was queued"):
+            Client(cluster.urls, user.token, patience_s=1).submit(bell(tmp_path), submission(key="k"))
+        obstacle.unlink()
+        assert user.client.submit(bell(tmp_path), submission(key="k")) == "r1"
+
+
+def test_a_run_on_this_host_tells_of_a_disk_error_instead_of_waiting(tmp_path):
+    (tmp_path / "run" / "machines" / "m0").mkdir(parents=True)
+    (tmp_path / "run" / "machines" / "m0" / "incoming_c0").touch()
+    done = bondchain("run", bell(tmp_path), "--max-bond", 2, "--nodes", 1, "--dir", tmp_path / "run")
+    assert done.returncode == 1 and "m0 cannot write" in done.stderr
+
+
+def test_whatever_settings_fit_the_schema_are_refused_or_run_to_their_end(cluster, tmp_path):
+    """A fuzzer's circuits never compile, so it never gets this far."""
+    client, circuit = cluster.user().client, bell(tmp_path)
+    whole = st.sampled_from([1, 1, 1, 2, 1000, 2**31 - 1, 0, -1, 2**31, 2**63, 2**64, 10**30])
+    real = st.sampled_from([1e-14, 0.0, 5e-324, 0.5, 1 - 1e-16, 1.0, 1e18, 1e308])
+    texts = st.lists(
+        st.sampled_from(["Z0", "X0 Y1", "1e299 Z1", "ZZ", "XY 0-1", "01", "I", "", "\0"]), max_size=1
+    )
+    kinds = {int: whole, float: real, bool: st.booleans(), str: st.sampled_from(["", "10", "1", "2"])}
+    kinds |= {
+        int | None: whole,
+        float | None: real,
+        tuple[str, ...]: texts,
+        tuple[int, ...]: st.lists(whole, max_size=1),
+    }
+    parts = {"truncation": Truncation, "request": Request, "tuning": Tuning}
+    changes = [
+        st.tuples(st.just(part), st.just(name), kinds[kind])
+        for part, struct in parts.items()
+        for name, kind in get_type_hints(struct).items()
+    ]
+
+    @settings(max_examples=120, deadline=None, database=None, phases=[Phase.generate])
+    @given(st.lists(st.one_of(changes), min_size=1, max_size=3), st.booleans())
+    def check(chosen, keep_state):
+        with suppress(BadInput):
+            asked = submission(keep_state=keep_state)
+            for part, name, value in chosen:
+                asked = replace(asked, **{part: replace(getattr(asked, part), **{name: value})})
+            run = client.submit(circuit, asked)
+            assert client.status(run, wait_s=30).state == "done" and client.result(run).gate_count == 1
+            client.delete(run)
+
+    before = local.processes(cluster.folder)
+    check()
+    assert client.runs() == [] and local.processes(cluster.folder) == before
+    assert "Traceback" not in (cluster.folder / "log").read_text()
+
+
+def test_a_newcomer_compiles_at_once_and_a_freed_turn_goes_to_whoever_has_least():
+    turns, inside = Turns(2), []
+    leave = {name: threading.Event() for name in ("a1", "a2", "a3", "b1", "c1", "d1")}
+
+    def compile_as(name):
+        with turns.take(name[0]):
+            inside.append(name)
+            leave[name].wait()
+
+    for count, name in enumerate(leave, 1):
+        threading.Thread(target=compile_as, args=[name], daemon=True).start()
+        eventually(lambda count=count: len(inside) + len(turns._waiting) == count)
+    assert inside == ["a1", "a2", "b1", "c1"]
+    leave["a1"].set()
+    assert eventually(lambda: inside[4:]) == ["d1"]
+    for event in leave.values():
+        event.set()
+    eventually(lambda: "a3" in inside)
+
+
+def test_a_researchers_word_that_a_program_is_freshly_compiled_counts_for_nothing(cluster, tmp_path):
+    (path := tmp_path / "program").write_bytes(program_of(2 * np.eye(4)))
+    with pytest.raises(BadInput, match="not unitary"):
+        cluster.user().client.submit(path, submission(freshly_compiled=True))

@@ -1,0 +1,93 @@
+"""Runs that harm the nodes they are on, and what a task does on a machine that is sick or short of memory."""
+
+from dataclasses import dataclass
+
+from bondchain.errors import OutOfMemory
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from tests.simulation.harness.people import POLL_S, Researcher
+from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import require
+
+QUBITS, DEPTH = 6, 16
+DEATHS = {"is killed": "SIGKILL", "is killed for its memory": "the OOM killer", "crashes": "SIGSEGV"}
+KINDS_OF_DEATH = {"SIGKILL": "killed", "the OOM killer": "oom kill"}
+HARMS = ["is killed for its memory", "crashes", "raises", "outgrows the memory"]  # Each must fail the run.
+KILLS_TO_OUTLAST = 12  # Twice as many attempts as any other harm needs to fail a run.
+REASONS = {
+    "is killed": None,
+    "is killed for its memory": "it kills its nodes",
+    "crashes": "it kills its nodes",
+    "raises": "it fails",
+    "makes the leader raise": "the leader cannot conduct it",
+    "outgrows the memory": "the bonds have outgrown the memory",
+}
+
+
+@dataclass(frozen=True)
+class Poison:
+    """The node that brings this site to this clock comes to harm. With no clock, the node that reads it."""
+
+    harm: str
+    site: int = 2
+    clock: int | None = DEPTH // 2
+
+    @property
+    def reason(self):
+        """How the run's verdict must begin. None if the run must never fail."""
+        return REASONS[self.harm]
+
+    def is_met_by(self, task, result):
+        if self.clock is None:
+            return task.spot.work == "reading" and task.spot.first_site <= self.site <= task.spot.last_site
+        advanced = result.sites if task.spot.work == "gates" else []
+        return any(site.index == self.site and site.clock >= self.clock for site in advanced)
+
+
+def error_of(harm, node_bytes):
+    """What a job gives instead of its result."""
+    if harm == "raises":
+        return ArithmeticError("inflicted")
+    if harm == "outgrows the memory":
+        return OutOfMemory(2 * node_bytes, node_bytes, node_bytes, is_crowded=False)
+    assert harm == "finds no memory", harm
+    return OutOfMemory(1024, 0, node_bytes, is_crowded=True)
+
+
+class Poisoner(Researcher):
+    """Submits a run that can never finish, and is content once it has failed for the right reason.
+
+    Plain kills must not fail a run. They stop after many attempts, and the run must then give its answer.
+    """
+
+    def __init__(self, cluster, poison):
+        workload = Workload(QUBITS, brickwork(QUBITS, DEPTH), Request())
+        super().__init__(cluster, workload, "mal", Tuning(checkpoint_every_s=0.1, run_ahead_layers=2))
+        self._poison = cluster.observer.poisons[self._key] = poison
+        cluster.world.poisoned_sites.append(poison.site)
+
+    def _await_result(self):
+        return self._await_failure() if self._poison.reason else self._outlast_kills()
+
+    def _outlast_kills(self):
+        observer = self._cluster.observer
+        while (run := observer.ledger.runs[self.run]).suspicion.lost_attempts < KILLS_TO_OUTLAST:
+            require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
+            yield 3 * POLL_S
+            if observer.ledger.runs[self.run].phase == "failed":  # Faults took all copies of an input.
+                yield from self._submit()
+        require(run.suspicion.is_isolated, "a harmful run is kept apart", run.id)
+        del observer.poisons[self._key]
+        self._world.tally["harmful runs that outlasted their kills"] += 1
+        yield from super()._await_result()
+
+    def _await_failure(self):
+        while True:
+            yield 3 * POLL_S
+            run = self._cluster.observer.ledger.runs[self.run]
+            require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
+            if run.phase == "failed" and run.reason.startswith(self._poison.reason):
+                self._world.tally[f"harmful runs that failed: {self._poison.harm}"] += 1
+                return
+            if run.phase == "failed":  # The observer has made sure that faults took all copies of an input.
+                yield from self._submit()

@@ -1,0 +1,157 @@
+"""Researchers and operators. They do what the client and the service do, and retry through any failover.
+
+Each is a generator that yields the seconds it waits.
+"""
+
+import msgspec
+
+from bondchain.protocol.files import content_of
+from bondchain.protocol.leader.commands import Cancel, Delete, NotLeader, Refused, Retune, Submit
+from bondchain.protocol.leader.coordinator import Ask
+from bondchain.protocol.ledger import Inputs, Shard, Spec, Tuning
+from bondchain.readout.point import Point
+from bondchain.runtime.coordinator import ANSWER_WITHIN_S
+from tests.simulation.harness.workloads import untimed
+from tests.simulation.harness.world import Killed, require
+
+POLL_S = 0.1
+CONFIRM_WITHIN_S = 30.0
+
+
+def find_leader(cluster):
+    """Any coordinator that believes that it leads, rightly or not."""
+    while True:
+        process = cluster.processes.get(cluster.world.pick(*cluster.coordinator_names))
+        if process and process.leads and not process.pauses:
+            return process
+        yield POLL_S
+
+
+def ask(process, command):
+    answers, began_s = [], process.world.now_s
+    process.act(process.feed, Ask(command, answers.append))
+    while not answers and process.alive and process.world.now_s - began_s < ANSWER_WITHIN_S:
+        yield POLL_S
+    return answers[0] if answers and process.alive else NotLeader()
+
+
+def insist(cluster, command):
+    """Returns the answer, which may be a refusal."""
+    while isinstance(answer := (yield from ask((yield from find_leader(cluster)), command)), NotLeader):
+        cluster.world.tally[f"retries of {type(command).__name__.lower()} through a failover"] += 1
+    return answer
+
+
+class Researcher:
+    """Submits one run, and sees it through to its result or cancels it."""
+
+    def __init__(self, cluster, workload, owner="ada", tuning=None, keep_state=False):
+        self._cluster, self._world, self._workload = cluster, cluster.world, workload
+        self._owner, self._tuning, self._keep_state = owner, tuning or Tuning(), keep_state
+        self._key = f"key{len(cluster.observer.workloads)}"
+        cluster.observer.workloads[self._key] = workload
+        self.run = None
+        self.is_content = False
+
+    def story(self, begin_s=0.0, cancel_after_s=None, suspend_after_s=None, deletes=False):
+        yield begin_s
+        yield from self._submit()
+        if suspend_after_s is not None:
+            yield suspend_after_s
+            yield from insist(self._cluster, Retune(self.run, held=True))
+            yield self._world.between(0.1, 8)
+            yield from insist(self._cluster, Retune(self.run, self._world.pick(-1, 0, 1), held=False))
+        if cancel_after_s is not None:
+            yield cancel_after_s
+            answer = yield from insist(self._cluster, Cancel(self.run))
+            was_cancelled = self._cluster.observer.ledger.runs[self.run].phase == "cancelled"
+            require(was_cancelled != isinstance(answer, Refused), "cancelled for good", answer)
+        if cancel_after_s is None or not was_cancelled:
+            yield from self._await_result()
+        if deletes:
+            yield from insist(self._cluster, Delete(self.run))
+        self.is_content = True
+
+    def walk_away(self, begin_s):
+        """Hang up in the middle of submitting. The run must either go ahead or be forgotten."""
+        yield begin_s
+        process = yield from find_leader(self._cluster)
+        folder = f"{process.uploads}/{self._key}"
+        if spec := self._on_disk(process, lambda disk: self._upload(disk, folder)):
+            process.act(process.feed, Ask(Submit(spec, folder), lambda _: None))
+            yield self._world.between(0.01, 2)
+            self._on_disk(process, lambda disk: disk.delete(folder))
+
+    def _submit(self):
+        while True:
+            process = yield from find_leader(self._cluster)
+            folder = f"{process.uploads}/{self._world.random.getrandbits(32):x}"
+            run = yield from self._try_to_submit(process, folder)
+            self._on_disk(process, lambda disk, folder=folder: disk.delete(folder))
+            if run and not self._world.chance(self._cluster.network.loss):  # The answer, too, may be lost.
+                require(self.run in (None, run), "one run for each key", f"{self.run}, then {run}")
+                self._world.say(self._owner, f"has {run} confirmed")
+                self.run = run
+                return
+            self._world.tally["retries of submit through a failover"] += 1
+            yield 3 * POLL_S
+
+    def _try_to_submit(self, process, folder):
+        spec = self._on_disk(process, lambda disk: self._upload(disk, folder))
+        process.machine.has_refused_an_upload |= process.machine.volume.lasting == "full"
+        run = spec and (yield from ask(process, Submit(spec, folder)))
+        require(not isinstance(run, Refused), "only speed may degrade", run)
+        give_up_s = self._world.now_s + CONFIRM_WITHIN_S
+        while process.leads and self._world.now_s < give_up_s and run in process.core.term.ledger.runs:
+            if process.core.term.ledger.runs[run].phase != "staging":
+                return run
+            yield POLL_S
+        return None
+
+    def _upload(self, disk, folder):
+        def write(suffix, data):
+            return content_of(disk.write(folder, suffix, lambda file: file.write(data)))
+
+        work = self._workload
+        start = tuple(Shard(write(".npz", data), sites) for sites, data in work.start_shards)
+        program, request = write(".program", work.program_bytes), write(".request", work.request_bytes)
+        inputs = Inputs(program, request, work.truncation, start, probes=work.ladder is not None)
+        sizes = work.site_count, work.gate_count
+        return Spec(
+            self._owner,
+            self._key,
+            self._key,
+            inputs,
+            *sizes,
+            self._tuning,
+            self._keep_state,
+            ladder=work.ladder,
+        )
+
+    def _await_result(self):
+        while True:
+            yield 3 * POLL_S
+            process = yield from find_leader(self._cluster)
+            ledger = process.core.term.ledger
+            if (run := ledger.runs.get(self.run)) is None:
+                require(self.run in self._cluster.observer.ledger.runs, "nothing saved is lost", self.run)
+            elif run.phase == "failed":  # The observer has made sure that faults took all copies of an input.
+                yield from self._submit()
+            elif run.phase == "done" and (points := self._read_result(process, run, ledger.saved[run.id])):
+                require(points == self._workload.points, "right answer", self.run)
+                self._world.say(self._owner, f"has the right answer to {self.run}")
+                return
+
+    def _read_result(self, process, run, saved):
+        def read(disk):
+            names = [*run.program_and_request, *(each.file for each in saved.points)]
+            files = [disk.load(process.core.roster.sources(name, saved.copies[name])) for name in names]
+            return [msgspec.msgpack.decode(data, type=Point) for data in files[2:]]
+
+        return [untimed(point) for point in self._on_disk(process, read) or ()]
+
+    def _on_disk(self, process, work):
+        try:
+            return work(process.disk) if process.alive else None
+        except (OSError, Killed):
+            return None

@@ -1,0 +1,367 @@
+"""The shells around the real Node and Coordinator. They do what those in runtime/ do, in virtual time."""
+
+from collections import deque
+from functools import partial
+from itertools import count
+from random import Random
+
+from bondchain.protocol.effects import LogBug, Send, Tick
+from bondchain.protocol.failures import Death
+from bondchain.protocol.leader.coordinator import Commit, Committed, Coordinator, Deposed, Elected
+from bondchain.protocol.leader.handover import POST_EVERY_S, Standings
+from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.messages import Identity
+from bondchain.protocol.node.node import Node
+from bondchain.protocol.placement.crossing import LinkSpeed
+from bondchain.protocol.tasks import DeleteFolder, Done, Job, Task
+from bondchain.runtime.disk import SLOW_SPELL_S, Disk
+from bondchain.runtime.tasks import perform
+from tests.simulation.harness.harm import DEATHS, KINDS_OF_DEATH, error_of
+from tests.simulation.harness.trace import describe
+from tests.simulation.harness.volume import Mount
+from tests.simulation.harness.world import Killed
+
+FETCH_TIMEOUT_S = 5.0
+STORE_TIMEOUT_S = 3.0
+READING_S = 0.002  # What a step of a reading typically takes.
+
+
+def draw_link(random):
+    """What a node claims to have measured. It need not be true, and may be missing."""
+    link = LinkSpeed(10 ** random.uniform(-5, 0), 10 ** random.uniform(3, 10))
+    return link if random.random() < 0.8 else None
+
+
+class Process:
+    """One life of a node or a coordinator."""
+
+    def __init__(self, cluster, machine, name):
+        self.cluster, self.world, self.machine, self.name = cluster, cluster.world, machine, name
+        self.alive = True
+        self.pauses = 0
+        self.clock_offset_s = self.world.between(1, 1e6)
+        self.fuse = None  # Harm strikes at the nth step of one kind: [kind, n, harm].
+        self._backlog = []
+        on_removal = partial(cluster.observer.see_removal, machine)
+        self.mount = Mount(machine.volume, self._between_disk_steps, on_removal)
+        self.disk = Disk(self.mount, self._fetch)
+        self.after(self.world.between(0.001, 0.1), self._keep_ticking)
+
+    def after(self, delay_s, action, *arguments):
+        self.world.after(delay_s, self.act, action, *arguments)
+
+    def act(self, action, *arguments):
+        if self.alive and self.pauses:
+            self._backlog.append((action, *arguments))
+        elif self.alive:
+            try:
+                action(*arguments)
+            except Killed:
+                assert not self.alive
+
+    def resume(self):
+        self.pauses -= 1
+        backlog, self._backlog = self._backlog, []
+        for entry in backlog:
+            self.after(self.world.random.random() * 0.01, *entry)
+
+    def burn(self, kind):
+        if self.fuse and self.fuse[0] == kind:
+            self.fuse[1] -= 1
+            if not self.fuse[1]:
+                self.world.tally[f"stops between two steps: {kind}"] += 1
+                self.fuse[2]()
+        if not self.alive:
+            raise Killed
+
+    def feed(self, event):
+        world = self.world
+        effects = self.core.handle(event)
+        world.note(self.name, len(effects))
+        if world.trace:
+            for line in describe(event, effects):
+                world.say(self.name, line)
+        self._observe(event, effects)
+        for effect in effects:
+            if self.fuse:
+                self.burn(type(getattr(effect, "message", effect)).__name__)
+            if isinstance(effect, Send):
+                self.cluster.network.send(self.machine.name, effect.address, effect.message)
+            elif isinstance(effect, Job) and not isinstance(effect, Task):
+                self.machine.jobs[effect] = self
+                self.after(self._disk_s(), self._do_job, effect)
+            elif not isinstance(effect, LogBug):
+                self._carry_out(effect)
+
+    def _keep_ticking(self):
+        self.after(self._tick_s() * (0.7 + 0.6 * self.world.random.random()), self._keep_ticking)
+        self._tick()
+
+    def _disk_s(self):
+        return self.cluster.shape.disk_s * self.machine.volume.slowness * self.world.between(0.2, 5)
+
+    def _do_job(self, job):
+        """It takes effect at one moment, and the state machine hears of it at a later one."""
+        if self.machine.volume.lasting == "hung":
+            self.after(2.0, self._do_job, job)
+        elif self.machine.jobs.pop(job, None):
+            result = self._perform(job)
+            timed_out = isinstance(result, OSError) and isinstance(result.__cause__, TimeoutError)
+            self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, Done(job, result))
+
+    def _between_disk_steps(self):
+        """Other jobs on this machine may overtake the one that is under way."""
+        jobs = self.machine.jobs
+        while jobs and self.alive and self.world.chance(0.15):
+            job, owner = self.world.pick(*jobs.items())
+            if owner.alive:
+                owner.act(owner._do_job, job)
+            else:
+                del jobs[job]
+        self.burn("disk")
+
+    def _perform(self, job):
+        try:
+            return perform(job, self.disk)
+        except OSError as error:
+            return error
+
+    def _fetch(self, address, name):
+        network = self.cluster.network
+        server = network.listeners.get(address)
+        if not (server and server.alive and not server.pauses):
+            raise TimeoutError(f"{address} does not answer")
+        is_cut_off = network.deaf[self.name] or network.mute[self.name]
+        if is_cut_off or not network.connects(self.machine.name, server.machine.name):
+            raise TimeoutError(f"{address} does not answer")
+        try:
+            with server.disk.open(name) as file:
+                data = file.read()
+        except (OSError, Killed):
+            raise FileNotFoundError(f"{address} does not have it") from None
+        yield data[:-1] if self.world.chance(network.loss / 4) else data
+
+
+class NodeProcess(Process):
+    def __init__(self, cluster, machine, name, threads):
+        super().__init__(cluster, machine, name)
+        shape, incarnation = cluster.shape, self.world.random.getrandbits(62)
+        address = name if shape.fixed_ports else f"{name}:{incarnation % 10**6}"
+        identity = Identity(
+            name,
+            incarnation,
+            machine.name,
+            address,
+            f"{address}/files",
+            threads,
+            shape.memory_bytes,
+            machine.arithmetic,
+            guest=machine.guest,
+            rack=machine.rack,
+        )
+        self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
+        cluster.network.listeners |= {address: self, identity.files_address: self}
+        self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
+        self.jobs_under_way = {}  # The tasks that the flight recorder has a note of, as its keys.
+        self._was_refused_memory, self._disk_was_quick_s = False, self.world.now_s
+        self._task_cpu_s, self._computing, self._ticked_s = 0.0, 0, self.world.now_s
+        self._link = draw_link(Random(incarnation))  # Its own chance, so that the seed's other draws stay.
+
+    def death(self, cause):
+        """What the supervisor would tell the next process."""
+        spots = tuple(job.spot for job in self.jobs_under_way)
+        return Death(self.core.identity.incarnation, cause, KINDS_OF_DEATH.get(cause, "crash"), spots)
+
+    def _tick_s(self):
+        return self.cluster.shape.tick_s if self.core.parts else 0.45
+
+    def _tick(self):
+        step_s, self._ticked_s = self.world.now_s - self._ticked_s, self.world.now_s
+        self._task_cpu_s += step_s * self._computing / self.machine.starvation
+        self._was_refused_memory &= self.machine.sickness == "finds no memory"
+        now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self.cluster.shape.memory_bytes
+        self.feed(
+            Tick(
+                now_s,
+                0.0,
+                self._task_cpu_s,
+                memory_bytes,
+                self._was_refused_memory,
+                self._slow_sync_s(),
+                self._link,
+            )
+        )
+
+    def _slow_sync_s(self):
+        """As SyncTimer would say, once a job has waited for the disk. A job takes about five syncs."""
+        is_waiting = any(owner is self for owner in self.machine.jobs.values())
+        if not is_waiting or self.machine.volume.slowness == 1:
+            self._disk_was_quick_s = self.world.now_s
+        has_lasted = self.world.now_s - self._disk_was_quick_s >= SLOW_SPELL_S
+        return has_lasted * self.cluster.shape.disk_s * self.machine.volume.slowness / 5
+
+    def _observe(self, event, effects):
+        self.cluster.observer.see_node_step(self, effects)
+
+    def _carry_out(self, effect):
+        if not isinstance(effect, Task):
+            self.world.tally["nodes that quit over a hung task"] += 1
+            self.jobs_under_way.clear()
+            self.cluster.crash(self, cause="exit code 1")
+            raise Killed
+        trouble, self.next_task = self.next_task, None
+        self._computing += trouble != "hangs"
+        self.jobs_under_way[effect] = None
+        if trouble in (None, "fails", "raises"):
+            typical_s = self.cluster.shape.gate_s if effect.spot.work == "gates" else READING_S
+            took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
+            self.after(took_s, self._finish_task, effect, took_s, trouble)
+
+    def _finish_task(self, task, took_s, trouble):
+        self._computing -= 1
+        self._task_cpu_s += 1e-6  # However short it was.
+        result = OSError("the program is damaged") if trouble == "fails" else self._perform(task)
+        harm = (
+            None if trouble == "fails" else trouble or self._harm_from(task, result) or self.machine.sickness
+        )
+        if harm in DEATHS:
+            self.cluster.crash(self, cause=DEATHS[harm])
+            raise Killed
+        if harm:
+            result = error_of(harm, self.cluster.shape.memory_bytes)
+            self._was_refused_memory |= harm == "finds no memory"
+            self.cluster.observer.see_inflicted(result)
+        del self.jobs_under_way[task]
+        self.feed(Done(task, result, took_s))
+
+    def _harm_from(self, task, result):
+        poison = self.cluster.observer.poison_of(task.spot.run)
+        is_met = poison and not isinstance(result, Exception) and poison.is_met_by(task, result)
+        return poison.harm if is_met else None
+
+
+class CoordinatorProcess(Process):
+    def __init__(self, cluster, machine, name):
+        super().__init__(cluster, machine, name)
+        self.core = Coordinator(name, machine.name, cluster.shape.grace_s, cluster.shape.copy_count)
+        cluster.network.listeners[name] = self
+        self.uploads = f"incoming_{name}"
+        self.after(0, self._clear_uploads)
+        self._store = cluster.store
+        self._claimed = None  # The term that our client of the store would renew.
+        self._held, self._renewed_s = None, 0.0  # The term that the core was last told of.
+        self._aside_until_s = self._post_s = 0.0
+        self._store_calls, self._serials = deque(), count(1)
+
+    @property
+    def leads(self):
+        return self.alive and self.core.term is not None and not self.core.is_behind
+
+    def _clear_uploads(self):
+        self._perform(DeleteFolder(self.uploads))
+
+    def _tick_s(self):
+        return self.cluster.shape.tick_s if self.core.term else 0.4
+
+    def _tick(self):
+        self._keep_lease()
+        now_s = self.world.now_s
+        self.feed(Tick(now_s + self.clock_offset_s, now_s + self.machine.wall_offset_s))
+
+    def _observe(self, event, effects):
+        self.cluster.observer.see_coordinator_step(self, event, effects)
+        if self.core.term and type(event) is not Tick and self.world.chance(self.cluster.shape.eagerness):
+            self.after(self.world.between(1e-4, 0.01), self._tick)
+
+    def _carry_out(self, effect):
+        assert isinstance(effect, Commit)
+        self._call_store(self._commit(effect))
+
+    def _keep_lease(self):
+        now_s = self.world.now_s
+        self._compare_standings()
+        if self.core.reason_to_hand_over and len(self.cluster.coordinator_names) > 1:
+            is_outmatched = self.core.succession.is_outmatched
+            self.world.tally[
+                "leaders that handed over" if is_outmatched else "leaders that stepped aside"
+            ] += 1
+            self._resign()
+            self._held = None
+            self._aside_until_s = now_s + 2 * self._store.lease_s
+        if now_s < self._aside_until_s or not (self._held or self.core.may_take_lease):
+            return
+        if self._store_answers():
+            term = self._claimed = self._store.lead(self._claimed)
+            self._renewed_s = now_s
+        else:
+            term = self._held if now_s - self._renewed_s < self._store.lease_s else None
+        if term != self._held:
+            self._held = term
+            self.feed(Deposed())
+            self._call_store(self._begin_term(term))
+
+    def _compare_standings(self):
+        if self.world.now_s >= self._post_s and len(self.cluster.coordinator_names) > 1:
+            self._post_s = self.world.now_s + POST_EVERY_S / 2  # And the wait for the next tick.
+            if self._store_answers():
+                others = self._store.exchange(
+                    self.name, self.core.succession.standing(self.machine.free_bytes)
+                )
+                self.after(self._store_s(), self.feed, Standings(others))
+
+    def _store_answers(self):
+        return self.cluster.has_quorum(self.machine) and not self.world.chance(self._store.flakiness)
+
+    def _call_store(self, call):
+        """Calls run one after another, as on the real shell's one thread. Each yields how long it blocks."""
+        self._store_calls.append(call)
+        if len(self._store_calls) == 1:
+            self.after(0, self._go_on_calling)
+
+    def _go_on_calling(self):
+        while self._store_calls:
+            if (blocked_s := next(self._store_calls[0], None)) is not None:
+                self.after(blocked_s, self._go_on_calling)
+                return
+            self._store_calls.popleft()
+
+    def _store_s(self):
+        return self.cluster.shape.store_s * self.world.between(0.2, 5)
+
+    def _begin_term(self, term):
+        self.feed(Deposed())
+        if term is None:
+            return
+        if self._store_answers():
+            (ledger := Ledger()).apply(self._store.keys)
+            timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
+            yield self._store_s()
+            self.feed(Elected(term, ledger, timelines))
+        else:
+            yield self.world.between(0.01, STORE_TIMEOUT_S)
+            self._resign()
+
+    def _commit(self, commit):
+        world, write = (
+            self.world,
+            partial(self._store.commit, commit.term, next(self._serials), commit.changes),
+        )
+        yield self._store_s()
+        if not self._store_answers():
+            if world.chance(0.7):  # It got there all the same: at once, or long after we gave up.
+                world.tally["commits that failed, yet reached the store"] += 1
+                world.after(world.between(0.001, 4 * STORE_TIMEOUT_S), write)
+            yield world.between(0.01, STORE_TIMEOUT_S)
+            self._resign()
+        elif write():
+            self.burn("Committed")
+            yield self._store_s()
+            self.feed(Committed(commit.term))
+        else:
+            self._resign()
+
+    def _resign(self):
+        self.feed(Deposed())
+        term, self._claimed = self._claimed, None
+        if self._store_answers():
+            self._store.resign(term)

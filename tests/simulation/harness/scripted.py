@@ -1,0 +1,60 @@
+"""A quiet simulated cluster, for tests that choose their own faults and moments."""
+
+from contextlib import contextmanager
+
+from bondchain.protocol.leader.status import run_status
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from tests.simulation.harness.cluster import Cluster, Shape
+from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.simulation import finish, overlapping_moves, substitutes
+from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.harness.world import World
+
+
+class Scene(Cluster):
+    """It has one run, r1. The observer watches it as it watches any seed."""
+
+    def submit(self, qubit_count=8, depth=60, checkpoint_every_s=1.0, keep_state=False):
+        workload = Workload(qubit_count, brickwork(qubit_count, depth), Request())
+        tuning = Tuning(checkpoint_every_s=checkpoint_every_s, balance=False, run_ahead_layers=8)
+        self.submit_workload(workload, tuning, keep_state)
+
+    def submit_workload(self, workload, tuning, keep_state=False):
+        self._researcher = Researcher(self, workload, tuning=tuning, keep_state=keep_state)
+        self.world.spawn(self._researcher.story())
+
+    @property
+    def run(self):
+        return self.observer.ledger.runs.get("r1")
+
+    @property
+    def saved(self):
+        return self.observer.ledger.saved.get("r1")
+
+    def status(self):
+        core = self.leader().core
+        return run_status(self.run, self.saved, core.roster, core.term.conductors.get("r1"))
+
+    def until(self, condition, within_s=120.0):
+        deadline_s = self.world.now_s + within_s
+        while not (found := condition()):
+            assert self.world.now_s < deadline_s, "the awaited moment never came"
+            self.world.run_for(0.002)
+        return found
+
+    def files(self, part):
+        """Each (machine, name) on any disk with this in its name."""
+        machines = self.machines.values()
+        return [(each, name) for each in machines for name in each.volume.entries if part in name]
+
+    def finish(self):
+        """The researcher gets the right answer, and the disks end up in order."""
+        finish(self, lambda: self._researcher.is_content)
+
+
+@contextmanager
+def scene(moves_per_s=None, **shape):
+    world = World(0, print)
+    with substitutes(world, moves_per_s=moves_per_s), overlapping_moves(moves_per_s):
+        yield Scene(world, Shape(**shape))

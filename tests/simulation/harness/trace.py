@@ -1,0 +1,67 @@
+"""One step of a state machine, in words."""
+
+from bondchain.protocol.effects import Quit, Send
+from bondchain.protocol.leader.commands import Submit
+from bondchain.protocol.leader.coordinator import Ask, Commit, Committed, Deposed, Elected
+from bondchain.protocol.messages import Envelope, OldValues, Orders, Probe, Report, travellers_in
+from bondchain.protocol.tasks import Done, Job
+
+
+def describe(event, effects):
+    lines = [f"<- {words}"] if (words := _words(event)) else []
+    return lines + [f"   => {_words(effect)}" for effect in effects]
+
+
+def _words(thing):
+    match thing:
+        case Send(address, message):
+            return f"to {address}: {_words(message)}"
+        case Envelope():
+            return f"packet {thing.run} attempt={thing.attempt} from={thing.sender} {_packet(thing.packet)}"
+        case Orders():
+            runs = [
+                f"{each.run} horizon={each.horizon}" + (f" plan={each.plan.version}" if each.plan else "")
+                for each in thing.assignments
+            ]
+            wants = [f"want {short(want.name)}" for want in thing.chores.wants] if thing.chores else []
+            return f"orders {thing.stamp} {'; '.join(runs + wants)}"
+        case Probe():
+            return f"probe from {thing.sender}"
+        case Report():
+            runs = [
+                f"{each.run} plan={each.version} "
+                + (f"sites={each.sites[:, 0].tolist()} layers={each.sites[:, 3].tolist()}" * each.loaded)
+                + (each.failure.text if each.failure else "")
+                for each in thing.runs
+            ]
+            files = [f"{len(thing.inventory.added)} more files"] if thing.inventory else []
+            return f"report of {thing.identity.name} echo={thing.echo} {'; '.join(runs + files)}"
+        case Done(job, Exception() as error):
+            return f"{type(job).__name__} failed: {error}"
+        case Done(job):
+            return f"{type(job).__name__} done"
+        case Job():
+            return f"start {type(thing).__name__} {thing.spot or thing.run}".strip()
+        case Elected() | Commit() | Committed():
+            return f"{type(thing).__name__.lower()} term={thing.term}"
+        case Ask():
+            return "asked to submit" if isinstance(thing.command, Submit) else f"asked to {thing.command}"
+        case Deposed() | Quit():
+            return type(thing).__name__.lower()
+    return ""
+
+
+def _packet(packet):
+    parcel, acknowledged = packet.parcel, f"ack={packet.received}"
+    if parcel is None:
+        return acknowledged
+    if isinstance(parcel, OldValues):
+        return f"#{packet.number} {len(parcel.sites)} old values at layer {parcel.layer} {acknowledged}"
+    if sites := [f"site={each.site.index} clock={each.site.clock}" for each in travellers_in(parcel)]:
+        return f"#{packet.number} {' '.join(sites)} {acknowledged}"
+    return f"#{packet.number} {type(parcel.piece.payload).__name__} site={parcel.piece.site} {acknowledged}"
+
+
+def short(name):
+    folder, _, content = name.rpartition("/")
+    return f"{folder}/{content[:6]}"

@@ -1,0 +1,236 @@
+"""Small circuits of many shapes, each with what the one-node reference makes of it. Made once a process."""
+
+import inspect
+import io
+from bisect import bisect_left
+from functools import cache
+from random import Random
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Program, write_program
+from bondchain.mps.site import Site, write_sites, zero_site
+from bondchain.readout.request import Request
+from bondchain.readout.survey import site_digest
+from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.results.ladder import Ladder
+from tests.mps.symmetries import KINDS, symmetric_matrix
+
+
+def brickwork(qubit_count, depth, _=None):
+    return [(layer, bond) for layer in range(depth) for bond in range(layer % 2, qubit_count - 1, 2)]
+
+
+def _staircase(qubit_count, depth, _):
+    return [(2 * sweep + bond, bond) for sweep in range(1 + depth // 4) for bond in range(qubit_count - 1)]
+
+
+def _idle_stretches(qubit_count, depth, random):
+    """Some bonds never get a gate, and the rest only now and then."""
+    spells = [(random.randrange(depth), random.randrange(depth)) for _ in range(qubit_count)]
+    places = brickwork(qubit_count, 2 * depth, random)
+    return [(layer, bond) for layer, bond in places if not 0 <= layer - spells[bond][0] < 3 * spells[bond][1]]
+
+
+def _empty(*_):
+    return []
+
+
+SHAPES = [brickwork] * 7 + [_staircase] * 4 + [_idle_stretches] * 4 + [_empty]
+
+
+class Workload:
+    ladder = None
+
+    def __init__(
+        self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=(), symmetry=None
+    ):
+        """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards."""
+        self.request, self.truncation = request, Truncation(max_bond)
+        self.program_bytes = _program(qubit_count, places, seed, symmetry)
+        self.request_bytes = msgspec.msgpack.encode(request)
+        program = Program(io.BytesIO(self.program_bytes))
+        self.site_count, self.gate_count = program.site_count, len(places)
+        self.start_shards = []
+        for first, stop in (
+            zip((0, *start_cuts), (*start_cuts, self.site_count), strict=True) if start else ()
+        ):
+            write_sites(file := io.BytesIO(), start[first:stop])
+            self.start_shards.append((tuple(range(first, stop)), file.getvalue()))
+
+        # For each site: its digest at each clock, and the gate index of each of its gates.
+        first_sites = start or [zero_site(index, request.start_bits) for index in range(self.site_count)]
+        self.digests = [[site_digest(site)] for site in first_sites]
+        self._gate_indices = [[] for _ in range(self.site_count)]
+        self.points, bonds = [], [bond for _, bond in sorted(places)]
+
+        def on_gate(gates_done, sites):
+            for index in (bond := bonds[gates_done - 1], bond + 1):
+                self.digests[index].append(site_digest(sites[index]))
+                self._gate_indices[index].append(gates_done - 1)
+
+        _, self.final_sites = run_reference(
+            program, self.truncation, request, start=start, on_gate=on_gate, on_point=self.points.append
+        )
+        if self.points[-1].gate_index < self.gate_count:  # It stopped early, but nodes may run ahead of that.
+            whole = Workload(
+                qubit_count,
+                places,
+                Request(start_bits=request.start_bits),
+                max_bond,
+                seed,
+                start,
+                (),
+                symmetry,
+            )
+            self.digests, self._gate_indices = whole.digests, whole._gate_indices
+        self.points = [untimed(point) for point in self.points]
+
+    def at(self, cap):
+        return self
+
+    def has_bits_of(self, site):
+        digests = self.digests[site.index]
+        return site.clock < len(digests) and site_digest(site) == digests[site.clock]
+
+    def clock_at(self, index, gate_index):
+        return bisect_left(self._gate_indices[index], gate_index)
+
+
+class LadderWorkload:
+    """The yardstick for each of its rungs is a run at that cap alone, which shares nothing with any other."""
+
+    def __init__(self, ladder, qubit_count, places, request, seed=0):
+        probed = replace(request, probes=True)
+        self.at = cache(lambda cap: Workload(qubit_count, places, probed, cap, seed))
+        first = self.at(ladder.first_cap)
+        self.ladder, self.truncation, self.start_shards = ladder, first.truncation, []
+        self.program_bytes, self.request_bytes = first.program_bytes, msgspec.msgpack.encode(request)
+        self.site_count, self.gate_count = first.site_count, first.gate_count
+        program = Program(io.BytesIO(self.program_bytes))
+        self.result, _ = climb_reference(program, Truncation(ladder.max_bond), request, ladder)
+        self.points = self.at(self.result.settings.max_bond).points
+
+
+def untimed(point):
+    return replace(point, kernel_cpu_s=0.0, critical_path_s=0.0, reading_cpu_s=0.0)
+
+
+@cache
+def draw_workload(number, qubit_count=None):
+    random = Random(number)
+    is_small = qubit_count is None
+    qubit_count = qubit_count or random.choice([1, 2, 3, 4, 5, 6, 6, 7, 8, 8, 9, 10, 12])
+    depth = random.randint(8, 36) if is_small else 12
+    places = (random.choice(SHAPES) if is_small else brickwork)(qubit_count, depth, random)
+    request = Request(
+        observables=random.choice([(), ("Z0",), (f"X{qubit_count - 1}", "Z0")]) if is_small else ("Z0",),
+        entropies=random.random() < 0.1,
+        shots=random.choice([0] * 7 + [3]),
+        every_layers=random.choice([None, None, 5, 8, 13]) if is_small else None,
+        stop_below_fidelity=random.choice([None] * 6 + [0.5, 0.01]) if is_small else None,
+    )
+    start, cuts = None, ()
+    if qubit_count > 1 and random.random() < 0.2:
+        before = Workload(qubit_count, brickwork(qubit_count, 2, random), Request(("Z0",)))
+        start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
+        cuts = sorted({random.randrange(1, qubit_count) for _ in range(random.randrange(3))})
+    return Workload(qubit_count, places, request, random.choice([2, 2, 3, 4]), number, start, cuts)
+
+
+@cache
+def draw_symmetric_workload(number):
+    """Its sites are in blocks, until a gate breaks the symmetry, if one does."""
+    random = Random(f"symmetric {number}")
+    qubit_count, symmetry = random.randint(4, 12), random.choice(list(KINDS))
+    places = random.choice(SHAPES[:-1])(qubit_count, random.randint(8, 36), random)
+    request = Request(
+        shots=random.choice([0, 0, 3]),
+        entropies=random.random() < 0.2,
+        every_layers=random.choice([None, 5, 13]),
+        start_bits="".join(random.choices("01", k=qubit_count)),
+    )
+    start, cuts = None, ()
+    if random.random() < 0.3:
+        before = Workload(qubit_count, brickwork(qubit_count, 4), request, 8, symmetry=symmetry)
+        start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
+        request, cuts = replace(request, start_bits=""), [random.randrange(1, qubit_count)]
+    return Workload(qubit_count, places, request, random.choice([2, 4, 8, 16]), number, start, cuts, symmetry)
+
+
+@cache
+def draw_workload_for_stretches(number):
+    """Either kind, with a reference of its own, because short stretches give other bits."""
+    return (draw_workload, draw_symmetric_workload)[number % 2].__wrapped__(number)
+
+
+@cache
+def draw_single_precision_workload(number):
+    """The middle of its chain goes over to single precision, and the ends never do."""
+    random = Random(f"single precision {number}")
+    qubit_count, max_bond, symmetry = random.choice([(13, 32, None), (14, 40, None), (16, 64, "Z2")])
+    request = Request(shots=random.choice([0, 3]), every_layers=random.choice([None, 5]))
+    places = brickwork(qubit_count, random.randint(14, 20))
+    workload = Workload(qubit_count, places, request, max_bond, number, symmetry=symmetry)
+    assert workload.points[-1].single_precision_gates > 0
+    return workload
+
+
+@cache
+def draw_ladder_workload(number):
+    """In some, only one bond has gates at first, so that the rungs have many layers to share."""
+    random = Random(f"ladder {number}")
+    qubit_count, calm = random.choice([4, 6, 8, 10, 12]), random.choice([0, 10, 20])
+    places = brickwork(qubit_count, calm + random.randint(6, 26))
+    places = [(layer, bond) for layer, bond in places if layer >= calm or bond == 2]
+    request = Request(random.choice([(), ("Z0",)]), every_layers=random.choice([None, None, 5, 13]))
+    if random.random() < 0.3:
+        ladder = Ladder(random.choice([(2, 4), (2, 3, 4), (4, 8, 16)]))
+    else:
+        ladder = Ladder((random.choice([4, 12, 48, 64]),), random.choice([0.3, 0.03, 1e-6, 1e-13]))
+    return LadderWorkload(ladder, qubit_count, places, request, number)
+
+
+@cache
+def draw_workload_for_small_limits(number, in_stretches):
+    """Of any kind, with a reference of its own: the limits decide bits, and so does `in_stretches`."""
+    if number % 64 == 63:
+        return draw_single_precision_workload.__wrapped__(number)
+    kinds = draw_workload, draw_symmetric_workload, draw_ladder_workload, _draw_much_to_read
+    return inspect.unwrap(kinds[number % len(kinds)])(number)
+
+
+def _draw_much_to_read(number):
+    """It has long Pauli strings, a table, amplitudes and samples, each of which takes several lanes."""
+    random = Random(f"much to read {number}")
+    qubit_count = random.randint(6, 12)
+
+    def pauli_string():
+        qubits = sorted(random.sample(range(qubit_count), random.randint(2, 4)))
+        return " ".join(f"{random.choice('XYZ')}{qubit}" for qubit in qubits)
+
+    request = Request(
+        observables=tuple(dict.fromkeys(pauli_string() for _ in range(random.randint(1, 6)))),
+        correlations=random.choice([(), ("ZZ",), ("XY 0-4",)]),
+        amplitudes=tuple("".join(random.choices("01", k=qubit_count)) for _ in range(random.choice([0, 5]))),
+        shots=random.choice([0, 0, 300]),
+        every_layers=random.choice([None, None, 8]),
+    )
+    places = brickwork(qubit_count, random.randint(8, 24))
+    return Workload(qubit_count, places, request, random.choice([2, 4]), number)
+
+
+def _program(qubit_count, places, seed, symmetry):
+    rng, numbers = np.random.default_rng(seed), np.arange(len(places)) % 7
+    matrices = np.linalg.qr(rng.normal(size=(7, 4, 4, 2)) @ [1, 1j]).Q
+    if symmetry:
+        matrices = np.array([*(symmetric_matrix(symmetry, rng) for _ in range(7)), matrices[0]])
+        if places and seed % 3 == 0:
+            numbers[len(places) // 2] = 7  # This one breaks it.
+    layers, bonds = np.array(places, int).reshape(-1, 2).T
+    file = io.BytesIO()
+    write_program(file, qubit_count, layers, bonds, numbers, matrices)
+    return file.getvalue()

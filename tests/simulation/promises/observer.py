@@ -1,0 +1,267 @@
+"""The promises, checked after every step against what really is in memory, on the wire and on the disks.
+
+The observer believes no report, inventory or counter. Its yardsticks are the reference's tensors and the
+faults that it saw happen.
+"""
+
+import io
+from collections import defaultdict
+
+import msgspec
+
+from bondchain.mps.site import read_sites
+from bondchain.protocol.effects import LogBug, Send, Tick
+from bondchain.protocol.failures import classify
+from bondchain.protocol.files import content_of
+from bondchain.protocol.leader.jobs import points_by_cap
+from bondchain.protocol.leader.status import run_status
+from bondchain.protocol.ledger import Ledger, Saved
+from bondchain.protocol.messages import Envelope, Orders, Report
+from bondchain.readout.point import Point
+from tests.simulation.harness.trace import short
+from tests.simulation.harness.workloads import untimed
+from tests.simulation.harness.world import Breach, require
+from tests.simulation.promises.census import Census
+from tests.simulation.promises.waits import Waits
+
+REPORT_PAUSE_WITHIN_S = 3.5
+REPORT_PAUSE_WHEN_BUSY_S = 10.0  # While the leader waits for a commit or for the run's program.
+
+
+class Observer:
+    def __init__(self, cluster):
+        self._cluster, self._world = cluster, cluster.world
+        self.ledger = Ledger()
+        self.workloads = {}  # By the key that they are submitted under.
+        self.allows_rollback = True
+        self.poisons = {}  # Of the runs that harm their nodes, by key.
+        self._inflicted = set()  # The texts of the failures that faults have put into tasks.
+        self._census = Census(self._world, self.ledger)
+        self._ids = {}  # By key.
+        self._plans, self._layouts = {}, {}  # All that were ever committed.
+        self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
+        self._stamps = {}
+        self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
+        self._waits = Waits(cluster)
+
+    def poison_of(self, name):
+        run = self.ledger.runs.get(name)
+        return self.poisons.get(run.spec.key) if run else None
+
+    def see_inflicted(self, error):
+        self._inflicted.add(classify(error).text)
+
+    def see_node_step(self, process, effects):
+        self._census.see_step(process, effects)
+        for effect in effects:
+            if type(effect) is Send and type(report := effect.message) is Report:
+                require(report.echo >= self._stamps.get(process, (0, 0)), "deposed leader", "it was obeyed")
+                self._stamps[process] = report.echo
+                for own in report.runs:
+                    if own.failure and own.failure.kind != "disk" and own.failure.text not in self._inflicted:
+                        raise Breach("assertion", f"{process.name}: {own.failure.text}")
+            elif type(effect) is LogBug:
+                raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
+            elif type(effect) is Send and type(envelope := effect.message) is Envelope:
+                require((envelope.run, envelope.version) in self._plans, "committed first", envelope)
+
+    def see_coordinator_step(self, process, event, effects):
+        if type(event) is Report:
+            self._heard_s[process][event.identity.name] = process.core.clock.now_s
+        elif type(event) is Tick and process.leads and self._world.chance(0.1):
+            self._check_pauses_are_told(process)
+        if type(event) is Tick and process.core.term:
+            self._waits.see_tick(process, effects)
+        for effect in effects:
+            if type(effect) is LogBug and classify(effect.error).text not in self._inflicted:
+                raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
+            if type(effect) is Send and type(orders := effect.message) is Orders:
+                is_new = orders.stamp >= self._stamps.get(process, (0, 0))
+                require(is_new, "no needless rollback", f"nodes will ignore orders stamped {orders.stamp}")
+                self._stamps[process] = orders.stamp
+                for each in orders.assignments:
+                    known = each.plan is None or self._plans.get((each.run, each.plan.version)) == each.plan
+                    require(known, "committed first", each)
+
+    def see_removal(self, machine, name):
+        saved = self.ledger.saved.get(name.partition("/")[0])
+        if saved and machine.name in saved.copies.get(name, ()):
+            require(not machine.volume.holds(name), "nothing saved is lost", f"{machine.name} removes {name}")
+
+    def see_commit(self, term, changes):
+        world, ledger = self._world, self.ledger
+        require(term == self._cluster.store.term, "deposed leader", f"a write of term {term} was accepted")
+        runs, saved = dict(ledger.runs), dict(ledger.saved)
+        ledger.apply(changes)
+        self._written_off |= {name for name, state in ledger.cluster.machines.items() if state == "gone"}
+        events = defaultdict(list)
+        for key, value in changes.items():
+            if key.startswith("history/") and value:
+                line = msgspec.json.decode(value)
+                events[key.split("/")[1]].append(line)
+                world.tally[f"history: {line['event']}"] += 1
+                world.note("store", *sorted(value for value in line.values() if type(value) in (int, float)))
+                if line["event"] == "restart" and not self.allows_rollback:
+                    require(line["reason"].startswith("resumed"), "no needless rollback", line["reason"])
+                if world.trace:
+                    brief = {name: v for name, v in line.items() if name not in ("time", "shards", "files")}
+                    world.say("history", f"{key.split('/')[1]} {brief}")
+        for name, run in ledger.runs.items():
+            if run is not runs.get(name) or ledger.saved[name] is not saved.get(name):
+                before, saved_before = runs.get(name), saved.get(name, Saved())
+                self._check_phase(before, run, saved_before)
+                if run.spec.ladder:
+                    saved_before = self._check_rungs(before or run, run, saved_before)
+                self._check_saved(run, saved_before, ledger.saved[name], events[name])
+                self._check_mark(run, ledger.saved[name])
+                if run.plan and (name, run.plan.version) not in self._plans:
+                    self._check_plan(before, run)
+                require(
+                    not run.plan or self._plans[name, run.plan.version] == run.plan, "one owner", run.plan
+                )
+        for name in runs.keys() - ledger.runs.keys():
+            require(runs[name].phase != "active", "nothing saved is lost", f"{name} was erased while active")
+            del self._ids[runs[name].spec.key]
+
+    def _workload_of(self, run):
+        return self.workloads[run.spec.key].at(run.max_bond)
+
+    def _check_rungs(self, before, run, saved_before):
+        """Returns what had been saved at the run's present cap. All that a new rung takes over is checked."""
+        saved, expected = self.ledger.saved[run.id], self.workloads[run.spec.key].result
+        had, has = points_by_cap(before, saved_before), points_by_cap(run, saved)
+        for cap, points in had.items():
+            lost = [point.file for point in points if point not in has.get(cap, ())]
+            is_excused = not lost or self._is_gone(lost[0], saved_before.copies)
+            require(is_excused, "nothing saved is lost", f"a point at cap {cap} was given up")
+        require(all(file in saved.copies for file in saved.point_files), "two copies", "of a rung's points")
+        rungs = run.climb.rungs if run.climb else ()
+        is_on_course = set(rungs) <= set(expected.rungs)
+        require(is_on_course, "right answer", f"{rungs} are not among the reference's {expected.rungs}")
+        if run.phase == "done":
+            ending = rungs, run.climb.tolerance_met, run.max_bond
+            wanted = expected.rungs, expected.tolerance_met, expected.settings.max_bond
+            require(ending == wanted, "right answer", f"the ladder ended with {ending}")
+            for rung in rungs:
+                has_points = has[rung.max_bond] and has[rung.max_bond][-1].layer >= rung.layer
+                require(has_points, "right answer", f"a point at cap {rung.max_bond} is missing")
+        if before.max_bond == run.max_bond:
+            return saved_before
+        self._world.tally["rungs begun from a shared checkpoint" if saved.manifests else "other rungs"] += 1
+        return Saved(copies=saved_before.copies)
+
+    def _check_phase(self, before, run, saved_before):
+        require(self._ids.setdefault(run.spec.key, run.id) == run.id, "one run for each key", run.id)
+        was = before.phase if before else "staging"
+        require(was != "cancelled" or run.phase == was, "cancelled for good", f"{run.id} is {run.phase}")
+        if run.phase == "failed" and was != "failed":
+            copies = saved_before.copies
+            is_lost = any(name not in copies or self._is_gone(name, copies) for name in run.input_names)
+            poison = self.poisons.get(run.spec.key)
+            is_harmful = poison and poison.reason and run.reason.startswith(poison.reason)
+            require(is_lost or is_harmful, "only speed may degrade", f"{run.id} failed: {run.reason}")
+        if run.phase == "active" and was == "staging":
+            unsaved = set(run.input_names) - self.ledger.saved[run.id].copies.keys()
+            require(not unsaved, "two copies", f"{run.id} was confirmed without {unsaved}")
+        if run.phase == "done":
+            saved, workload = self.ledger.saved[run.id], self._workload_of(run)
+            require(len(saved.points) == len(workload.points), "right answer", "a point is missing")
+            if run.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
+                kept = [manifest.gate_index for manifest in saved.manifests]
+                require(kept == [workload.gate_count], "right answer", f"the kept state is at {kept}")
+
+    def _check_saved(self, run, before, saved, events):
+        workload = self._workload_of(run)
+        layers = [manifest.layer for manifest in saved.manifests]
+        is_newest_first = layers == sorted(set(layers), reverse=True)
+        require(is_newest_first, "never backwards", f"the manifests, latest first, are at layers {layers}")
+        for name, machines in saved.copies.items():
+            if machines != before.copies.get(name):
+                self._check_copies(name, machines)
+        for manifest in saved.manifests:
+            if manifest not in before.manifests:
+                self._check_manifest(manifest, saved, workload)
+        for number, point in enumerate(saved.points):
+            if before.points[number : number + 1] != (point,):
+                require(point.file in saved.copies, "two copies", point.file)
+                read = untimed(msgspec.msgpack.decode(self._read(point.file), type=Point))
+                require([read] == workload.points[number : number + 1], "right answer", f"point {number}")
+
+        lost_points = [point for point in before.points if point not in saved.points]
+        lost_inputs = [name for name in run.input_names if name in before.copies and name not in saved.copies]
+        for name in [point.file for point in lost_points[:1]] + lost_inputs:
+            require(self._is_gone(name, before.copies), "nothing saved is lost", f"{name} was given up")
+        retired = [line["gate_index"] for line in events if line["event"] == "retired"]
+        newest = max((manifest.layer for manifest in saved.manifests), default=-1)
+        for manifest in before.manifests:
+            if manifest.layer > newest and run.phase not in ("done", "cancelled"):
+                is_gone = any(self._is_gone(shard.file, before.copies) for shard in manifest.shards)
+                is_gone |= any(point.layer <= manifest.layer for point in lost_points)
+                is_gone |= self._waits.was_waited_for(run.id, manifest)
+                require(is_gone, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
+                require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
+
+    def _check_mark(self, run, saved):
+        if run.plan and (mark := run.plan.mark):
+            is_newer = all(manifest.layer < mark.layer for manifest in saved.manifests)
+            require(is_newer, "never backwards", f"{mark} is not beyond the newest manifest")
+
+    def _check_copies(self, name, machines):
+        """A fault may strike between the last report and the commit, and nobody could know."""
+        holders = [self._cluster.machines[machine] for machine in set(machines)]
+        volumes = [holder.volume for holder in holders if not holder.guest]
+        durable = [each for each in volumes if each.holds(name) or content_of(name) in each.destroyed]
+        enough = len(durable) >= self._cluster.shape.copy_count
+        require(enough, "two copies", f"{short(name)} is durable on {len(durable)} of {machines}")
+
+    def _read(self, name):
+        return self._cluster.written[content_of(name)]
+
+    def _check_manifest(self, manifest, saved, workload):
+        require(all(shard.file in saved.copies for shard in manifest.shards), "two copies", manifest)
+        sites = [s for shard in manifest.shards for s in read_sites(io.BytesIO(self._read(shard.file)))]
+        indices = sorted(site.index for site in sites)
+        require(indices == list(range(workload.site_count)), "whole checkpoint", f"it holds sites {indices}")
+        for site in sites:
+            is_there = site.clock == workload.clock_at(site.index, manifest.gate_index)
+            require(
+                is_there and workload.has_bits_of(site),
+                "whole checkpoint",
+                f"site {site.index} is not as the reference has it at gate index {manifest.gate_index}",
+            )
+
+    def _check_plan(self, before, run):
+        plan, workload, saved = run.plan, self._workload_of(run), self.ledger.saved[run.id]
+        self._plans[run.id, plan.version] = plan
+        if plan.mark and plan.mark.from_retained and plan.mark.serial > before.mark:
+            self._world.tally["checkpoints named at a layer of retained values"] += 1
+        owned = [site for part in plan.layout.ranges for site in range(part.start, part.stop)]
+        require(owned == list(range(workload.site_count)), "one owner", plan.layout)
+        require(self._layouts.setdefault((run.id, plan.epoch), plan.layout) == plan.layout, "one owner", plan)
+        kinds = {self._cluster.machine_of[name].arithmetic for name in plan.members}
+        require(kinds == {run.arithmetic}, "one arithmetic", kinds)
+        if plan.attempt > before.attempt:
+            layer, gate_index = max(((m.layer, m.gate_index) for m in saved.manifests), default=(0, 0))
+            require(plan.start_layer == layer, "newest manifest", f"began at {plan.start_layer}, not {layer}")
+            self._census.begin(run, workload, gate_index)
+        else:
+            self._census.see_leave(run, before.plan.members.keys() - plan.members.keys())
+
+    def _is_gone(self, name, copies):
+        return all(
+            machine in self._written_off
+            or content_of(name) in self._cluster.machines[machine].volume.destroyed
+            for machine in copies[name]
+        )
+
+    def _check_pauses_are_told(self, process):
+        core, heard_s = process.core, self._heard_s[process]
+        for name, run in core.term.ledger.runs.items():
+            status = run_status(
+                run, core.term.ledger.saved[name], core.roster, core.term.conductors.get(name)
+            )
+            is_busy = core.term.committing is not None or name not in core.term.conductors
+            limit_s = REPORT_PAUSE_WHEN_BUSY_S if is_busy else REPORT_PAUSE_WITHIN_S
+            for member in run.plan.members if status.state == "running" else ():
+                silent_s = core.clock.now_s - max(heard_s.get(member, 0), core.roster.led_since_s)
+                require(silent_s < limit_s, "pauses are reported", f"{name} without {member}")

@@ -1,0 +1,74 @@
+"""Other logins can read nothing of a cluster's, and cannot plant anything in its folder."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from bondchain.system import files
+from tests.command import bondchain
+from tests.etcd_cluster import eventually
+from tests.service.clusters import bell, one_host
+
+
+@pytest.fixture(autouse=True)
+def usual_mask():
+    before = os.umask(0o022)
+    yield
+    os.umask(before)
+
+
+def open_to_others(folder: Path) -> set[str]:
+    paths = [folder, *folder.rglob("*")]
+    return {str(path.relative_to(folder)) for path in paths if path.exists() and path.stat().st_mode & 0o077}
+
+
+def run_in(folder: Path):
+    return bondchain(
+        "run", bell(folder.parent), "--max-bond", 2, "--nodes", 2, "--machines", 2, "--dir", folder
+    )
+
+
+def test_all_that_a_run_leaves_is_private(tmp_path):
+    assert run_in(tmp_path / "run").returncode == 0
+    assert open_to_others(tmp_path / "run") == set()
+
+
+def test_an_older_folder_is_closed_but_what_else_it_holds_is_left_alone(tmp_path):
+    folder = tmp_path / "run"
+    assert run_in(folder).returncode == 0
+    (folder / "notes").touch()
+    for path in {folder, *folder.iterdir()} - {folder / "keys"}:
+        path.chmod(0o755)
+    assert run_in(folder).returncode == 0
+    assert open_to_others(folder) == {".", "notes"}
+
+
+def test_a_folder_that_others_can_write_to_is_refused(tmp_path):
+    (folder := tmp_path / "run").mkdir()
+    folder.chmod(0o1777)
+    done = run_in(folder)
+    assert done.returncode == 2 and "other users can write" in done.stderr
+    assert not list(folder.iterdir())
+
+
+def test_a_clusters_log_is_rotated_and_its_processes_write_on(tmp_path):
+    with one_host(tmp_path / "cluster", nodes=1, machines=1) as cluster:
+        log = cluster.folder / "log"
+        with log.open("a") as file:
+            file.write("an old line\n" * 2**20)
+        eventually(lambda: log.stat().st_size < 2**20)
+        cluster.user("ada")
+        assert "added a token" in log.read_text() and "\0" not in log.read_text()
+        assert "an old line" in (cluster.folder / "log.1").read_text()
+
+
+def test_a_file_is_replaced_only_if_that_is_allowed_and_no_draft_is_left(tmp_path):
+    path = tmp_path / "key"
+    files.write_whole(path, b"first", replace=False)
+    with pytest.raises(FileExistsError):
+        files.write_whole(path, b"second", replace=False)
+    assert path.read_bytes() == b"first" and open_to_others(tmp_path) <= {"."}
+    files.write_whole(path, b"third", mode=0o644)
+    assert path.read_bytes() == b"third" and open_to_others(tmp_path) - {"."} == {"key"}
+    assert list(tmp_path.iterdir()) == [path]

@@ -1,0 +1,127 @@
+import subprocess
+import sys
+from pathlib import Path
+from threading import Thread
+from types import SimpleNamespace
+
+import pytest
+
+from bondchain.errors import BadInput, OutOfMemory
+from bondchain.system import memory
+from bondchain.system.memory import RESERVE_BYTES, Budget, ensure_room, room_bytes, total_bytes
+
+MIB = 2**20
+
+
+def test_no_machine_has_room_for_everything():
+    ensure_room(MIB)
+    with pytest.raises(BadInput, match="lower the bond cap"):
+        ensure_room(2**60)
+
+
+@pytest.mark.parametrize(
+    "files",
+    [
+        {
+            "proc/self/cgroup": "0::/job/step\n",
+            "sys/fs/cgroup/job/step/memory.max": "max\n",
+            "sys/fs/cgroup/job/memory.max": f"{500 * MIB}\n",
+            "sys/fs/cgroup/job/memory.current": f"{400 * MIB}\n",
+            "sys/fs/cgroup/job/memory.stat": f"anon 1\ninactive_file {300 * MIB}\n",
+        },
+        {
+            "proc/self/cgroup": "5:cpu:/other\n4:memory:/hidden/by/the/container\n",
+            "sys/fs/cgroup/memory/memory.limit_in_bytes": f"{500 * MIB}\n",
+            "sys/fs/cgroup/memory/memory.usage_in_bytes": f"{100 * MIB}\n",
+        },
+    ],
+    ids=["v2", "v1"],
+)
+def test_a_control_groups_limit_counts(tmp_path, files):
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    assert room_bytes(tmp_path) == pytest.approx(380 * MIB - RESERVE_BYTES, abs=1)
+    assert total_bytes(tmp_path) == 500 * MIB
+
+
+SHORT_OF_MEMORY = """
+import resource, psutil
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.reference.loop import run_reference
+from tests.mps.oracles import brickwork, program_of
+
+shallow, deep = (program_of(600, brickwork(600, depth)) for depth in (4, 30))
+run_reference(shallow, Truncation(4))
+resource.setrlimit(resource.RLIMIT_AS, (psutil.Process().memory_info().vms + 240 * 2**20,) * 2)
+print(max(run_reference(shallow, Truncation(10**6))[0].bond_dimensions))
+try:
+    run_reference(deep, Truncation(10**6))
+except BadInput as refusal:
+    print(refusal)
+"""
+
+
+def test_a_huge_cap_is_refused_only_when_the_bonds_outgrow_the_memory():
+    command = [sys.executable, "-c", SHORT_OF_MEMORY]
+    child = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
+    assert child.stdout.startswith("16\nthe bonds have outgrown the memory"), child.stderr
+
+
+@pytest.fixture
+def machine(monkeypatch):
+    """A machine whose free memory the test sets. This process uses none of it."""
+    state = SimpleNamespace(room=1000 * MIB)
+    monkeypatch.setattr(memory, "room_bytes", lambda **_: state.room)
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: 0)
+    monkeypatch.setattr(memory, "WAIT_FOR_ROOM_S", 0.0)
+    return state
+
+
+def test_jobs_that_do_not_fit_together_go_one_after_the_other(machine):
+    budget, events = Budget(1024 * MIB), []
+    budget.reserve(600 * MIB)
+    second = Thread(target=lambda: (budget.reserve(600 * MIB), events.append("second begins")))
+    second.start()
+    second.join(0.1)
+    events.append("first ends")
+    budget.release(600 * MIB)
+    second.join()
+    assert events == ["first ends", "second begins"]
+
+
+def test_a_job_that_is_too_large_is_told_from_a_node_that_is_crowded(machine):
+    budget = Budget(1024 * MIB)
+    with pytest.raises(OutOfMemory) as too_large:
+        budget.reserve(2000 * MIB)
+    assert not too_large.value.is_crowded and not budget.is_crowded()
+
+    machine.room = 10 * MIB
+    with pytest.raises(OutOfMemory) as crowded:
+        budget.reserve(100 * MIB)
+    assert crowded.value.is_crowded and budget.is_crowded()
+    machine.room = 1000 * MIB
+    assert not budget.is_crowded()
+
+
+@pytest.mark.parametrize(
+    ("cgroup", "file", "count"),
+    [
+        ("0::/job", "sys/fs/cgroup/job/memory.events", 2),
+        ("4:memory:/job", "sys/fs/cgroup/memory/job/memory.oom_control", 2),
+        ("0::/job", "sys/fs/cgroup/other/memory.events", 9),
+    ],
+)
+def test_kills_for_memory_are_counted_in_the_own_control_group_or_else_the_machine(
+    tmp_path, cgroup, file, count
+):
+    files = {
+        "proc/self/cgroup": cgroup,
+        "proc/vmstat": "oom_kill 9\n",
+        file: "oom_kill_disable 0\noom_kill 2\n",
+    }
+    for name, text in files.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    assert memory.oom_kill_count(tmp_path) == count
