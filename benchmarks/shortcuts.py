@@ -23,7 +23,7 @@ from scipy.stats import unitary_group
 
 from benchmarks import workloads
 from benchmarks.free_fermions import exact_z
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.mps.gate import Truncation, single_threaded
 from bondchain.mps.program import Program, write_program
@@ -122,7 +122,7 @@ def compile_case(case: Case, seed: int) -> Program:
         return program_of(case.qubits, OWN_CIRCUITS[case.name](*case[1:3], np.random.default_rng(seed)))
     with tempfile.TemporaryDirectory() as folder:
         source, out = workloads.write(Path(folder, "circuit.qasm"), *case[:3], seed), Path(folder, "program")
-        compile_file(source, out, Options())
+        compile_file(source, out, CompileOptions())
         return Program(io.BytesIO(out.read_bytes()))
 
 

@@ -30,7 +30,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | Readings, and how far to trust them: `readout/` | |
 |---|---|
 | [readout.md](readout/readout.md) | Read the true state, in small steps that travel like sites |
-| [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every seam |
+| [stretches.md](readout/stretches.md) | Read all stretches of the chain at once, and check every boundary |
 | [native-readings.md](readout/native-readings.md) | List a reading's products in Python, and let the kernel do many sites at a call |
 | [sampling.md](readout/sampling.md) | Samples in batches that follow one another down the chain |
 | [outcomes.md](readout/outcomes.md) | Where the measurement map lives, and how a run gets its seed |
@@ -87,7 +87,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [stalls.md](surviving/stalls.md) | Why runs stalled beside a sick machine, and how status finds the true reason |
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
-| [blame.md](surviving/blame.md) | A run is isolated on suspicion, and failed only on evidence; one memory budget |
+| [blame.md](surviving/blame.md) | A run is quarantined on suspicion, and failed only on evidence; one memory budget |
 
 | Testing under faults: `testing/` | |
 |---|---|

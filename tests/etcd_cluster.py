@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from bondchain.config import keys
-from bondchain.config.cluster import Config, Coordinator
+from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.store import EtcdStore
@@ -37,7 +37,7 @@ def etcd_config(folder: Path, member_count: int = 3, lease_s: float = 1.0) -> Co
     draw = random.SystemRandom()
     host, first_port = f"127.{draw.randrange(1, 255)}.{draw.randrange(255)}.1", draw.randrange(10000, 30000)
     coordinators = tuple(
-        Coordinator(
+        CoordinatorConfig(
             name=f"c{i}",
             machine=f"m{i}",
             host=host,

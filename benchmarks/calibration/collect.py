@@ -13,7 +13,7 @@ from benchmarks.calibration.exact import ORACLES, add_gates
 from benchmarks.calibration.families import Family, Steps
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
-from bondchain.frontend.job import Job
+from bondchain.frontend.job import JobDescription
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request, observable_name, parse_observable, parse_table
 from bondchain.results.result import Result
@@ -73,7 +73,7 @@ def collect(name: str, family: Family, seed: int, path: Path) -> None:
         add_gates(circuit, gates)
         circuit.barrier()
     probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
-    jobs = [Job(circuit, Truncation(cap, family.cutoff), probed) for cap in sorted(family.caps)]
+    jobs = [JobDescription(circuit, Truncation(cap, family.cutoff), probed) for cap in sorted(family.caps)]
     results = Execution(jobs, Display(quiet=True)).in_this_process()
     ladder = Ladder(name, list(results), *_exact_series(family, stretches, request))
     path.write_bytes(msgspec.msgpack.encode(ladder))

@@ -25,7 +25,7 @@ from qiskit import QuantumCircuit
 from benchmarks.calibration.exact import ORACLES, add_gates
 from benchmarks.calibration.families import SECOND_TEST, TUNING, Family
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request, parse_observables
@@ -56,7 +56,7 @@ class Circuit:
         for gates in stretches:
             add_gates(circuit, gates)
             circuit.barrier()
-        compile_circuit(circuit, path, Options(keep_barriers=True))
+        compile_circuit(circuit, path, CompileOptions(keep_barriers=True))
         self.program = Program(path.open("rb"))
 
         bonds = " + ".join(f"{1 / n!r} Z{i} Z{i + 1}" for i in range(n - 1))

@@ -39,10 +39,10 @@ import psutil
 
 from benchmarks import workloads
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.client import Client
 from bondchain.config import keys
-from bondchain.config.cluster import Config, Coordinator, Defaults
+from bondchain.config.cluster import Config, CoordinatorConfig, Defaults
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -117,7 +117,7 @@ def make_trace(args: argparse.Namespace, folder: Path) -> list[Job]:
 
 
 def reference_digest(circuit: Path, bond: int) -> str:
-    compile_circuit(circuit, path := circuit.with_suffix(".program"), Options())
+    compile_circuit(circuit, path := circuit.with_suffix(".program"), CompileOptions())
     with path.open("rb") as file:
         return run_reference(Program(file), Truncation(bond), Request())[0].state_digest
 
@@ -127,7 +127,7 @@ class Cluster:
         host, port = f"127.{random.randrange(1, 255)}.0.1", random.randrange(10_000, 30_000)
         ports = "port", "api_port", "etcd_client_port", "etcd_peer_port", "etcd_guard_port"
         coordinators = tuple(
-            Coordinator(
+            CoordinatorConfig(
                 name=f"c{k}",
                 machine=f"m{k}",
                 host=host,

@@ -88,7 +88,7 @@ def _role(process: psutil.Process, machine: str) -> str:
         return "etcd"
     if any(each.laddr.port == 7401 for each in process.net_connections()):
         return "coordinator"
-    return "node" if machine.startswith("m") else "keeper or compiler beside a coordinator"
+    return "node" if machine.startswith("m") else "file keeper or compiler beside a coordinator"
 
 
 def _on_own_cores(machine: str) -> list[str]:

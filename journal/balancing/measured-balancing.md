@@ -11,7 +11,7 @@ the nodes in a fixed order and cut the whole chain afresh, so that every change 
 come to help one another's gates, which makes a half-idle node look several times as fast by the wall time of its gates.
 
 ## The model
-`benchmarks/balance_model.py` used to restate the nodes' rules by hand, for one core. It now runs a real `Segment` for
+`benchmarks/balance_model.py` used to restate the nodes' rules by hand, for one core. It now runs a real `NodeSites` for
 each node and the real `Progress` and `Balancer`, and imagines only arithmetic, cores and the wire. The logarithm of a
 machine's speed wanders with a deviation of 0.12 (0.25 for `lab` and `echo` on 96 x 8) and a memory of 20 s. With the old
 balancer it gave 80% for `lab` and 36 to 57 s for `jump`, where the real machines had 80% and 30 s. It does not have

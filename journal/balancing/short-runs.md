@@ -90,7 +90,7 @@ The new code also has quicker gates. The host withheld some of its time during t
 
 ## A move waits for the one before
 [The simulator](../testing/bugs-found.md#layouts-that-changed-faster-than-messages) showed that a run crawls if layouts change faster than a message travels. Now each node reports when
-it follows the newest layout and the parcels that it sent on adopting it have been acknowledged. Until all have, the balancer is not asked, unless a node has
+it follows the newest layout and the payloads that it sent on adopting it have been acknowledged. Until all have, the balancer is not asked, unless a node has
 to be emptied. Waiting only until the nodes had heard of the layout would have been simpler, but large sites travel for seconds after that. The table above shows no cost.
 
 **Sites that are handed to a node that has just died** still cause a rollback, and we see no cheap way round. The sender still has them, but cannot tell whether

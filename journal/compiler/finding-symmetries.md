@@ -18,7 +18,7 @@ this work, 0 to 1% of such gates went by blocks.
 4. **Carry the start state's axes through the gates.** Each wire has one candidate, so there is no search. Chosen:
    `circuit/symmetry/search.py`.
 
-The price of option 4 is that sites are stored in *frames*, which readings and saved states must undo. Undoing them with
+The price of option 4 is that sites are stored in bases of their own, which readings and saved states must undo. Undoing them with
 a last layer of gates would have needed no new format. But that layer would be dense, at up to twenty times the cost of
 the others, and a time series or an early stop reads the state in mid-circuit. So each page of a program holds the site's
 axis at every step, and the readout turns its operators.
@@ -54,7 +54,7 @@ Seconds for this pass, and for all of compiling, at 1,500 qubits on a busy host:
 | `parity` | 750,000 | Z2, along X | 0.76 | 1.9 |
 | `distinct` | 75,000 | none | 0.05 | 0.9 |
 
-The walk through the layers costs a microsecond a gate, and about 25 for each new case of a matrix and two frames. That
+The walk through the layers costs a microsecond a gate, and about 25 for each new case of a matrix and two bases. That
 would show at bond 2. So a circuit that is symmetric in the user's own basis skips it, and only its distinct matrices are looked at.
 
 NumPy's complex products round differently with and without fused multiply-add, and its SVD by processor. A program that

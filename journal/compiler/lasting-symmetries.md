@@ -1,7 +1,7 @@
 # A symmetry should outlast the transpiler, the preparation and the saved state
 
 [Carrying each qubit's axis](finding-symmetries.md) found the symmetry in 18 of 23 circuits as people write them. It lost XXZ from singlets
-and from a Néel cat (where its frames were worse than none), Ising from GHZ, Hubbard by Jordan and Wigner, and double excitations. A transpiled
+and from a Néel cat (where its bases were worse than none), Ising from GHZ, Hubbard by Jordan and Wigner, and double excitations. A transpiled
 XXZ chain used up the allowance for noise after 70,000 gates. And a narrow anneal spent 15 s in the search for 5 s of gates.
 
 Now 22 of the 23 are found, as written and after each of Qiskit's four levels. Double excitations keep only parity. Whole runs of
@@ -45,7 +45,7 @@ That last column is the price. Qiskit's own noise, in five of the worst circuits
 
 ## Preparations
 
-A Bell pair has three parities, and the old walk always followed YY. We considered finding the frames from the later gates alone, but for small
+A Bell pair has three parities, and the old walk always followed YY. We considered finding the bases from the later gates alone, but for small
 steps their axes are ill-conditioned. So the walk tries nine ways through the gates on fresh qubits, on the circuit's first layers, and the
 user's own basis competes as a tenth. In 400 random preparations of pairs, cats, W states and Toffoli gates, untranspiled, the choice was never worse than none.
 
@@ -55,7 +55,7 @@ rewritten before the scoring.
 
 A true superposition of charges, such as one `ry` in an XXZ run, stays dense. By blocks it would need a copy of the bond for each charge.
 
-A saved state needed no new format. Its blocks show the frame that it had, so the compiler starts from those axes.
+A saved state needed no new format. Its blocks show the basis that it had, so the compiler starts from those axes.
 
 ## Strings
 

@@ -16,7 +16,7 @@ A process has as many *cores* as the node has threads, and a thread computes onl
 a helper thread to those tasks. A gate that waits for its last tasks gives up its core meanwhile. The readout's products
 and the blocks of a symmetric gate go the same way, and blocks share again inside.
 
-**Urgency is a deadline.** `Segment._is_urgent` marks a gate at a cut, and one that has fallen 16 steps behind the
+**Urgency is a deadline.** `NodeSites._is_urgent` marks a gate at a cut, and one that has fallen 16 steps behind the
 node's foremost. Urgent work is due when it begins. Other work has a slack of its own modelled cost, and gives its core
 to urgent work between two tasks. We first meant to rank gates by their clocks, and dropped that before building it: cheap sites
 far ahead of a hot spot would starve until the node took them for hung, and the clocks of two runs on one node cannot be compared.

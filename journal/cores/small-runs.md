@@ -113,5 +113,5 @@ takes 9.7. Before the changes below, on a busy host, both took more than twice a
 - **The balancer can spread gates of a few microseconds over several nodes**, where 0.1 stayed on one. The cells of 1.16, 1.29 and
   1.43 on three nodes took twice 0.1's CPU time, and a run that we looked at on a busy host had 27 layouts against 0.1's one. We think
   that measured times, which include Python's, make such gates look worth a cut, whose price leaves out the long batches that it ends.
-- A site in another frame has a page of the program read again, and its Pauli matrices turned, at every point.
+- A site in another basis has a page of the program read again, and its Pauli matrices turned, at every point.
 - A command and its processes import 114 modules of ours, where they imported 80.

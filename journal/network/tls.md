@@ -43,7 +43,7 @@ The transport, with the guards' port, went from 815 lines to 759. Keys and certi
 
 ## What we guessed wrong
 **That handshakes were too cheap to matter.** One costs each side about 1 ms, but the thread that answers it waits for the lock a dozen times. One
-such *doorman* admitted 32 nodes in 0.10 to 0.20 s, which is most of the last row above; eight took under 0.04 s. A shorter switch interval changed nothing.
+such *acceptor* admitted 32 nodes in 0.10 to 0.20 s, which is most of the last row above; eight took under 0.04 s. A shorter switch interval changed nothing.
 Not sending the authority's certificate saves a fifth of a handshake. Plain X25519 would save as much again, but we kept OpenSSL's default, which
 resists a quantum computer. Importing pyOpenSSL takes 40 ms where ZeroMQ took 15; a client imports neither.
 

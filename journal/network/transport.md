@@ -43,8 +43,8 @@ would also mean our own nonces, replay rules and handshake. We kept CURVE.
 - **Only sites and pieces go over reliable links.** ZeroMQ silently lost 82 of 1,000 messages over three cut
   connections. Orders and reports need no link: see [orders-and-reports.md](orders-and-reports.md).
 - **Resend on evidence, not on a timer.** A message takes anything from 0.2 ms to seconds, so no timeout fits. Every
-  transmission has a stamp, the peer echoes the highest it has seen, and whatever is older and unacknowledged was
-  lost. An empty packet asks when the peer is quiet. This is TCP's RACK in a dozen lines.
+  transmission has a sequence number, the peer echoes the highest it has seen, and whatever is older and
+  unacknowledged was lost. An empty packet asks when the peer is quiet. This is TCP's RACK in a dozen lines.
 - **Files have their own port**, so a site never queues behind a checkpoint.
 - **Workers drive the state machine themselves, under a lock.** A worker that ends a gate sends its sites and takes
   the next gate without waking any other thread.

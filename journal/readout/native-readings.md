@@ -6,7 +6,7 @@ A reading made up to 71 small products for each site, each in a call of its own,
 Eight threads in one node then spent their time handing it to one another. A series of 20 points (`fsim`, 256 qubits, 400 layers,
 cap 64) took 32 s on 8 cores, where the same run with one ⟨Z⟩ took 6, and all of it was booked as gates. So threads looked slow.
 
-A second fault had the same root, a step for each site and lane. Every such step had its own piece with the site and a half in it.
+A second fault had the same root, a step for each site and walk. Every such step had its own piece with the site and a half in it.
 In memory they shared their arrays, but on the wire they did not. When a cut moved during a reading of 4,096 shots, a site was sent 35 times.
 
 ## The design
@@ -14,13 +14,13 @@ In memory they shared their arrays, but on the wire they did not. When a cut mov
 - **One native routine** (`kernel/contract.c`) multiplies two tensors in blocks, or takes the trace of their product. Python lists such
   contractions, later ones naming the results of earlier ones, and the kernel runs the list in one call. Sweeps, pairs, strings and samples
   all use it, and every decision stays in Python. Of a Hermitian result it computes only half.
-- **Sites rest and walkers walk** (`readout/board.py`). A reading keeps one record of each site, with its two halves. A walker takes all the
+- **Sites rest and other pieces move** (`readout/board.py`). A reading keeps one record of each site, with its two halves. A moving piece takes all the
   ready sites that its node has in a row: up to 64 small ones, or one large one. Each site's arithmetic is the same however they are grouped,
   so bits follow from no layout. A record moves once, when no step is reading it.
-- **Local strings need no lanes** (`readout/survey.py`). Steps collect a raw density matrix for each qubit and each pair that is wanted.
+- **Local strings need no walks** (`readout/survey.py`). Steps collect a raw density matrix for each qubit and each pair that is wanted.
   They become Pauli strings, in the user's basis, once for the whole chain. All the probes of error bars cost about one more reading.
-- **Findings go straight to site 0,** when their node has nothing more to do for that reading. The binomial tree is gone, and so are the
-  waves that told a seam that nothing had changed.
+- **Partial results go straight to site 0,** when their node has nothing more to do for that reading. The binomial tree is gone, and so are the
+  passes that told a boundary that nothing had changed.
 - **Each step times itself,** helpers included, and the sum reaches the point as `reading_cpu_s`.
 
 ## What it gains
@@ -116,12 +116,12 @@ A test of the distribution then failed at its one seed, with p = 0.00035. Over 4
 
 - **A step for each stretch of 16 sites, at the owner of its first.** That keeps a fixed graph, but a range rarely begins where a stretch
   does. Up to half of the state would cross a link for every reading, and a hot spot would gather on one node.
-- **Environments at the seams alone,** and each stretch swept again to read it. It saves the halves' memory, for half as much work again or more.
+- **Environments at the boundaries alone,** and each stretch swept again to read it. It saves the halves' memory, for half as much work again or more.
 - **One light step at a time in a node.** A prototype halved the loss, but it cannot use a second thread.
 
 ## Wrong guesses
 
 - We hoped for less code. The readout grew from about 1,800 lines to 2,100, and the kernel by 110.
-- `reading_cpu_s` first waited on each node for that node's next findings. A node in the middle of a lane has none, so two thirds of
-  the time of sampling on 8 nodes was lost. It now rides on the walker. The time of a verdict on the fidelity is still left out.
-- Lanes first ran in the order in which they became ready. They now go by number, so that the first of them reach the next node early.
+- `reading_cpu_s` first waited on each node for that node's next partial results. A node in the middle of a walk has none, so two thirds of
+  the time of sampling on 8 nodes was lost. It now rides on the moving piece. The time of a verdict on the fidelity is still left out.
+- Walks first ran in the order in which they became ready. They now go by number, so that the first of them reach the next node early.

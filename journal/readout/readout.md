@@ -1,6 +1,6 @@
 # Read the true state, in small steps that travel like sites
 
-The steps, the tree of findings and the pairs described here are superseded by [native-readings.md](native-readings.md).
+The steps, the tree of partial results and the pairs described here are superseded by [native-readings.md](native-readings.md).
 Long chains are now read in [stretches](stretches.md), all at once. The two sweeps described here remain for short chains, small bonds and `--exact-readout`.
 
 ## The problem
@@ -20,18 +20,18 @@ The graph depends on the program and the request alone, so the answers have the 
 - Crossing a site takes two products, and the sweeps hand out the array between the two. The inner product of a
   left and a right one is ⟨ψ|ψ⟩, so one-site observables, and the last letter of any string, cost no product.
   The price is memory: what waits for the other sweep is as large as the site, where an environment is half that.
-- Everything else is a *lane*, a walk of its own beside the sweeps. Strings that differ only in where they end
+- Everything else is a *walk* of its own beside the sweeps. Strings that differ only in where they end
   share one environment, so a row of a correlation table costs what one long string does.
 
 All figures below are for the `lab` circuit on 1,500 qubits at bond 64, on a shared host with a load of 5 to 12.
 *Work* is CPU time. *Path* is the longest dependent chain of measured step times: the wall time with endless
 cores and free links. Each is one run, and repeats differed by about 10%.
 
-## How wide a lane is
+## How wide a walk is
 
-A step costs a node about 30 µs, so one lane for each string is wasteful; one lane for all is serial.
+A step costs a node about 30 µs, so one walk for each string is wasteful; one walk for all is serial.
 
-| Strands in a lane | All Z and ZZ: steps | path | ZZ table of 200 qubits: steps | work | path |
+| Open strings in a walk | All Z and ZZ: steps | path | ZZ table of 200 qubits: steps | work | path |
 |---|---|---|---|---|---|
 | 1 | 7,874 | 0.45 s | 23,674 | 5.3 s | 0.39 s |
 | 4 | 6,749 | 0.38 s | 8,675 | 4.6 s | 0.45 s |
@@ -44,12 +44,12 @@ A step costs a node about 30 µs, so one lane for each string is wasteful; one l
 
 The first guess was 16 (commit 1395ba4). Eight does the same work on a shorter path.
 
-Lanes that run side by side can also pile up on one slow node: the rows of a full table at bond 1,024 hold
-23 GiB between them. So long lanes take turns. The left sweep learns the widest bond on its way, and starts as
+Walks that run side by side can also pile up on one slow node: the rows of a full table at bond 1,024 hold
+23 GiB between them. So long walks take turns. The left sweep learns the widest bond on its way, and starts as
 many as fit in 1 GiB; each starts another as it ends. At bond 64 that holds none back. At bond 1,024 only eight
 run at once, so a large table there does not use a large cluster well.
 
-## How findings reach one place
+## How partial results reach one place
 
 Every site reports its error and digest. With 15 sites a node, and all Z:
 
@@ -94,22 +94,22 @@ The last reading has no gates to hide behind, and its path is one whole sweep: 0
 Environments forget. A left sweep that started from Λ² some way off differed from the true one by 2e-1 at
 once, 7e-4 after 16 sites, 1e-6 after 32, 1e-11 after 64 and 1e-15 after 128. Stretches of 128 sites could
 therefore each be swept twice, all at once, for a path six times shorter. But a cat state never forgets, so
-every seam would need a check and the serial sweep would have to stay as a fallback, and the work doubles.
+every boundary would need a check and the serial sweep would have to stay as a fallback, and the work doubles.
 For the long runs that matter most, that is too much machinery for 0.4%. It is the next thing to try for short ones.
 
 That guess was wrong at full size, where the sweep took most of a short run. See [stretches.md](stretches.md).
 
 ## Many strings on one pair
 
-Error bars read all 15 Pauli strings on every pair of neighbours. As three strands, they took 12 products of two
+Error bars read all 15 Pauli strings on every pair of neighbours. As three open strings, they took 12 products of two
 square matrices a site. But closing a site with X, Y or Z gives sums of the same four parts, one of which is another's
-adjoint. So where several strands begin or end, the site is closed once for all, and the pair takes 6.
+adjoint. So where several open strings begin or end, the site is closed once for all, and the pair takes 6.
 
 ## Stopping on low fidelity
 
 A reading that only sums the errors is cheap, but a run that stopped on it would have no observables to show,
 and the sites have moved on by the time the sum is known. So each site's value is held, the sum climbs the tree,
-and the verdict comes back down to say which reading follows: nothing more, a point of the series, or the final
+and the choice comes back down to say which reading follows: nothing more, a point of the series, or the final
 one. The run ends at the same layer, with the same bits, on any layout.
 
 ## How we know it is right

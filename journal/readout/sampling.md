@@ -9,7 +9,7 @@ How random numbers are drawn, and the number of batches, have since changed: see
 
 ## The design
 
-A batch of shots is a lane (see [readout.md](readout.md)) that carries one left vector for each shot, so a site
+A batch of shots is a walk (see [readout.md](readout.md)) that carries one left vector for each shot, so a site
 costs two matrix products. One of them is with the true right environment. Leaving that out, as one may in
 canonical form, would halve the cost and bias the samples of any truncated state.
 

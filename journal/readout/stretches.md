@@ -1,4 +1,4 @@
-# Read all stretches of the chain at once, and check every seam
+# Read all stretches of the chain at once, and check every boundary
 
 ## The problem
 
@@ -9,19 +9,19 @@ The sweep also expanded every site to a dense array, which for a U(1) state is 4
 
 ## The design
 
-`readout/stretches.py` has the picture. Stretches of 16 sites are crossed all at once from the canonical guess. At each seam,
+`readout/stretches.py` has the picture. Stretches of 16 sites are crossed all at once from the canonical guess. At each boundary,
 what one stretch ended with is compared with what the next assumed. If the two differ by more than the allowance, the
 next stretch is crossed again, from the better start. So nobody chooses a warm-up: a canonical state pays one pass, and
 each further pass buys 16 more sites in which to forget.
 
 - **The mismatch** is the Frobenius norm of the difference, relative to that of the environments. A right environment is
   first weighted with the bond's Schmidt values on both sides, or states that hold nothing would decide.
-- **The allowance** is 3% of the weight discarded on a bond near the seam, at least 1e-11 and at most 3e-3. It is local,
+- **The allowance** is 3% of the weight discarded on a bond near the boundary, at least 1e-11 and at most 3e-3. It is local,
   so a hot spot does not loosen the reading of a quiet region.
-- **A seam cannot accept on its own evidence.** In a cat state with one flawed site, every later stretch agrees with its
+- **A boundary cannot accept on its own evidence.** In a cat state with one flawed site, every later stretch agrees with its
   neighbour's first pass, and all are wrong. So a stretch is settled only after the one before it. That word is serial,
-  but it hops from seam to seam with no arrays and no arithmetic: 94 small messages for 1,500 qubits.
-- **The worst case is bounded.** After 16 waves, or when the mismatch stops shrinking, a seam waits for the settled wave,
+  but it hops from boundary to boundary with no arrays and no arithmetic: 94 small messages for 1,500 qubits.
+- **The worst case is bounded.** After 16 passes, or when the mismatch stops shrinking, a boundary waits for the settled pass,
   which then does the crossing itself. `--exact-readout` is that path alone. No circuit below came near the limit.
 
 ## How wrong it is
@@ -29,7 +29,7 @@ each further pass buys 16 more sites in which to forget.
 256 qubits, every ⟨X⟩, ⟨Y⟩, ⟨Z⟩ and neighbouring ⟨ZZ⟩, one seed, with guessing forced on at all bonds. *Truncation* is the
 largest change from doubling the cap, and *error* the largest difference from the exact sweep. *Passes* is the mean number
 of crossings of a site, and *path* the longest chain of dependent crossings; the exact sweep has 1 and 256.
-`benchmarks/readout.py --seams WORKLOAD` makes such a row for any named workload.
+`benchmarks/readout.py --boundaries WORKLOAD` makes such a row for any named workload.
 
 | Circuit | Cap | Truncation | Error | Worst mismatch | Passes | Path |
 |---|---|---|---|---|---|---|
@@ -48,7 +48,7 @@ of crossings of a site, and *path* the longest chain of dependent crossings; the
 | Random gates up to 6 apart, routed | 48 | 9e-2 | 2e-5 | 1e-4 | 2.1 | 64 |
 
 The error was always below the reported mismatch, and at most 0.5% of truncation's. That is evidence, and no bound: in a
-state that never forgets, the mismatches of many seams can add up, as they do in a long string or an amplitude.
+state that never forgets, the mismatches of many boundaries can add up, as they do in a long string or an amplitude.
 
 ## What else was tried
 
@@ -62,7 +62,7 @@ Passes and path, on the same states:
 | 3%, stretches of 8 | 2.9, 24 | 4.5, 48 | 5.3, 48 | 1% |
 | 3%, stretches of 32 | 1.9, 64 | 1.9, 64 | 2.6, 96 | 0.1% |
 
-The first guess was 1%. It put `lab` just over the edge of a third pass at a few seams, and one late seam holds up the
+The first guess was 1%. It put `lab` just over the edge of a third pass at a few boundaries, and one late boundary holds up the
 whole answer. Stretches of 32 do the least work, but where a machine has 16 sites, half of the machines would wait in
 each direction. Stretches of 8 pay for the same warm-up twice as often.
 
@@ -81,21 +81,21 @@ every site; `lab` needs most of its 16 sites anyway.
 
 ## Where it does not guess
 
-Guessing adds arithmetic, which a single core pays in full. So a seam guesses only from bond 48 on, below which the whole
+Guessing adds arithmetic, which a single core pays in full. So a boundary guesses only from bond 48 on, below which the whole
 sweep takes a fraction of a second, and only on chains of 80 sites or more. The points of a series guess only from bond 256
 on: the sweeps of smaller states already follow one another behind the gates, but only two readings of a large state may
 be under way at once, so there the sweep would set the pace.
 
 **Nor under a long-range correlation.** We had judged the error by local observables alone. But a connected correlation is a
-small difference: ⟨ZᵢZⱼ⟩ is carried over the seams exactly, while ⟨Zⱼ⟩ starts afresh at each, so the two belong to slightly
+small difference: ⟨ZᵢZⱼ⟩ is carried over the boundaries exactly, while ⟨Zⱼ⟩ starts afresh at each, so the two belong to slightly
 different states. For free hopping on 200 qubits (18 layers, cap 64), the connected ⟨ZZ⟩ stayed at 5e-8 out to 150 sites, where it
-is 0, and the conserved total Z had a variance of -9e-6. Now no seam guesses under a string that has a gap of more than 8 sites,
+is 0, and the conserved total Z had a variance of -9e-6. Now no boundary guesses under a string that has a gap of more than 8 sites,
 and the reading is in double precision. Those figures became 4e-16 and 4e-14, as with `--exact-readout`.
 
-Two other cures were argued and not built. A lane could carry a bare environment of its own and report the connected part, but
-that doubles a lone string's work and does not cover a string that ends in several letters. Or each seam could take the
-disconnected part out of a strand and put the new guess in. That removes the floor, but leaves sums over a table wrong by the
-mismatch times the number of seams. The price of our choice: a long correlation was already one serial walk, and now waits for a
+Two other cures were argued and not built. A walk could carry a bare environment of its own and report the connected part, but
+that doubles a lone string's work and does not cover a string that ends in several letters. Or each boundary could take the
+disconnected part out of an open string and put the new guess in. That removes the floor, but leaves sums over a table wrong by the
+mismatch times the number of boundaries. The price of our choice: a long correlation was already one serial walk, and now waits for a
 sweep as long. Asking for ⟨ZᵢZᵢ₊₂₀⟩ at every i makes the whole sweep serial, with less work but a longer wait on many machines.
 
 ## What it gains, and what it costs
@@ -119,7 +119,7 @@ was won back. From bond 256 on it is the second pass, which single precision hid
 only in part, and `--precision double` not at all.
 
 *Projected, and not measured:* at bond 1,024, `lab`'s path of 32 crossings, at the 75 ms that one took on four threads in
-single precision, is 2.4 s. Seams, lanes and up to two environments of 8 MB on a link should add about a second.
+single precision, is 2.4 s. Boundaries, walks and up to two environments of 8 MB on a link should add about a second.
 
 ## Blocks
 

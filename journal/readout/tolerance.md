@@ -11,7 +11,7 @@ Two structures were considered. Only the second was built, so this choice is arg
 - **A parent with a child run for each cap.** Rungs could go side by side. But cancel, delete, suspend, status, history, quotas,
   the queue and the dashboard would each need a case for parents, and a shared checkpoint would belong to two runs.
 - **One run whose inputs name the present cap.** All of those work unchanged. Changing the cap is one commit, after which
-  the run gets a new conductor, as it does from a new leader. The price is that the rungs go in turn: on a cluster with idle
+  the run gets a new run controller, as it does from a new leader. The price is that the rungs go in turn: on a cluster with idle
   nodes, half the cap no longer hides beside the whole. A sweep of many circuits will need its own structure.
 
 The policy is a pure function of saved points, and always walks up from the first cap. That one property gives four things:

@@ -24,7 +24,7 @@ would be divided by a norm below 1e-12. (A request whose only observable is the 
 
 Failing is the simplest way to give no number. But sites run ahead of a reading, so a cluster could fail at a gate that the
 reference, stopped by `--stop-below-fidelity`, never reaches. And the smallest rung would fail a whole ladder. So the loss is
-a tally in the site, and travels and rolls back with it. Every later point has `wiped_out`, fidelities of 0 and a warning,
+a running total in the site, and travels and rolls back with it. Every later point has `wiped_out`, fidelities of 0 and a warning,
 by the same code wherever it runs. The values stay numbers, since JSON has no NaN; a program must look at the flag.
 
 ## Start states

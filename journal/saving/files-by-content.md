@@ -2,7 +2,8 @@
 
 *The hash in the names is now BLAKE3: see [trusted-names.md](trusted-names.md).*
 
-A checkpoint that stays out of reach is now [retired](retiring-checkpoints.md), and keepers [report only what has changed](../surviving/kept-runs.md).
+A checkpoint that stays out of reach is now [retired](retiring-checkpoints.md), and file keepers [report only what has
+changed](../surviving/kept-runs.md).
 
 ## The problem
 Four kinds of data must be on two machines: programs, shards, points and saved states. Each must be copied, checked,
@@ -15,7 +16,7 @@ a long pause must not be able to damage any of it.
 - **The leader tells a machine that it wants a file there.** One mechanism for all of them. A checkpoint takes one more
   exchange with the leader, in the background. Chosen.
 - **A folder for each node** was the first plan. It fails a plain case: kill everything, and run again with fewer
-  nodes. So the folder is the machine's, and the leader appoints one live node there as its keeper. A keeper fixed
+  nodes. So the folder is the machine's, and the leader appoints one live node there as its file keeper. A file keeper fixed
   by configuration would make a whole disk unreachable whenever that one process is paused.
 
 ## Decisions
@@ -24,7 +25,7 @@ a long pause must not be able to damage any of it.
   removed; it then drops out of the inventory, and the ordinary repair replaces it.
 - **Only inventories count as copies**, and a file enters one only after its folder has been synced. A writer's word is
   just a hint where to look.
-- **Deletion is by facts that cannot become false.** "Keep only these" is unsafe: a keeper that was paused would delete
+- **Deletion is by facts that cannot become false.** "Keep only these" is unsafe: a file keeper that was paused would delete
   a newer checkpoint when it wakes. The leader instead names folders whose serial is committed as finished with, and
   serials are never reused. For the same reason the copies of a program that machines compute from live in a folder of
   their own, which dies with the run, apart from the two that are kept.

@@ -45,7 +45,7 @@ The leader also built a whole `Reader` to learn at which layers a run reads, and
 ## What kept runs cost
 Submission to result for the two-qubit job took 0.11 s on an empty cluster, and 0.29 s (0.51 s at the 95th percentile) with 10,000 ended runs,
 when the idle leader used 0.18 of a core and listing them all took 0.27 s. Most of that is whole inventories and the sweep for dead folders.
-Sending inventories as differences would cut it; at these figures it was not worth a second kind of message. The sore point is a keeper's first
+Sending inventories as differences would cut it; at these figures it was not worth a second kind of message. The sore point is a file keeper's first
 scan, which syncs every folder: with 10,000 runs, the first result came 13 s after the cluster was started, and a change of leader repeats that scan.
 
 ## Not done

@@ -1,4 +1,4 @@
-# A run is isolated on suspicion, and failed only on evidence
+# A run is quarantined on suspicion, and failed only on evidence
 
 ## The problem
 
@@ -23,7 +23,7 @@ run is the worse mistake.
 | Note which tasks are under way; fail after five deaths in overlapping tasks | Built (7caf156). It **failed a healthy run** in the simulator, under 30 random kills: a batch of small gates spans many layers, and a run that keeps being rolled back keeps doing the same ones |
 | The same, but rerun the suspect layers one gate at a time, and count only the very same gate | Built. It **still failed a healthy run**: a killer that waits for the node to compute hits the first gate after the checkpoint every time |
 | The same, and before the verdict on a kill, a control: the node waits idle just before that gate | Built, and removed after a4da571. Neither killer got a verdict, but it ran through the plan, the node and every effect, and chance could pass it about once in 125 |
-| Ask the kernel: a kill is evidence only if its count of out-of-memory kills rose as the node died. Other kills only isolate | **Chosen.** It needs no experiment, and no killer can get a verdict |
+| Ask the kernel: a kill is evidence only if its count of out-of-memory kills rose as the node died. Other kills only quarantine | **Chosen.** It needs no experiment, and no killer can get a verdict |
 
 The notes are kept in memory that a node shares with its supervisor (`runtime/recorder.py`). A file would outlive the
 supervisor too, but a mapped file on a full disk ends its process, and a machine that dies whole is no evidence anyway.
@@ -33,11 +33,11 @@ old kill of another program is not taken for its own. The price: a watchdog outs
 that it kills. That run is tried again for ever, on nodes of its own, and status names the gate. No test provokes the real
 out-of-memory killer: the count is played in the tests of real processes, and its files are tested with copies of their formats.
 
-I expected to isolate a run at its second failure. Doing it at the first costs a healthy run little (whole nodes, which a
-large run has anyway, until it is past the spot), and costs a bystander one restart in place of two. For that to hold, no
+I expected to quarantine a run at its second failure. Doing it at the first costs a healthy run little (whole nodes, which a
+large run has anyway, until it is past the place), and costs a bystander one restart in place of two. For that to hold, no
 run may start in the tick in which its attempt was lost: the grants of that tick do not yet know who is suspected.
 
-Isolation needs no evidence, so it also covers what leaves none: two attempts in a row that lose a node.
+Quarantine needs no evidence, so it also covers what leaves none: two attempts in a row that lose a node.
 
 ## Memory
 
@@ -45,7 +45,7 @@ There is one budget (`system/memory.py`), and the leader plans with the limit th
 
 - **Who gives way** is the run that holds most on the node, and not the one whose task was refused. That task is
   simply run again, as tasks are pure.
-- **Whose fault** it is goes by how much the node can have at all. Less than half of its share: the machine is crowded,
+- **Whose fault** it is goes by how much the node can have at all. Less than half of its share: the machine is low on memory,
   which never fails a run. Otherwise the run is too large for this node, and is tried alone, on twice the nodes
   each time, and on larger nodes. If one task is what does not fit, more nodes are not tried.
 - **When to measure.** A measurement costs 140 µs, more than a small gate. So one gives an allowance of up to 512 MiB, on
@@ -70,8 +70,8 @@ healthy one did. The rest is on real processes, on one crowded host, once each, 
 
 ## What it does not do
 
-- A run that is killed at a different gate each time, that hangs, or that takes its whole machine down, is isolated but
+- A run that is killed at a different gate each time, that hangs, or that takes its whole machine down, is quarantined but
   never failed. The first happens when a state grows slowly into a limit that the node cannot see.
-- Isolation can halve the runs that are served at once, since small runs otherwise share nodes. In the trial with
+- Quarantine can halve the runs that are served at once, since small runs otherwise share nodes. In the trial with
   random kills, one run of the three mostly waited for a node until the others were done.
 - Messages under way and Python's own objects are not declared. The 128 MiB to spare are for them.

@@ -23,15 +23,16 @@ Only the last was built. The others fell to an argument, not to a measurement.
 ## How it works
 Each coordinator posts how many nodes answer it, every 0.4 s. Hearing a node's reports is not enough, since the cut may be
 one way: a leader goes by the echo of its orders, and a follower sends probes that the reports echo. One rule covers both
-resigning and who takes over: whoever another has outmatched for 1.5 s neither keeps the lease nor asks for it.
+resigning and who takes over: whoever another has beaten for 1.5 s neither keeps the lease nor asks for it.
 
 - **No flapping.** Each hand-over goes to a strictly greater reach. A coordinator claims the nodes that answered in the last
   1.5 s, but judges itself by the last 2.5 s, so a node that dies has left the others' claims when the leader misses it.
 - **Evidence in proportion.** Our first version handed over twice for one starved node of six, each time as an etcd member rejoined,
-  which we think held posts up. Now it takes three renewed posts, and a rival that reaches less than twice as many must do so for half
-  the grace period.
-- **No rollback, even with a grace period of 3 s.** From the moment that a rival reaches more, the leader only confirms submissions.
-  That failed when a node had been silent just before the cut, so the leader now [waits 2.5 s more](../testing/bugs-found.md#the-two-that-the-last-check-left-open).
+  which we think held posts up. Now it takes three renewed posts, and a candidate that reaches less than twice as many must do
+  so for half the grace period.
+- **No rollback, even with a grace period of 3 s.** From the moment that a candidate reaches more, the leader only confirms
+  submissions. That failed when a node had been silent just before the cut, so the leader now [waits 2.5 s
+  more](../testing/bugs-found.md#the-two-that-the-last-check-left-open).
 - **A good network does not excuse a bad disk.** A coordinator whose disk has lately failed posts a reach of 0.
 
 ## Measured
@@ -44,7 +45,7 @@ host, with a grace period of 10 s. The time runs from the cut until another lead
 | To the leader | 4.4 s | 0 | 1 |
 | From the leader | 4.3 s | 0 | 1 |
 
-That is 2.5 s to call the nodes silent and 1.5 s of being outmatched, whatever the grace period.
+That is 2.5 s to call the nodes silent and 1.5 s of being beaten, whatever the grace period.
 
 ## What it costs, and what is left
 Each coordinator writes to etcd 2.5 times a second, beside the leader's 5, and each follower sends every node 2.5 small

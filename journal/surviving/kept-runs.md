@@ -11,12 +11,12 @@ runs took 3.8 GiB. So we went through everything that was done for each run or e
 | Results | Copied to each new leader | Read from their holders when asked for |
 | A late copy | The machine is spared, and a leader there resigns | Copies go elsewhere. The time allowed grows with the machine's backlog. A leader resigns only for errors, or for a disk that is not listed |
 | Order of copies | Submissions behind repairs | Submissions, then attempts, then repairs, of about 32 runs at a time |
-| A waiting run | A conductor, with its program and tables | A claim estimated from its record. It is opened when granted nodes, and closed after 10 s without |
-| A tick | Every unfinished run, and every run's errands | The runs under way, the first 8 of each owner's line, and 200 files of the others |
+| A waiting run | A run controller, with its program and tables | A claim estimated from its record. It is opened when granted nodes, and closed after 10 s without |
+| A tick | Every unfinished run, and every run's transfers | The runs under way, the first 8 of each owner's line, and 200 files of the others |
 | A commit, a submission | Went through all runs | Only the runs that they name |
-| A keeper's inventory | All names, at every change | The changes. A new leader gets the rest in pages, newest runs first |
+| A file keeper's inventory | All names, at every change | The changes. A new leader gets the rest in pages, newest runs first |
 | Dead folders | All names, twice a second | Only where a run or its files have changed |
-| A change of leader, on a keeper | It started afresh, and synced every folder | It keeps what it knows |
+| A change of leader, on a file keeper | It started afresh, and synced every folder | It keeps what it knows |
 | The ledger at a failover | Read whole, and decoded twice | Followers keep a copy, and read what has changed |
 | The store's self-check | The whole store in memory | Pages of about 8 MiB |
 
@@ -34,11 +34,11 @@ Reading 41,000 runs through etcd's JSON gateway took 4.9 s, and decoding them 3.
 
 ## What we guessed wrong
 - **That paging the inventory was enough.** On starved cores, thousands of sound files were "repaired" and old results could not be read.
-  A machine that was still on its first scan counted as absent. We also think, from the code and not from a trace, that a keeper
-  which took in 82,000 names under its node's lock fell silent, was dismissed, and began again. Now a keeper that is listing counts
-  as present, the first listing is built on the scan's thread, a dismissed keeper keeps it, and results are read from the holders that
+  A machine that was still on its first scan counted as absent. We also think, from the code and not from a trace, that a file keeper
+  which took in 82,000 names under its node's lock fell silent, was dismissed, and began again. Now a file keeper that is listing counts
+  as present, the first listing is built on the scan's thread, a dismissed file keeper keeps it, and results are read from the holders that
   the ledger names, listed or not.
-- **That 1.5 s of being outmatched was proof.** Two leaders handed over for one starved node, each just as an etcd member rejoined. See
+- **That 1.5 s of being beaten was proof.** Two leaders handed over for one starved node, each just as an etcd member rejoined. See
   [handing-over.md](handing-over.md).
 
 ## Measured

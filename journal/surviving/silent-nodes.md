@@ -10,14 +10,14 @@ A profile blamed the scan of the disk and the building of reports. Reading the c
 | Cause | Now |
 |---|---|
 | The next tick was due 40 ms after the last one *began*. Once a tick took that long, the node never read an order again | It is due 40 ms after the last one ended |
-| Every report described every site, and each page of a keeper's listing made a report | Above 256 sites, a page of 2,048, four times a second (`protocol/node/share.py`) |
+| Every report described every site, and each page of a file keeper's listing made a report | Above 256 sites, a page of 2,048, four times a second (`protocol/node/share.py`) |
 | A load, a new plan, a new horizon or a retained checkpoint went through all sites under the node's lock | 1,024 at once, and the rest from a backlog at the following ticks (`protocol/node/sites.py`) |
 | A row that threads share could be the whole chain | At most 2,048 sites |
 | The leader allowed a load time only for its bytes, and restarted the wide run | Also a millisecond for each site |
 
 ## Options that were argued, and not built
 - **A heartbeat from a thread that takes no lock.** A deadlocked node would then pass for alive, and the colleague's run would still wait.
-- **No scan at a new appointment.** Another keeper may have changed the folder meanwhile, and a node cannot know that none did. The scan
+- **No scan at a new keeper epoch.** Another file keeper may have changed the folder meanwhile, and a node cannot know that none did. The scan
   holds no lock, and a machine that is listing counts as present, so it only costs CPU time.
 
 ## Measured

@@ -3,15 +3,15 @@
 ## The problem
 Under 40 episodes of faults on 14 machines, no bit changed and nothing was lost. But small runs of one second took up to a minute, and in 17
 of the episodes status said only that no node had anything to do. Most causes had been inferred from logs. So each was first scripted in the
-simulator (`tests/simulation/test_stalls.py`, and `test_blame.py` for the isolated run), where it fails on 23a2faa.
+simulator (`tests/simulation/test_stalls.py`, and `test_blame.py` for the quarantined run), where it fails on 23a2faa.
 
 | What was seen | The cause | Now |
 |---|---|---|
 | With the workers cut off from each other, a finished reading was thrown away again and again | Three things. The wait for a second copy was taken for a stall. A late machine was passed over for one grace period, just as long as it took to find the next one late, so two took turns for ever. And a run on many machines lost an attempt for each | See below |
-| A checkpoint stayed at 220 of 256 sites for 79 s, and status blamed the disk | A retained value can be gone when the mark arrives, and no node can know, as it may lie on any of them. In 1,200 seeds about 3% of such checkpoints fell short. Most had too little room, and some a spacing that had just widened | Nodes say how many sites they have given. If that stays below the number that have passed the layer for 2 s, the checkpoint is dropped, and another retained layer is tried |
-| An isolated run waited 48 s beside idle nodes | It waited until other runs had left *all* the nodes that it was granted, and preferred those that it had before. A run that is paused cannot leave | It starts on the free ones if their memory is enough, and occupied nodes are picked last |
+| A checkpoint stayed at 220 of 256 sites for 79 s, and status blamed the disk | A retained value can be gone when the pending checkpoint arrives, and no node can know, as it may lie on any of them. In 1,200 seeds about 3% of such checkpoints fell short. Most had too little room, and some a spacing that had just widened | Nodes say how many sites they have given. If that stays below the number that have passed the layer for 2 s, the checkpoint is dropped, and another retained layer is tried |
+| A quarantined run waited 48 s beside idle nodes | It waited until other runs had left *all* the nodes that it was granted, and preferred those that it had before. A run that is paused cannot leave | It starts on the free ones if their memory is enough, and occupied nodes are picked last |
 | A starved machine or a slow disk kept getting small runs | Nothing measured either. Only the balancer knew of speeds, and it has no say over a run on one node | See below |
-| A nearly full leader refused submissions and kept the lead | The refusal comes before any write fails, and only a failed write made a leader step aside | Standings give the free room, and a slow disk counts as having none |
+| A nearly full leader refused submissions and kept the lead | The refusal comes before any write fails, and only a failed write made a leader step aside | The coordinators' posts give the free room, and a slow disk counts as having none |
 | A run said `running` for 38 s while it did no gate | The reason was held back for half the patience, which doubles with each stall, and for the time that the whole state might need to move | The reason is given after 3 s, and names what is awaited: a disk, a copy, or sites on their way |
 
 ## Second copies: a race, and not a shorter time-out
@@ -76,6 +76,7 @@ then met the next fault. Such an attempt is now given up at once, as on a slow d
 ## What is left
 - With the workers apart, a large run does its unsaved work again on one machine where it had three, and so misses the goal of the grace
   period plus 5 s. Meeting it would take relaying sites, or a checkpoint behind the slowest site.
-- A silent machine comes close to that goal, since a leader with rivals [waits 2.5 s more](../testing/bugs-found.md#the-two-that-the-last-check-left-open).
+- A silent machine comes close to that goal, since a leader with other candidates [waits 2.5 s
+  more](../testing/bugs-found.md#the-two-that-the-last-check-left-open).
 - A slow machine is tried again 30 s after its last sign, and one small run then finds out whether it is still slow.
 - While the workers are apart, a state that fits no single machine still stalls.

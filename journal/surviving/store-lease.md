@@ -8,7 +8,7 @@ of etcd's leader. etcd renews every lease after an election, and the two waits t
 
 ## Two designs
 - **etcd's lease** on the leader's key (`benchmarks/store_native_lease.py` in commit 96bd3c9, since removed).
-- **A pulse:** the leader rewrites one key, and a rival that sees it stand still for `lease_s` on its own monotonic
+- **A pulse:** the leader rewrites one key, and a candidate that sees it stand still for `lease_s` on its own monotonic
   clock takes over by compare-and-swap. The two waits overlap.
 
 Seconds from the loss of the leader's machine to the next leader's first commit, with a lease of 2 s: median (worst) of 8, on one
@@ -21,7 +21,7 @@ busy host, by `python -m benchmarks.store_faults failover`.
 | etcd's leader, killed | 4.5 (4.9) | 2.1 (2.2), then 3.3 (3.8) | 2.1 (2.4) |
 | etcd's leader, paused | 4.6 (5.4) | 2.0 (2.5), then 3.3 (4.1) | 2.0 (2.4) |
 
-The first version's first run flattered it. If the rival had not seen the last pulse before the election, it
+The first version's first run flattered it. If the candidate had not seen the last pulse before the election, it
 started counting only afterwards. It now dates a new pulse from its previous look. A living leader always gets
 a quarter of a lease after etcd is known to work again: with its own member, etcd's leader, cut off from the others by a firewall, it kept
 its term 8 times of 8, and its commit took 1.6 s (worst 2.0 s).

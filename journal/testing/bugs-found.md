@@ -9,7 +9,7 @@ named tests, which script the same fault, are in `tests/simulation/test_old_bugs
 | Bug | Found by | Regression test |
 |---|---|---|
 | A point that rotted before its second copy was made left the run paused for ever, blaming the disks. Its node now keeps it, and writes it again until it is saved | Seeds 2477, 2879, 3507, 3524: stuck | `test_a_point_that_rots_before_it_is_copied_is_written_again` |
-| A leader that lost touch with the store and then got the *same* term back numbered its orders from 1 again. Nodes ignored them for as long as it had led before: hours, on a real run | Reading the shell in order to copy it. Short runs hid it, until the observer checked that stamps rise: seeds 1036, 1091, 1103 | `test_a_leader_that_gets_its_own_term_back_is_obeyed` |
+| A leader that lost touch with the store and then got the *same* term back numbered its orders from 1 again. Nodes ignored them for as long as it had led before: hours, on a real run | Reading the shell in order to copy it. Short runs hid it, until the observer checked that sequence numbers rise: seeds 1036, 1091, 1103 | `test_a_leader_that_gets_its_own_term_back_is_obeyed` |
 | A leader died after telling only some nodes of a plan. The others could not open their packets, so the next leader at once took them for cut off, shunned one, and rolled the run back | Seed 139: a rollback under faults that should cost none | `test_a_node_that_only_lacked_the_plan_is_not_blamed_by_the_next_leader` |
 | A finished run whose circuit had lost both copies stayed `done`, but its result could not be read, and submitting it again did nothing. It now fails, keeping its points, and a new submission restores it | Seeds 1692, 2089, 2165, 2815: stuck | `test_a_result_whose_circuit_is_lost_comes_back_when_it_is_submitted_again` |
 | The leader crashed on a submission if its own machine was declared gone and it had not yet heard from it | Seeds 2513, 3541, 3980, 4890: `KeyError` | `test_a_leader_on_a_machine_that_was_declared_gone_takes_a_submission` |
@@ -28,7 +28,7 @@ The scenes and the campaign are described in [guarantees](../../docs/guarantees.
 
 | Bug | Found by | Regression test |
 |---|---|---|
-| With every node's disk full, a run whose gates were done said `running`, with no reason, until the watch gave up on it. Only a reading that had been written could be "held up for want of disks" | A scene | `test_with_one_good_disk_nothing_counts_as_saved` |
+| With every node's disk full, a run whose gates were done said `running`, with no reason, until the health check gave up on it. Only a reading that had been written could be "held up for want of disks" | A scene | `test_with_one_good_disk_nothing_counts_as_saved` |
 | With no quorum, a stale status first asked the store member that had answered last, which was one of the paused ones, and so took seconds for each read. It now asks its own | A scene | `test_status_answers_without_a_quorum_and_nothing_is_committed` |
 | A late write into a folder that had just been deleted was taken for a failing disk: a false warning, and no work for that machine for 30 s | The campaign's logs | `test_a_write_that_is_overtaken_by_a_deletion_is_no_sign_of_a_failing_disk` |
 | An etcd that has just started lists its members as `null`, and its guard raised instead of reporting | The campaign, seed 3 | `test_an_etcd_that_lists_no_members_yet`, in `tests/runtime/` |
@@ -54,7 +54,7 @@ The [two trials](../../docs/guarantees.md#on-separate-machines) found no breach.
 
 | Bug | Found by | Regression test |
 |---|---|---|
-| A keeper whose appointment had ended went on fetching for ever, since each of its jobs started the next, and held half of the node's disk threads | Driving a node's state machine by hand | `tests/protocol/node/test_file_keeper.py`, "not fetched again" |
+| A file keeper whose epoch had ended went on fetching for ever, since each of its jobs started the next, and held half of the node's disk threads | Driving a node's state machine by hand | `tests/protocol/node/test_file_keeper.py`, "not fetched again" |
 | A founding member of the store that was slow to start was told to stop for having no log. By the time that verdict came it had a leader, but it stopped all the same, and gave up its seat to join again. A rack that was lost in those seconds took the quorum along. It now looks again before it stops | The campaign's "lose a rack", seed 41, on a crowded host; the cause is inferred from the logs | `tests/runtime/store/etcd/test_member.py`, "keeps its vote" |
 | Three passing exceptions, on two machines within 2 s, happened to hit one reading, and a healthy run was failed for them. An exception costs other runs nothing, so there is no hurry: it now takes five, with 7 s of waiting between them | Simulator seed 2004670 at commit 5f91049 | `test_blame.py`, "a few exceptions" |
 
@@ -68,7 +68,7 @@ The [two trials](../../docs/guarantees.md#on-separate-machines) found no breach.
 | A leader that was short of CPU answered nobody for minutes. It did TLS handshakes in order and many at a time, so each ended after its caller had given up and called again. They now go one at a time to the newest caller, and statuses [share their work](../sharing/crowds.md) | The campaign's "failover with thousands of kept files", seeds 21301, 21401, 21410 and 22000, on a crowded host | `tests/service/http/test_limits.py`, and that fault, unchanged |
 | A run never began, because the leader's one read of its program took ten minutes, though the disk had long been well again. The read is now repeated after 30 s, and then at doubling intervals. So are the reads that judge a ladder's rung, which had the same flaw | Simulator seed 10¹⁵ + 1286, where a slow disk met disks that were slow already | `test_old_bugs.py`, "read again" |
 | A slow disk paused a run with "m3-1 is cut off from m1-1". A node answers no peer while it loads, and that silence was held against the link as soon as the node reported that it had loaded. The healthy link was also remembered as broken. A node now has 2.5 s to answer from when the leader sees it loaded, so a real cut shows up to that much later after a load or a change of leader | Campaign seed 71012, run r101. The cause was inferred from the logs, and then shown in a scripted simulation | `test_reasons.py`, "slow to load" |
-| A revoked machine was reported as "no answer from", and counted as a lost node, so two revocations in a row could isolate a healthy run. The reason now says that it was revoked, and nothing is held against the run | The independent check | `test_reasons.py`, "revoked machines" |
+| A revoked machine was reported as "no answer from", and counted as a lost node, so two revocations in a row could quarantine a healthy run. The reason now says that it was revoked, and nothing is held against the run | The independent check | `test_reasons.py`, "revoked machines" |
 
 ## The two that the last check left open
 
@@ -77,18 +77,18 @@ Both were found in the last minutes of that check. Neither check was changed.
 | Bug | Found by | Regression test |
 |---|---|---|
 | Jumps of the leader's monotonic clock retired a checkpoint after 8.8 s, where 12 s are promised. The clock counted each long step as 1 s. Every other wait had the same flaw: twelve jumps rolled a run back for a node that was paused, or a link that was cut, for 6 s of a grace period of 10 s | Simulator seed 650175 | The seed; `test_saving.py`, "jumps of the leader's clock"; `test_recovery.py`, "jumping clocks" |
-| A run was restarted during a hand-over. A split of 2 s had ended 0.1 s before the leader was cut off, so to the leader they were one silence. The grace period ended while it still counted the other nodes as answering, and so no rival reached more | Campaign seed 22104. The cause was inferred from the logs, and then shown in a scripted simulation | `test_leading.py`, "just after a short split" |
+| A run was restarted during a hand-over. A split of 2 s had ended 0.1 s before the leader was cut off, so to the leader they were one silence. The grace period ended while it still counted the other nodes as answering, and so no candidate reached more | Campaign seed 22104. The cause was inferred from the logs, and then shown in a scripted simulation | `test_leading.py`, "just after a short split" |
 
 **The clock.** A process cannot tell a jump from a pause, or from being starved. Counting such a step as nothing would be right for
 waits, but a starved node would then send no heartbeats. So the clock has two readings: what is repeated goes by the old one, and a
 wait that ends in giving something up leaves out every step of 0.5 s or more. It leaves out only the last 32, so that the waits of a
 starved leader end too. A jump of under 0.5 s looks like a slow tick, and still counts.
 
-**The hand-over.** A leader that has rivals now waits 2.5 s beyond the grace period before it gives a node up. That is how long it
+**The hand-over.** A leader that has other candidates now waits 2.5 s beyond the grace period before it gives a node up. That is how long it
 takes to miss the other nodes, so any cut that began within the grace period has shown by then. It costs those 2.5 s for each silent
 machine on a cluster of several coordinators, and nothing for a node that died and was restarted. We argued against a cheaper rule, to
 give the node up as soon as all others have answered since the grace period ended: it fails when the split took all of them away, or
-when the second cut is of that node alone, since a rival needs over a second to show that a node is back.
+when the second cut is of that node alone, since a candidate needs over a second to show that a node is back.
 
 ## A checkpoint that went backwards
 
@@ -150,7 +150,7 @@ take 2.6 s of starved work. The window now slides, and all 48 pass. `tests/proto
 
 Seed 10**15 + 8 failed with "never stuck" at commit 255d74c, when an experiment with a constant shifted its random draws. It drew ten forced, random layouts
 a second, and a network that stayed slow for good, at 0.36 s a message. A site is sent to the node that the present layout names. By the time it arrived the
-layout had changed, so it was usually sent on again. The run had 3,687 layouts, and sent about 21,000 parcels for 1,527 tasks. The answer was right, but late.
+layout had changed, so it was usually sent on again. The run had 3,687 layouts, and sent about 21,000 payloads for 1,527 tasks. The answer was right, but late.
 
 The real balancer weighs what a move costs, and did not crawl. But nothing in the protocol made a layout last until the sites had reached their places.
 Now [a move waits for the one before](../balancing/short-runs.md#a-move-waits-for-the-one-before). With delays of 0.40, 0.45 and 0.49 s the seed took 822, 1,196 and 1,432 virtual

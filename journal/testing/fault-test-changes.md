@@ -19,18 +19,18 @@ as strict as before. New faults and new tests need no entry.
 | `waits.py`, `trace.py` | They read `Machine.is_listed` and `Inventory.added` | The fields that they read were replaced; the rule is the same | As strict |
 | The traps' action "stop" | SIGSTOP goes to the thread that reached the trap, not to its process | On a loaded host, "everything dies at a manifest [before commit]" failed because the commit went through after the trap had sprung. A thread that stops its process with `os.kill` ran on in 85 trials of 100, and with `pthread_kill` in none. The trap is now stricter | Stricter |
 | The campaign | It has two new kinds of fault, a long cut between the leader and the nodes and a failover with thousands of kept files, so a seed deals other faults than before | New faults | As strict. The long cut did not check that there was no rollback, which `a_hand_over_costs_no_rollback` now does |
-| The simulator's coordinator (`CoordinatorProcess`) | It posts standings, hands over and begins a term as the real shell now does | It mirrors `runtime/coordinator.py`; no limit or timing changed | As strict |
+| The simulator's coordinator (`CoordinatorProcess`) | It posts its reachability, hands over and begins a term as the real shell now does | It mirrors `runtime/coordinator.py`; no limit or timing changed | As strict |
 | The simulator's seeds | There is a new kind of fault, a leader cut off from the nodes, so a seed draws other faults than before. One gentle seed in twenty has a failover with 700 kept runs, and no gentle seed may have a leader step aside for its disk | [New faults](../surviving/handing-over.md) | **Weakened, and restored**: see [the old seeds](#the-old-seeds) |
 | The simulator's observer, "assertion" and "only speed may degrade" | A node's failure is a breach unless it is a disk's or a fault inflicted that very error; it used to go by the flag `fatal`, which is gone. A contained exception in a node or the leader is a breach too. A run may fail if the seed made it harmful, and then it must | [Failures have types](../surviving/blame.md). Any other run that fails is a breach as before | As strict for healthy runs. A harmful run could fail for any reason, and was then submitted again; **now narrowed** to the reason that fits its harm |
 | The simulator's seeds, and the campaign | New kinds of fault (short of memory, a task that raises, a sick machine, a harmful run), so a seed draws other faults than before. A simulated crash now tells the next process which tasks were under way. The campaign's nodes load one trap | The same | **Weakened, and restored**: see [the old seeds](#the-old-seeds) |
 | `Cluster.crashes` | It passes over the traceback that a node logs for a task that a trap made raise, and no other | That node has not crashed | As strict: the exemption needs the trap's own words |
 | "garbage on every port" | The nodes' second port gets the same raw garbage and ZeroMQ strangers as before. The same nonsense from a holder of the key now goes over streams, to each service, with an oversized frame; a bad file name must still get an empty answer. A caller with another cluster's key is new | [That port no longer speaks ZeroMQ](../network/exchange.md) | As strict. The bad offset is no longer tried on its own, as a request has no offset now |
-| The simulator's seeds from 100,000,000 on | They read in stretches of two sites, with seams that guess at any bond. Lower seeds draw what they drew, but a reading has fewer steps, so their stories differ | [Stretches](../readout/stretches.md) are new, and no simulated chain is long enough for them | As strict; it only adds seeds |
+| The simulator's seeds from 100,000,000 on | They read in stretches of two sites, with boundaries that guess at any bond. Lower seeds draw what they drew, but a reading has fewer steps, so their stories differ | [Stretches](../readout/stretches.md) are new, and no simulated chain is long enough for them | As strict; it only adds seeds |
 | The simulator's observer | It takes the reference at the run's present cap. When a ladder changes its cap, checkpoints may go, points must move to the old rung, and all that the new rung takes over is checked against a run at that cap alone. Nothing changes for a run with one cap, and only seeds from 10¹⁵ on have ladders | [Ladders are one run now](../readout/tolerance.md) | As strict for a run with one cap |
 | "no point is missing or doubled" (`tests/frontend/test_execution.py`) | It builds its two runs itself, where it called `rungs`. They are the same two runs | That function is gone | As strict |
 | `tests/cli/test_operate.py` (not listed when it was made) | After `machine drain`, the machine may be "draining" or "drained" | It holds one small file, which has moved 0.4 to 1.7 s after the order on a crowded host. Release 0.1 also says "drained" there, so the test had always been a race | The change was right, but let a false "drained" pass. The test now waits for "drained", and finds two copies of each file on the other disks |
 | The simulator's seeds from 1,000,000 on (not listed when it was made) | They run symmetric circuits, and from 10¹² on circuits in single precision | Blocks and single precision are new | As strict: no kept seed of 0.1 is that large |
-| The campaign's load, and `answers_are_the_references` | A fifth researcher runs long symmetric chains; the other four are as they were. Every field of a result but its settings, times and counts of restarts is compared, where six were. A campaign fails unless it has results by blocks, in frames, in single precision and read in stretches | No job had frames or stretches | Stricter: the six fields are among those compared. It removed a name that `test_blame.py` imports, so those scenes could not run for a while; they now compare every field too |
+| The campaign's load, and `answers_are_the_references` | A fifth researcher runs long symmetric chains; the other four are as they were. Every field of a result but its settings, times and counts of restarts is compared, where six were. A campaign fails unless it has results by blocks, in turned bases, in single precision and read in stretches | No job had turned bases or stretches | Stricter: the six fields are among those compared. It removed a name that `test_blame.py` imports, so those scenes could not run for a while; they now compare every field too |
 | All that the last column above calls restored or narrowed, and the new end of `test_operate.py`'s drain | As the last column says | Made by the one who checked those rows | Each only adds a condition or restores a draw, as a second checker read them. `a_hand_over_costs_no_rollback` sees only restarts for silence, not those for other reasons |
 | `Cluster.wait_for_copies`, and the end of "failover with thousands of kept files" | Twenty callers ask for the statuses and delete the kept runs, where one did. The limit of 120 s and the condition are the same | On a crowded host one pass over 741 runs took longer than the limit. Campaign seed 21101 reported twelve runs short of copies, and the record shows that each was deleted by its owner between its status and the look at the disks | As strict about copies. It did change the workload after a failure, and the leader's slowness was part of that failure. Twenty callers proved harder than one: they found [a real bug](../sharing/crowds.md), which was fixed with this test left as it was |
 | The campaign's load, and the checker | A sixth researcher runs tolerances, with a bound of 1 s on unsaved work; the other five are as they were. `copies_are_in_two_racks` and `unsaved_work_is_bounded` are new. A ladder's checkpoints are held against the reference at the cap of their rung, and a rung may begin from the checkpoint marked `shared`. With racks, the last wait for copies wants two racks. Time lost leaves ladders out | Those promises had no check under load. The first draft did not know that a ladder keeps its `shared` checkpoint however old, and wrongly called that a breach in seed 22011 | As strict for runs with one cap. The `shared` checkpoint is kept by design (`checkpoints.py`), so that was the checker's error. **One gap is closed:** a rung ended the watch on a checkpoint's files even if it took that checkpoint over. One remains: the last count of a ladder's copies wants only as many points as its last rung has, so an earlier rung's point could stand in for a missing one. The simulator's observer looks at every rung's points |
@@ -40,15 +40,15 @@ as strict as before. New faults and new tests need no entry.
 | The campaign's "a run that kills its nodes" | It counts other runs' restarts by `restart_count`, where it took the number of attempts less one. For a run with one cap the two are equal. The limit of two is the same | Each rung of a ladder is a new attempt. In seeds 22100, 22102, 22103 and 22104 a ladder of three or four rungs was said to have restarted three times; the histories show no restart in three of them, and one in the fourth | As strict: the counts are equal for one cap, and for a ladder only each rung's first attempt is left out. The four records bear the reason out, with one correction: a history does have a `restart` event, "resumed", after each `rung`, though `restart_count` leaves it out. The only other is for a node that was restarted, in seed 22103 |
 | `witness.is_intact` | It checks a file against its name with BLAKE3, where it used XXH3. It accepts no name of the old kind | [Files are named by BLAKE3](../saving/trusted-names.md) | Stricter |
 | `test_seeds.py` | Seed 650175 is added to those that once failed | It failed | It only adds a seed |
-| The simulator's forced layouts, and the trap `shuffle` | Each cut also gets a drawn swing. The simulator draws it apart from the world's chance, so a seed deals the faults that it did. The seeds from 7,000 on make all cuts swing, where they made all take turns. The census and the transcripts count each site of a convoy | [Swings replace turns](../cores/tiles.md) | As strict, but for the seeds from 7,000 on, which were **weakened, and restored**. A layout's own swings overrode the test's, so 42% of the cuts that could swing stood still. Those seeds now ignore a layout's swings |
-| The planted bugs "a site dropped in a migration" and "a site doubled in a migration" | The same faults, written for the new text of `Segment.adopt`. Two bugs are new, for convoys and for swings | The line that they replaced is gone | As strict: both are still caught |
+| The simulator's forced layouts, and the trap `shuffle` | Each cut also gets a drawn swing. The simulator draws it apart from the world's chance, so a seed deals the faults that it did. The seeds from 7,000 on make all cuts swing, where they made all take turns. The census and the transcripts count each site of a site batch | [Swings replace turns](../cores/tiles.md) | As strict, but for the seeds from 7,000 on, which were **weakened, and restored**. A layout's own swings overrode the test's, so 42% of the cuts that could swing stood still. Those seeds now ignore a layout's swings |
+| The planted bugs "a site dropped in a migration" and "a site doubled in a migration" | The same faults, written for the new text of `NodeSites.adopt`. Two bugs are new, for site batches and for swings | The line that they replaced is gone | As strict: both are still caught |
 | "garbage on every port" | Every port gets the same raw garbage, ZeroMQ's greetings included, and the test expects one port for each node. The coup is tried with no certificate, with another authority's and with a mere node's, where it was tried with no CURVE key and a foreign one. The same nonsense and oversized frames go to each service of every node and coordinator, with a packet whose dtype is bad; a node must still give an empty answer to a bad file name. New: a node claims a later term, and a machine's certificate is tried on the store. The control sends the coup with a coordinator's certificate | [ZeroMQ and our handshake are gone](../network/tls.md) | **One check was lost, and is restored:** that each port hangs up on another authority's certificate. The test fails if the ports accept any certificate. The rest is as strict |
 | The campaign's `NODE_PORTS` | A machine's second node listens on 7501, not 7502. They only tell the two nodes apart | A node has one port | As strict |
 | The simulator's poison in a reading (`harm.py`) | It strikes any step whose sites include the poisoned one, where it struck a step that began there | [A step now takes many sites](../readout/native-readings.md), on short chains too. Those had one step for each site, so the two conditions were the same | As strict: it strikes every step that it struck |
 | The simulator's seeds | Each takes from its number, with no draw, the most sites in a step of a reading: 1 to 5, or 64. The knob `READING_BYTES_PER_NODE` is now `READING_BYTES_PER_CORE`. The clock of readings reads 0, and `untimed` clears `reading_cpu_s`. A reading has fewer steps, so stories differ. `test_pieces.py`, whose 40 seeds had short batches, is gone with the batches | Short chains must reach the code that splits a reading, and a seed must replay | **Weakened, and restored.** The 40 seeds from 8,100 on had left the suite. They run again in `test_seeds.py`, with four sites to a step |
-| `test_moved_readings.py`, and the campaign's "drain a machine during a reading" | Both are new. The campaign's nodes also load the trap `readout`. With one more kind in the deck, a campaign's seed deals other faults | A move during a reading sent a copy of each site for every lane: 35 in the new test | They only add. A later commit changed how shots are split into lanes, and only a comment in the test |
+| `test_moved_readings.py`, and the campaign's "drain a machine during a reading" | Both are new. The campaign's nodes also load the trap `readout`. With one more kind in the deck, a campaign's seed deals other faults | A move during a reading sent a copy of each site for every walk: 35 in the new test | They only add. A later commit changed how shots are split into walks, and only a comment in the test |
 | The simulator's nodes | Each claims a drawn link, from 10 µs to 1 s and from 1 kB/s to 10 GB/s, or none. It is drawn apart from the world's chance, so a seed deals the faults that it did | [The balancer now plans from links](../balancing/measured-links.md) | As strict: slow links do not keep runs on one node. In seeds 0 to 59, 425 parts of runs began beside others, and 421 with no links |
-| The simulator's nodes (`NodeProcess._tick`), and its fault "slow machine" | A task's CPU time adds up as it runs, where it was 0.01 s a tick and the rest at its end. The fault now starves the machine: its tasks take as long as before, but show that much less CPU time. Ticks say how long a sync takes on a slowed disk, and standings give the free room | Nodes now [measure these](../surviving/stalls.md), and the old account made every long gate look starved. No draw, limit or duration changed | **Weakened, and restored.** The leader spares a starved machine, so no seed still had one that is slow and is not noticed. The seeds of the first release have that fault again, and the others starve it |
+| The simulator's nodes (`NodeProcess._tick`), and its fault "slow machine" | A task's CPU time adds up as it runs, where it was 0.01 s a tick and the rest at its end. The fault now starves the machine: its tasks take as long as before, but show that much less CPU time. Ticks say how long a sync takes on a slowed disk, and the coordinators' posts give the free room | Nodes now [measure these](../surviving/stalls.md), and the old account made every long gate look starved. No draw, limit or duration changed | **Weakened, and restored.** The leader spares a starved machine, so no seed still had one that is slow and is not noticed. The seeds of the first release have that fault again, and the others starve it |
 | The campaign | Four new kinds of fault (a starved machine, a slow disk, workers cut off from each other, a nearly full leader), so a seed deals other faults than before. A fault's line names the workers that it was aimed at, for the new check `reasons_fit_the_faults`. Every fsync of a node looks for the trap "slow disk". The nemesis takes the number of nodes on a machine from the cluster, which is two as before, and can be given a least duration, which the campaign does not use | New faults, and a benchmark that uses them | As strict: every old kind and check remains |
 | The planted bug "a silent machine taken for an empty one" | The same fault, written for the new text of `Roster.has` | That line now names revoked machines too | As strict: it is still caught |
 | The campaign | A new kind of fault, a flood of connections, so a seed deals other faults than before | [A new fault](../network/tls.md) | It only adds |
@@ -56,7 +56,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_the_leader_dies_at_a_manifest_and_no_work_is_lost` | It waits for its trap to spring, where it asserted that the trap had sprung | It failed once. The history is read from the store, so it shows a manifest before the committing thread reaches the trap after the commit. With half a second put between the two, the old test failed and the new one passed, on one coordinator and on three. The run is held at that layer, so no later manifest can spring it | As strict: only that manifest can spring the trap |
 | "garbage on every port", the claim of a later term | Its report has a full table of timings, where it had an empty one | An empty one is now dropped as malformed, so the claim would no longer be tried | As strict |
 | The simulator's gates (`substitutes`) | Where it drew a share of a batch's budget, it draws the length of a stay in the native loop, from one gate to about twenty. Once a seed has a harmful run, each task returns all the sites in its loop, so that the harm still strikes the task that ran the gate; without that, seed 8020 let the gate pass unseen. It also draws, apart from the world's chance, the sizes of tiles and the bond from which a gate has a task of its own. The seeds with a backlog set its limit in both modules that now use it. The planted bug "a gate applied twice" is written for the new code, and two bugs in tiles are new | [Tiles replace batches](../cores/tiles.md) | **Weakened, and narrowed.** Emptying the loop after each task is what no real node does, and it hid the case of a harmful gate among sites that stay inside. Only the poisoned site is now called back. Seed 8020 is in the suite. The rest is as strict |
-| The traps "gate", "task" and "harmful gate" | They wrap each task of `Gates`, where they wrapped `advance`, and look at the sites that it returns as before. "gate" no longer springs for a task that returns no site that has moved. A task of the harmful job returns all the sites in its loop | The same. A task may now return no site at all | As strict for "gate" and "task". The harmful job is **narrowed** in the same way: only site 6 is called back |
+| The traps "gate", "task" and "harmful gate" | They wrap each task of `GateQueue`, where they wrapped `advance`, and look at the sites that it returns as before. "gate" no longer springs for a task that returns no site that has moved. A task of the harmful job returns all the sites in its loop | The same. A task may now return no site at all | As strict for "gate" and "task". The harmful job is **narrowed** in the same way: only site 6 is called back |
 | The campaign | The leader draws the swing of each cut, and the nodes the sizes of their tiles, so coordinators now load one trap too | New sizes to try | As strict in its checks. But the campaign no longer runs the swings and tiles that a real cluster chooses; only the scripted scenes put those under faults |
 | `test_a_planted_bug_is_caught` | Before the same 400 seeds, it plays one scripted story, in which both copies of a shard are switched off. The observer must still name the broken promise | It failed. With tiles every seed tells another story, and none reached "a checkpoint retired as soon as it is out of reach". Before, the first seed to reach it was 124. Seeds 0 to 299 are as hard as they were: 422 restarts and 11 retirements, against 374 and 11 | **Weakened, and restored.** A scripted story could stand in for the seeds, whose reach is what the test measures. The seeds find that bug again, first at 40, so they alone count. The story is a test of its own |
 | `test_status_outlasts_the_quorum_and_waiting_outlasts_everything` | Its run may be only 4 layers ahead, and the test waits until it is suspended before it kills anything | It failed once with "run r1 has ended". The first horizon now lies beyond its 600 layers, so the run that it had suspended went on to its end, and could not be resumed | The shorter lead is right: the test needs a run that has not ended. The wait was **a weakening, and is removed**: coordinators could no longer die while the run was being suspended |
@@ -73,8 +73,8 @@ as strict as before. New faults and new tests need no entry.
 | `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Stricter about copies: the count remains, and the forged record passes without the names. **Two slips are mended:** the wait for the store had 240 s of its own inside the limit of 120 s, and a campaign that could not read the names fell back to counting in silence |
 | The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Seed 72001 deals the same faults at the same workers up to the lost rack, and the damage is the same code. **Weakened, and restored:** the revocation came before the last count of copies, so it gave earlier repairs more time, and could set off one that was stuck. Two copies, in two racks, are now also required before it |
 | All that the three rows above call restored or mended | As they say. `make faults` ends with seed 72001. `_signal` moved to `damage.py`, unchanged | Made by the one who checked those rows | Each only adds a condition or shortens a wait. Nobody else has read them yet |
-| `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the conductor's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](../balancing/short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | As strict, by an independent review. While faults strike, moves overlap as they did; what changed after the healing is the system. Seeds 0 to 39 make 570 moves, where they made 714, and the planted bugs in migrations, convoys and swings are still caught. **A gap:** the simulator's forced moves never meet the real wait during faults. The scene "cuts jump" does, and fails if moves stop |
-| The simulator's harmful runs, and `tests/simulation/test_blame.py` | The run that must fail is now one that the kernel kills for its memory. A run that is plainly killed at one gate must instead outlast 12 lost attempts in isolation, cost the others no more restarts than before, and give the right answer once the kills stop. Seeds draw what they did, and a third of their killing runs are of the second kind. Sick machines are tried with both kinds of kill | [The control experiment is gone](../surviving/blame.md), and with it `wait_s` in the simulated node | Not yet checked |
+| `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the run controller's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](../balancing/short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | As strict, by an independent review. While faults strike, moves overlap as they did; what changed after the healing is the system. Seeds 0 to 39 make 570 moves, where they made 714, and the planted bugs in migrations, site batches and swings are still caught. **A gap:** the simulator's forced moves never meet the real wait during faults. The scene "cuts jump" does, and fails if moves stop |
+| The simulator's harmful runs, and `tests/simulation/test_blame.py` | The run that must fail is now one that the kernel kills for its memory. A run that is plainly killed at one gate must instead outlast 12 lost attempts in quarantine, cost the others no more restarts than before, and give the right answer once the kills stop. Seeds draw what they did, and a third of their killing runs are of the second kind. Sick machines are tried with both kinds of kill | [The control experiment is gone](../surviving/blame.md), and with it `wait_s` in the simulated node | Not yet checked |
 | `tests/faults/scenes/test_blame.py`, and the campaign's "a run that kills its nodes" | The trap `kill` became `oom kill`, which also raises the count that the node reads. A new scene keeps the plain kill: ten attempts, never failed, at most two restarts of the others, and then the right answer | The same | Not yet checked |
 | The simulator's seeds from 10¹⁸ on, and `limits.py` | They are new: runs of every kind with [small limits](simulator.md#small-limits), and in half of them slow cores that nobody notices. The limits that all seeds drew have moved to that file. Four planted bugs are new. Lower seeds tell the stories that they told | Short chains never reached the code behind most limits. Before the first commit, `SITES_AT_ONCE` was also drawn as 1, which left 11 of 160 seeds stuck; it is now 2 or 3, for the reason given there | Not yet checked |
 | `test_reasons.py`, "slow to load" | Any other reason is forbidden as before. The right one is required whenever all nodes were idle for half the grace period, which must be so at 7.3 and 12 s. At 6.1 s it was required always | It failed when one moving rate changed the orders, and so the draws. The leader tells of a slow load after 5 s of idleness, and the neighbours compute for 0.5 to 1.15 s first, by chance. In ten worlds they took too long in one, before the change as after it | Not yet checked |
@@ -133,7 +133,7 @@ both ways. What happens after the first message still differs whenever the proto
 
 ## Effects as plain data (not yet checked)
 
-Effects no longer carry closures or labels, and sites always cross a cut in a `Convoy`. No check, limit, timing, workload or seed was changed,
+Effects no longer carry closures or labels, and sites always cross a cut in a `SiteBatch`. No check, limit, timing, workload or seed was changed,
 and 209 seeds told the same stories before and after, line for line.
 
 | Where | Change |
@@ -141,7 +141,7 @@ and 209 seeds told the same stories before and after, line for line.
 | The simulator and its tests | They call `runtime.tasks.perform`, and know a job by its type. Stories print that type and the job's spot |
 | The traps `gate`, `task`, `harmful gate` and `load` | They wrap `perform`, and spring at the same moments |
 | Six planted bugs | Each is planted in the function to which its line has moved |
-| `test_garbage.py` | The malformed site is inside a `Convoy`, so that the decoder still gets as far as the site |
+| `test_garbage.py` | The malformed site is inside a `SiteBatch`, so that the decoder still gets as far as the site |
 
 ## The move into a folder for each actor (not yet checked)
 The scenes went to `tests/faults/scenes/`, the campaign's faults to `tests/faults/harm/`, and the simulator to

@@ -20,7 +20,7 @@ the balancer by random layouts, up to ten a second. One in 500 has 96 nodes, and
 - **The observer believes no counter.** After each step it looks at what a node holds and sends, and compares every
   site with the reference's at that clock. At each commit it reads the named files, and asks the virtual disks if they
   would survive a power cut. A loss is excused only if it saw a fault destroy each copy.
-- **"It finished with the right answer" is too weak.** The watch restarts a stalled run, so a dropped site or a
+- **"It finished with the right answer" is too weak.** The health check restarts a stalled run, so a dropped site or a
   deaf node ends in the right answer all the same. Hence the census of sites, and *gentle* seeds (15%), whose faults
   give no reason to roll back, and in which a rollback is a breach.
 - **Some faults never heal** (`handicaps.py`, after TigerBeetle's liveness mode). Healing everything hid every bug
@@ -28,7 +28,7 @@ the balancer by random layouts, up to ten a second. One in 500 has 96 nodes, and
   machine crippled for good in about one seed in eight, 13 of the next 800 failed.
 - **Limits shrink.** Shards of 300 bytes, four wants an order and one run a commit take a tiny run down the paths
   of a huge one.
-- **Disk jobs overtake each other without threads.** Between two calls of one job, another job of that machine may
+- **Disk tasks overtake each other without threads.** Between two calls of one task, another task of that machine may
   run from start to end. That is fewer orders than threads would give, and costs nothing.
 - **Ticks are coarse** (0.1 to 0.3 s, against 4 to 50 ms), since they are most of the work. In half of the seeds the
   leader also thinks at once after some of its news.

@@ -33,11 +33,11 @@ from qiskit.providers import JobStatus
 from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
-from bondchain.frontend.job import Job
+from bondchain.frontend.job import JobDescription
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import AccuracyOptions, Caps
 from bondchain.frontend.run import Destination
-from bondchain.launch.host import Host
+from bondchain.launch.host import HostOptions
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import classical_bits
 from bondchain.readout.request import SEED_BYTES, Request, check_truncation
@@ -50,7 +50,7 @@ __all__ = ["Estimator", "Sampler"]
 class _PubWork(NamedTuple):
     """A *pub* is Qiskit's unit of work: a circuit, sets of parameter values, and what to read."""
 
-    jobs: list[Job]  # One for each set of values.
+    jobs: list[JobDescription]  # One for each set of values.
     finish: Callable[[list[Result]], PubResult]
 
 
@@ -73,13 +73,13 @@ class _Primitive:
         self._options = AccuracyOptions(**options)
         self._truncation, self._ladder = self._options.truncation_and_ladder(max_bond)
         check_truncation(self._truncation)
-        self._destination = Destination.choose(Host(nodes, threads), server, token)
+        self._destination = Destination.choose(HostOptions(nodes, threads), server, token)
         self._progress = progress
 
-    def _job(self, circuit: Any, request: Request, tolerance: float | None = None) -> Job:
+    def _job(self, circuit: Any, request: Request, tolerance: float | None = None) -> JobDescription:
         request = replace(request, exact_readout=bool(self._options.exact_readout))
         ladder = Ladder((self._truncation.max_bond,), float(tolerance)) if tolerance else self._ladder
-        return Job(circuit, self._truncation, request, warn_of_layout=False, ladder=ladder)
+        return JobDescription(circuit, self._truncation, request, warn_of_layout=False, ladder=ladder)
 
     def _start(self, pubs: Sequence[_PubWork]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)

@@ -9,7 +9,7 @@ import pytest
 from qiskit.quantum_info import Statevector
 
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.errors import BadInput
 from bondchain.mps.program import Program
 
@@ -23,7 +23,7 @@ def compiled_bytes(source, **options):
         if isinstance(source, str | bytes):
             data, source = source.encode() if isinstance(source, str) else source, Path(folder, "source")
             source.write_bytes(data)
-        compile_circuit(source, Path(folder, "out"), Options(name="job", **options))
+        compile_circuit(source, Path(folder, "out"), CompileOptions(name="job", **options))
         return Path(folder, "out").read_bytes()
 
 

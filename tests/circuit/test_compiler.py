@@ -12,7 +12,7 @@ from qiskit.circuit.random import random_circuit
 
 from benchmarks import workloads
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import bulk
 from bondchain.circuit.readers import qiskit as qiskit_reader
 from bondchain.errors import BadInput
@@ -99,7 +99,7 @@ def test_a_refusal_leaves_the_old_program_and_nothing_else(tmp_path):
     (out := tmp_path / "out").write_text("precious")
     for source in (tmp_path / "missing.qasm", tmp_path):
         with pytest.raises(BadInput, match=str(source)):
-            compile_circuit(source, out, Options())
+            compile_circuit(source, out, CompileOptions())
     assert [path.read_text() for path in tmp_path.iterdir()] == ["precious"]
 
 
@@ -107,7 +107,7 @@ def test_plain_files_need_no_qiskit_and_give_the_same_bytes_without_fma(tmp_path
     source = workloads.write(tmp_path / "in.qasm", "distinct", 100, 100)
     script = (
         "import sys; from pathlib import Path; from bondchain.circuit.compiler import *;"
-        "compile_circuit(Path('in.qasm'), Path('out'), Options()); assert 'qiskit' not in sys.modules"
+        "compile_circuit(Path('in.qasm'), Path('out'), CompileOptions()); assert 'qiskit' not in sys.modules"
     )
     old_cpu = {
         "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2,-FMA4,-AVX512F",

@@ -6,7 +6,7 @@ import os
 import psutil
 
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from tests.command import bondchain, result_of, shared_cluster, workload
 from tests.etcd_cluster import eventually
 from tests.faults.witness import irreplaceable_files, short_of_copies
@@ -81,7 +81,7 @@ def test_a_cluster_from_up_to_down_and_up_again(tmp_path):
 
 def test_an_operators_damaged_program_is_refused(tmp_path):
     folder, program = tmp_path / "cluster", tmp_path / "lab.program"
-    compile_circuit(workload("lab", tmp_path, 8, 20), program, Options())
+    compile_circuit(workload("lab", tmp_path, 8, 20), program, CompileOptions())
     with shared_cluster(folder):
         assert bondchain("submit", program, "--max-bond", 8, "--dir", folder).stdout == "r1\n"
         damaged = bytearray(program.read_bytes())

@@ -2,7 +2,7 @@ from pathlib import Path
 
 import pytest
 
-from bondchain.config.cluster import Config, Machine
+from bondchain.config.cluster import Config, MachineConfig
 from bondchain.errors import BadInput
 
 LAB = """
@@ -24,10 +24,10 @@ def load(folder: Path, text: str) -> Config:
 
 def test_defaults_fill_entries_and_stand_in_for_missing_ones(tmp_path: Path) -> None:
     config = load(tmp_path, LAB)
-    assert config.machine("m0") == Machine(
+    assert config.machine("m0") == MachineConfig(
         name="m0", host="10.0.0.1", data_dir=Path("/big"), nodes=6, threads=1, first_node_port=9000
     )
-    assert config.machine("m95", "10.0.0.96") == Machine(
+    assert config.machine("m95", "10.0.0.96") == MachineConfig(
         name="m95", host="10.0.0.96", data_dir=tmp_path / "data/m95", nodes=8, threads=1, first_node_port=9000
     )
     assert config.machine("m95").node_port(2) == 9002

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from bondchain.config import certificates, keys
 from bondchain.config.certificates import holder_of
-from bondchain.config.cluster import Config, Coordinator
+from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.errors import BadInput
 
 
 @pytest.fixture
 def config(tmp_path: Path) -> Config:
-    coordinator = Coordinator(name="c0", machine="m0", host="127.0.0.1", data_dir=tmp_path / "c0")
+    coordinator = CoordinatorConfig(name="c0", machine="m0", host="127.0.0.1", data_dir=tmp_path / "c0")
     return Config(coordinators=(coordinator,), keys_dir=tmp_path / "keys")
 
 

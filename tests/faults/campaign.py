@@ -124,9 +124,9 @@ def main() -> None:
         if child.wait():
             found.append(f"{folder.name}: the trial itself failed")
             continue
-        verdict = json.loads((folder / "verdict.json").read_text())
-        found += [f"{folder.name}: {breach}" for breach in verdict["breaches"]]
-        counts.update(verdict["counts"])
+        check_result = json.loads((folder / "verdict.json").read_text())
+        found += [f"{folder.name}: {breach}" for breach in check_result["breaches"]]
+        counts.update(check_result["counts"])
     if arguments.faults >= FAULTS_TO_SEE_EVERY_ROUTE:
         found += [f"no result was {route}" for route in ROUTES if not counts[f"results {route}"]]
     print(losses.table(Trial(record.read(folder / "record")) for folder in children), end="\n\n")

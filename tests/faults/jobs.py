@@ -14,7 +14,7 @@ import numpy as np
 from xxhash import xxh3_128
 
 from benchmarks import workloads
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -86,7 +86,7 @@ def reference(job: Job) -> Reference:
     with tempfile.TemporaryDirectory() as scratch:
         source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
         source.write_text(job.qasm())
-        compile_file(source, compiled, Options(every_layers=job.every_layers))
+        compile_file(source, compiled, CompileOptions(every_layers=job.every_layers))
         with compiled.open("rb") as file:
             program, request = Program(file), Request(every_layers=job.every_layers)
             if job.tolerance:

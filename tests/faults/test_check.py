@@ -157,7 +157,7 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "retired too soon": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 9, fault_s=20)),
     "retired while in reach": (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=5)),
     "retired though all were back": (saving.nothing_saved_is_lost, retire_though_all_were_back),
-    "another mismatch at the seams": (
+    "another mismatch at the boundaries": (
         runs.answers_are_the_references,
         lambda f: f.result.update(readout_mismatch=1e-300),
     ),

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
-from bondchain.frontend.job import Job
+from bondchain.frontend.job import JobDescription
 from bondchain.launch import one_host
-from bondchain.launch.host import Host
+from bondchain.launch.host import HostOptions
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
@@ -48,7 +48,7 @@ def kill(victim: str, folder, client: Client) -> None:
 
 def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     circuit, folder = workload("lab", tmp_path, 24, STRIDE * (len(VICTIMS) + 1)), tmp_path / "run"
-    jobs = [Job(circuit, Truncation(cap), replace(REQUEST, probes=True)) for cap in (6, 12)]
+    jobs = [JobDescription(circuit, Truncation(cap), replace(REQUEST, probes=True)) for cap in (6, 12)]
     expected = Execution(jobs, Display(quiet=True)).in_this_process()
     traps, victims, seen = Traps(tmp_path / "traps"), list(VICTIMS), []
     for setting in traps.launcher[1:]:
@@ -68,7 +68,7 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
 
     def run(nodes: int):
         execution = Execution(jobs, Display(), Tuning(checkpoint_every_s=0), strike)
-        return execution.on_this_host(Host(nodes, machines=2, folder=folder))
+        return execution.on_this_host(HostOptions(nodes, machines=2, folder=folder))
 
     with pytest.raises(PowerCut):
         run(nodes=4)

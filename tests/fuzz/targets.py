@@ -18,7 +18,7 @@ from bondchain.circuit.readers.qiskit import load_qasm
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.program import Program
-from bondchain.mps.tiles import Pace, run_to_end
+from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.reference.loop import run_reference
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, texts
@@ -128,7 +128,7 @@ def tiles(seed: int) -> str:
     truncation = Truncation(rng.randint(1, 20), rng.choice([0, 1e-14, 1e-3]))
     program, sites = program_of(count, circuit), evolved(kind, count, [], truncation)
     budget_s, *tiles_s = rng.choices([0, 1e-4, 1], k=3)
-    sites = run_to_end(program, sites, truncation, Pace(budget_s, *sorted(tiles_s), 0, 0))
+    sites = run_to_end(program, sites, truncation, TilePace(budget_s, *sorted(tiles_s), 0, 0))
     assert bits(sites) == bits(evolved(kind, count, circuit, truncation))
     return COMPARED
 

@@ -12,7 +12,7 @@ from threadpoolctl import threadpool_info, threadpool_limits
 from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.mps.tiles import Pace, run_to_end
+from bondchain.mps.tiles import TilePace, run_to_end
 from tests.mps.oracles import brickwork, dense, program_of
 from tests.mps.pairs import bits, count_fallbacks, matmul, noise, random_gate, sites_of, with_spectrum
 
@@ -132,7 +132,7 @@ def test_with_no_cutoff_the_state_is_exact():
 def test_tiles_give_the_bits_of_a_plain_loop(tile_s):
     gates, truncation = brickwork(9, 300), Truncation(6)
     program, start = program_of(9, gates), list(map(zero_site, range(9)))
-    sites = run_to_end(program, start, truncation, Pace(1e-3, tile_s, tile_s, 0, 0))
+    sites = run_to_end(program, start, truncation, TilePace(1e-3, tile_s, tile_s, 0, 0))
     assert all(program.is_at(site, 300) for site in sites)
     assert bits(sites) == bits(run_plainly(gates, 9, truncation))
     assert 0 < max(site.path_s for site in sites) < sum(site.cpu_s for site in sites)

@@ -9,13 +9,13 @@ import pytest
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import zero_site
-from bondchain.mps.tiles import Pace, Spent, TileLoop
+from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.readout.request import Request
 from tests.mps.pairs import bits
 from tests.simulation.harness.workloads import SHAPES, Workload, brickwork
 
 ALL = 10**6
-UNTIL_DRY = Pace(math.inf, 0, 0, math.inf, 0)
+UNTIL_DRY = TilePace(math.inf, 0, 0, math.inf, 0)
 
 
 def loop_of(work, threads=1):
@@ -43,7 +43,7 @@ def test_threads_that_share_tiles_of_any_size_end_as_the_reference_does(shape, t
         rng, gate_count = random.Random(seed), 0
         while len(finished) < work.site_count:
             budget_s, *tiles_s = rng.choices([0, 1e-5, 1e-4, 1e-2], k=3)
-            pace, spent = Pace(budget_s, *sorted(tiles_s), rng.choice([0, 1e-3]), 0.01), Spent()
+            pace, spent = TilePace(budget_s, *sorted(tiles_s), rng.choice([0, 1e-3]), 0.01), Spent()
             place(loop.advance(pace, spent, rng.choice([1, ALL])), rng)
             loop.call_back(range(rng.randrange(40), rng.randrange(50)), rng.choice([0, 0, 2]))
             gate_count += spent.gate_count
@@ -74,5 +74,5 @@ def test_the_lowest_rank_goes_first_among_equal_clocks():
     _, loop = loop_of(Workload(6, brickwork(6, 1), Request()))
     for index, rank in enumerate([5, 5, 1, 1, 3, 3]):
         loop.put(zero_site(index), 1, 1, ALL, rank)
-    one_gate = Pace(0, 0, 0, 0, 0)
+    one_gate = TilePace(0, 0, 0, 0, 0)
     assert [min(site.index for site in loop.advance(one_gate, Spent(), ALL)) for _ in range(3)] == [2, 4, 0]

@@ -18,12 +18,12 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.site import zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import reading
-from bondchain.readout.board import Board, read
+from bondchain.readout.board import StepQueue, read
 from bondchain.readout.environment import Contractions
 from bondchain.readout.probes import PAIR_LETTERS, unpack
 from bondchain.readout.reading import Piece, Point, Reader, Request
-from bondchain.readout.steps import Cargo
-from bondchain.readout.walks import string_strands
+from bondchain.readout.steps import WalkState
+from bondchain.readout.walks import open_strings_for
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values, untimed
 from tests.mps.pairs import dense_site
@@ -210,10 +210,10 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
         ]
 
     ranges, under_way, progress = draw_ranges(), [], Counter()
-    boards = [Board(reader, owned) for owned in ranges]
+    boards = [StepQueue(reader, owned) for owned in ranges]
     on_links = [piece for site in sites for piece in reader.begin(layer, site)]
     while True:
-        chance, board = rng.random(), rng.choice(boards)
+        chance, step_queue = rng.random(), rng.choice(boards)
         if chance < 0.01:
             ranges = rng.sample(draw_ranges(), 3)
             for each, owned in zip(boards, ranges, strict=True):
@@ -221,12 +221,12 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
         elif chance < 0.6 and on_links:
             piece = sent(on_links.pop(rng.randrange(len(on_links))), rng)
             boards[[piece.site in owned for owned in ranges].index(True)].add([piece])
-        elif chance < 0.8 and board.ready_count:
-            under_way.append((board, board.take(one_site_only=rng.random() < 0.2)))
+        elif chance < 0.8 and step_queue.ready_count:
+            under_way.append((step_queue, step_queue.take(one_site_only=rng.random() < 0.2)))
             watch(under_way[-1][1])
         elif under_way:
-            board, step = under_way.pop(rng.randrange(len(under_way)))
-            board.finish(step, done := reader.run(step, threads=rng.choice([1, 3])))
+            step_queue, step = under_way.pop(rng.randrange(len(under_way)))
+            step_queue.finish(step, done := reader.run(step, threads=rng.choice([1, 3])))
             reading = reader.readings[step.piece.purpose]
             progress[reading] += reading.progress(step, done.outcome)
             assert reading.cost_s(step) > 0
@@ -273,21 +273,21 @@ def test_the_fidelity_decides_what_is_read(log_fidelity, layer, kind):
     assert point.final == bool(point.samples) == bool(point.state_digest) == (kind == "final")
 
 
-def test_long_lanes_take_turns_when_memory_is_short(monkeypatch):
+def test_long_walks_take_turns_when_memory_is_short(monkeypatch):
     program, sites = evolved(100, 3, 4)
     reader = Reader(program, Request(("Z0",), correlations=("XY",), shots=600))
     expected, under_way, ending, most = untimed(read(reader, 3, sites)), set(), set(), 0
 
     def watch(step):
         nonlocal most
-        if isinstance(cargo := step.piece.payload, Cargo):
-            if step.piece.site < 60:  # Lanes that begin here are long, and all end at the last site.
-                under_way.add(cargo.lane)
+        if isinstance(walk_state := step.piece.body, WalkState):
+            if step.piece.site < 60:  # Walks that begin here are long, and all end at the last site.
+                under_way.add(walk_state.walk)
             if step.sites[-1].site.index == 99:
-                ending.add(cargo.lane)
+                ending.add(walk_state.walk)
         most = max(most, len(under_way - ending))
 
-    monkeypatch.setattr(reading, "LONG_LANES_BYTES", 2 * 16 * 4 * 128)
+    monkeypatch.setattr(reading, "LONG_WALKS_BYTES", 2 * 16 * 4 * 128)
     assert read_in_any_order(reader, 3, sites, 0, watch) == expected
     assert most == 2
 
@@ -327,8 +327,8 @@ def test_every_step_declares_the_memory_that_it_takes():
 
 def test_strings_that_begin_alike_share_their_work():
     strings = [((0, "X"), *((q, "Z") for q in range(1, end)), (end, p)) for end in range(1, 30) for p in "XY"]
-    assert len(string_strands(strings)) == 1
-    assert len(string_strands([((i, "Z"), (j, "Z")) for j in range(30) for i in range(j)])) == 29
+    assert len(open_strings_for(strings)) == 1
+    assert len(open_strings_for([((i, "Z"), (j, "Z")) for j in range(30) for i in range(j)])) == 29
 
 
 def test_too_much_walking_is_refused():

@@ -10,14 +10,14 @@ import pytest
 from msgspec.structs import replace
 from scipy.linalg import expm
 
-from bondchain.mps.basis import USERS_AXIS, frame_matrices
+from bondchain.mps.basis import USERS_AXIS, basis_matrices
 from bondchain.mps.gate import Truncation
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import environment, stretches, walks
 from bondchain.readout import reading as readout
 from bondchain.readout.board import read
 from bondchain.readout.reading import Reader, Request
-from bondchain.readout.steps import Purpose, Wave
+from bondchain.readout.steps import Purpose, SweepPass
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, symmetric_brickwork
@@ -63,10 +63,14 @@ def reading(program, sites, **wanted):
     reader, counts = Reader(program, Request(**wanted)), Counter()
 
     def watch(step):
-        wave = step.piece.payload
-        if isinstance(wave, Wave) and (wave.environment or not wave.is_settled):
-            is_for_seam = reader.readings[Purpose.FINAL]._sweeps[wave.side].is_for_seam(wave, step.sites[0])
-            counts.update(crossings=0 if is_for_seam else len(step.sites))
+        sweep_pass = step.piece.body
+        if isinstance(sweep_pass, SweepPass) and (sweep_pass.environment or not sweep_pass.is_settled):
+            is_for_boundary = (
+                reader.readings[Purpose.FINAL]
+                ._sweeps[sweep_pass.side]
+                .is_for_boundary(sweep_pass, step.sites[0])
+            )
+            counts.update(crossings=0 if is_for_boundary else len(step.sites))
 
     point = read_in_any_order(reader, program.depth, sites, 0, watch)
     return point, counts["crossings"] / 2 / len(sites)
@@ -106,7 +110,7 @@ def test_a_truncated_state_is_read_to_far_within_its_truncation_error(family):
 
 @pytest.mark.parametrize("precision", [np.complex64, np.complex128])
 def test_connected_correlations_have_no_floor_at_long_range(precision):
-    """A seam's mismatch between the two ends of a correlation once looked like long-range order."""
+    """A boundary's mismatch between the two ends of a correlation once looked like long-range order."""
     program, sites = state("random")
     sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(precision))) for s in sites]
     ends = [("Z40", "Z125"), ("X38 Y39", "X122 Y123")]
@@ -144,18 +148,18 @@ def test_a_state_that_has_vanished_far_away_is_seen_to_have():
     assert point.wiped_out and point.observables == {"Z140": 0}
 
 
-@pytest.mark.parametrize("most_waves", [1, 2, 16])
-def test_with_nothing_allowed_the_passes_end_in_the_exact_sweep(monkeypatch, most_waves):
+@pytest.mark.parametrize("most_passes", [1, 2, 16])
+def test_with_nothing_allowed_the_passes_end_in_the_exact_sweep(monkeypatch, most_passes):
     monkeypatch.setattr(stretches, "allowance", lambda discarded: 0.0)
-    monkeypatch.setattr(stretches, "MOST_WAVES", most_waves)
+    monkeypatch.setattr(stretches, "MOST_PASSES", most_passes)
     point, passes = reading(*state("far too small a cap"))
     assert point.observables == reading(*state("far too small a cap"), exact_readout=True)[0].observables
-    assert passes <= most_waves + 1
+    assert passes <= most_passes + 1
 
 
 @pytest.mark.parametrize("least_bond", [1, 8, math.inf])
 def test_bits_depend_on_neither_order_nor_memory_layout(monkeypatch, least_bond):
-    """Only the middle of this chain has bonds of 8, so seams that guess meet seams that wait."""
+    """Only the middle of this chain has bonds of 8, so boundaries that guess meet boundaries that wait."""
     monkeypatch.setitem(readout.LEAST_GUESSED_BOND, Purpose.FINAL, least_bond)
     program = program_of(100, [gate for gate in brickwork(100, 8) if 20 < gate[1] < 70 or gate[0] < 2])
     sites = run_reference(program, Truncation(8))[1]
@@ -196,13 +200,13 @@ def test_a_site_in_blocks_is_never_expanded(monkeypatch):
     read_in_any_order(reader, 0, sites, 0, watch)
 
 
-def test_lanes_undo_the_basis_in_which_a_site_is_stored():
+def test_walks_undo_the_basis_in_which_a_site_is_stored():
     rng = np.random.default_rng(0)
     sites = evolved("U(1)", 8, symmetric_brickwork("U(1)", 8, 8), Truncation(6))
     axes = rng.normal(size=(8, 3)) * [1, 1, 0] + [0, 0, 0.5]
     axes /= np.linalg.norm(axes, axis=1, keepdims=True)
     axes[5] = USERS_AXIS
-    bases = frame_matrices(axes)
+    bases = basis_matrices(axes)
     turned = [
         replace(site, tensor=BlockTensor.from_dense(basis @ site.tensor.dense()))
         for site, basis in zip(sites, bases, strict=True)

@@ -14,7 +14,7 @@ from qiskit.quantum_info import Pauli, Statevector, entropy, partial_trace, rand
 from qiskit_aer import AerSimulator
 
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request
@@ -25,7 +25,7 @@ from tests.mps.oracles import random_strings
 def simulate(circuit, request):
     """With a cutoff far below rounding in any observable, and a cap that is never reached."""
     with tempfile.TemporaryDirectory() as folder:
-        compile_circuit(circuit, path := Path(folder) / "program", Options())
+        compile_circuit(circuit, path := Path(folder) / "program", CompileOptions())
         with path.open("rb") as file:
             return run_reference(Program(file), Truncation(1024, 1e-22), request)[0]
 

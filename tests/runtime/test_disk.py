@@ -4,7 +4,7 @@ import pytest
 import xxhash
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import FetchError, Listing, Want, content_of, size_of
+from bondchain.protocol.files import FetchError, Listing, Transfer, content_of, size_of
 from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
 
 
@@ -34,7 +34,7 @@ def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     name = write(Disk(FileSystem(tmp_path / "there")), "r1/input", b"right")
     here = Disk(FileSystem(tmp_path / "here"), fetch=lambda address, name: [b"wrong"])
     with pytest.raises(FetchError):
-        here.obtain(Want(name, name, "there"))
+        here.obtain(Transfer(name, name, "there"))
     with pytest.raises(ZeroDivisionError):
         here.write("r1/input", ".npz", lambda file: file.write(b"half") / 0)
     assert here.scan(()) == set()
@@ -66,8 +66,8 @@ def test_a_file_with_an_old_name_is_read_and_copied_but_only_for_its_own_run(tmp
     disk = Disk(FileSystem(tmp_path))
     listing = Listing(disk.scan(()))
     assert not listing.has_content(f"r2/input/{content}")
-    disk.obtain(Want(working_copy, listing.name_for(working_copy), None))
-    assert disk.load([Want(working_copy, working_copy, None)]) == b"gates"
+    disk.obtain(Transfer(working_copy, listing.name_for(working_copy), None))
+    assert disk.load([Transfer(working_copy, working_copy, None)]) == b"gates"
 
     (tmp_path / old).write_bytes(b"gatez")
     with pytest.raises(Corrupt):

@@ -15,7 +15,7 @@ import httpx
 from msgspec.structs import replace
 
 from bondchain.client import Client
-from bondchain.config.cluster import Config, Limits
+from bondchain.config.cluster import Config, UserLimits
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.schemas.submission import Submission
@@ -73,7 +73,7 @@ class Cluster:
 def one_host(folder: Path, nodes: int = 2, machines: int = 2, **limits: Any) -> Iterator[Cluster]:
     with local.running(folder, nodes, machines=machines) as (config, _):
         pass
-    replace(config, limits=Limits(**limits)).save(local.config_path(folder))
+    replace(config, limits=UserLimits(**limits)).save(local.config_path(folder))
     with local.running(folder, nodes, machines=machines) as (config, _):
         cluster = Cluster(folder, config)
         cluster.operator.queue()

@@ -5,7 +5,7 @@ import shutil
 import numpy as np
 import pytest
 
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
@@ -29,7 +29,9 @@ def cluster(tmp_path_factory):
 
 
 def reference(circuit, max_bond, request=Request(), **options):  # noqa: B008
-    compile_file(circuit, path := circuit.with_suffix(".program"), Options(every_layers=request.every_layers))
+    compile_file(
+        circuit, path := circuit.with_suffix(".program"), CompileOptions(every_layers=request.every_layers)
+    )
     with path.open("rb") as file:
         return run_reference(Program(file), Truncation(max_bond), request, **options)
 

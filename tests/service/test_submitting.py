@@ -23,7 +23,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
 from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
-from bondchain.service.submitting import UNDER_WAY_PER_USER, Turns
+from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.service.clusters import BELL, bell, one_host, submission
@@ -128,7 +128,7 @@ def test_a_hostile_start_state_takes_none_of_the_coordinators_memory(cluster, tm
     assert cluster.peak_bytes() - before_bytes < size_bytes
 
 
-def test_a_circuit_is_compiled_for_the_frames_of_its_start_state(cluster, tmp_path):
+def test_a_circuit_is_compiled_for_the_bases_of_its_start_state(cluster, tmp_path):
     step = "rzz(0.9) q[0],q[1]; rzz(0.9) q[2],q[3]; rzz(0.9) q[1],q[2]; rx(0.6) q;" * 4
     (tmp_path / "first.qasm").write_text(f"qreg q[4]; h q; {step}")
     (tmp_path / "second.qasm").write_text(f"qreg q[4]; {step}")
@@ -230,7 +230,7 @@ def test_whatever_settings_fit_the_schema_are_refused_or_run_to_their_end(cluste
 
 
 def test_a_newcomer_compiles_at_once_and_a_freed_turn_goes_to_whoever_has_least():
-    turns, inside = Turns(2), []
+    turns, inside = CompileSlots(2), []
     leave = {name: threading.Event() for name in ("a1", "a2", "a3", "b1", "c1", "d1")}
 
     def compile_as(name):

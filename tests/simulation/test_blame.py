@@ -5,7 +5,7 @@ import pytest
 from bondchain.protocol.leader import coordinator
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.ledger import Draft, Run, Tuning
-from bondchain.protocol.run.controller import Conductor
+from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
 from tests.simulation.harness.harm import DEATHS, HARMS, Poison, Poisoner
 from tests.simulation.harness.people import Researcher
@@ -32,7 +32,7 @@ def bystanders(cluster, count):
 
 
 def computing_nodes(cluster):
-    return [node for node in cluster.living(NodeProcess) if node.jobs_under_way]
+    return [node for node in cluster.living(NodeProcess) if node.tasks_under_way]
 
 
 @pytest.mark.parametrize("harm", [*HARMS, "is killed"])
@@ -49,18 +49,20 @@ def test_a_harmful_run_fails_alone(harm, clock, machine_count, threads):
 
 
 @pytest.mark.parametrize("stuck", range(3))
-def test_an_isolated_run_does_not_wait_for_a_node_that_another_run_cannot_leave(stuck):
+def test_a_quarantined_run_does_not_wait_for_a_node_that_another_run_cannot_leave(stuck):
     with scene(moves_per_s=0.001, machine_count=6, grace_s=10.0) as cluster:
         tuning = Tuning(balance=False, run_ahead_layers=8)
         workload = Workload(20, brickwork(20, 200), Request())
         suspect, other = (begin(cluster, Researcher(cluster, workload, who, tuning)) for who in ("ada", "bo"))
         cluster.world.run_for(2)
-        nodes = [node for node in cluster.living(NodeProcess) if other.run in node.core.parts]
+        nodes = [node for node in cluster.living(NodeProcess) if other.run in node.core.run_shares]
         nodes[stuck % len(nodes)].next_task = "spins"
         cluster.world.run_for(1)
-        alone = next(node for node in cluster.living(NodeProcess) if node.core.parts.keys() == {suspect.run})
+        alone = next(
+            node for node in cluster.living(NodeProcess) if node.core.run_shares.keys() == {suspect.run}
+        )
         alone.next_task = "raises"
-        cluster.until(lambda: record_of(cluster, suspect).suspicion.is_isolated, within_s=5)
+        cluster.until(lambda: record_of(cluster, suspect).failure_history.is_quarantined, within_s=5)
         cluster.until(lambda: record_of(cluster, suspect).plan, within_s=5)
 
 
@@ -78,7 +80,9 @@ def test_a_new_leader_knows_which_run_is_suspected():
         others = bystanders(cluster, 3)
         poisoner = begin(cluster, Poisoner(cluster, Poison("crashes")))
         for count in 1, 2:
-            cluster.until(lambda count=count: len(record_of(cluster, poisoner).suspicion.strikes) == count)
+            cluster.until(
+                lambda count=count: len(record_of(cluster, poisoner).failure_history.failures) == count
+            )
             cluster.crash(cluster.until(cluster.leader))
         finish(cluster, lambda: all(each.is_content for each in [poisoner, *others]))
         assert record_of(cluster, poisoner).attempt == 3
@@ -106,14 +110,14 @@ def test_kills_that_come_faster_than_one_gate_are_not_blamed_on_that_gate():
         cluster.finish()
 
 
-def test_a_run_that_takes_whole_machines_down_is_isolated_but_not_failed():
+def test_a_run_that_takes_whole_machines_down_is_quarantined_but_not_failed():
     with scene(machine_count=3) as cluster:
         cluster.submit(depth=400)
         for _ in range(12):
             node = cluster.until(lambda: computing_nodes(cluster))[-1]
             cluster.power_off(node.machine)
             cluster.power_on(node.machine)
-        assert cluster.run.suspicion.is_isolated
+        assert cluster.run.failure_history.is_quarantined
         cluster.finish()
 
 
@@ -127,12 +131,12 @@ def test_machines_that_stay_sick_cost_only_time(sickness, machine_count, sick_co
         cluster.finish()
 
 
-def test_a_few_exceptions_at_one_spot_that_then_stop_cost_only_time():
+def test_a_few_exceptions_at_one_place_that_then_stop_cost_only_time():
     with scene(machine_count=2) as cluster:
         for machine in cluster.machines.values():
             machine.sickness = "raises"
         cluster.submit(qubit_count=2, depth=1)
-        cluster.until(lambda: cluster.run and cluster.run.suspicion.lost_attempts == 4)
+        cluster.until(lambda: cluster.run and cluster.run.failure_history.lost_attempts == 4)
         for machine in cluster.machines.values():
             machine.sickness = None
         cluster.finish()
@@ -154,14 +158,14 @@ def test_a_run_is_released_once_it_has_got_past_its_trouble():
     with scene(machine_count=2) as cluster:
         cluster.submit(depth=600)
         cluster.crash(cluster.until(lambda: computing_nodes(cluster))[0])
-        cluster.until(lambda: cluster.run.suspicion.is_isolated)
-        cluster.until(lambda: not cluster.run.suspicion.is_isolated)
+        cluster.until(lambda: cluster.run.failure_history.is_quarantined)
+        cluster.until(lambda: not cluster.run.failure_history.is_quarantined)
         assert cluster.run.phase == "active"
         cluster.finish()
 
 
 LEADERS_STEPS = [
-    *((Conductor, name) for name in ("__init__", "claim", "observe", "decide")),
+    *((RunController, name) for name in ("__init__", "claim", "observe", "decide")),
     (Dispatcher, "_assign"),
     (coordinator, "estimate_claim"),
     (coordinator.replication, "review"),

@@ -3,7 +3,7 @@
 import pytest
 
 from bondchain.protocol.leader.commands import Retune
-from bondchain.protocol.leader.handover import Standing
+from bondchain.protocol.leader.handover import Reachability
 from bondchain.readout.request import Request
 from tests.simulation.harness.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harness.people import Researcher, insist
@@ -53,7 +53,7 @@ def test_a_hand_over_costs_no_rollback_just_after_a_short_split(far_side, split_
     """To the leader the two faults are one silence, and the grace period ends before it can know better."""
     with scene(machine_count=5, coordinator_count=3, grace_s=3.0) as cluster:
         cluster.submit(qubit_count=15, **LONG_RUN)
-        cluster.until(lambda: is_running(cluster) and "n4" in cluster.run.plan.members)
+        cluster.until(lambda: is_running(cluster) and "n4" in cluster.run.plan.participants)
         old = cluster.leader()
         far_side = {"m0" if name == old.machine.name else name for name in far_side}
         near_side = cluster.machines.keys() - far_side
@@ -104,7 +104,7 @@ def test_a_claim_that_is_not_renewed_deposes_nobody():
         cluster.world.run_for(5)
         term = cluster.store.term
         for serial in (1, 2):
-            cluster.store.exchange("a coordinator that then died", Standing(serial, node_count=99))
+            cluster.store.exchange("a coordinator that then died", Reachability(serial, node_count=99))
             cluster.world.run_for(1)
         cluster.world.run_for(10)
         assert cluster.store.term == term
@@ -169,8 +169,8 @@ def test_only_runs_that_have_nodes_are_kept_open():
         cluster.until(lambda: all(researcher.run for researcher in queue))
         cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
         cluster.world.run_for(30)
-        conductors = cluster.leader().core.term.conductors
-        assert len(conductors) <= 12 and "r1" not in conductors
+        controllers = cluster.leader().core.term.controllers
+        assert len(controllers) <= 12 and "r1" not in controllers
         assert cluster.status().gates_done and cluster.status().state == "paused"
         cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
         cluster.until(lambda: cluster.run.plan)

@@ -148,15 +148,15 @@ def test_a_leader_with_a_dead_disk_lets_another_lead():
 def test_a_file_whose_first_read_never_returns_is_read_again(kind):
     with scene() as cluster:
         leader, lost = cluster.until(cluster.leader), []
-        do_job = leader._do_job
+        do_task = leader._do_task
 
-        def lose_the_first(job):
-            if isinstance(job, kind) and not lost:
-                lost.append(leader.machine.jobs.pop(job))
+        def lose_the_first(task):
+            if isinstance(task, kind) and not lost:
+                lost.append(leader.machine.tasks.pop(task))
             else:
-                do_job(job)
+                do_task(task)
 
-        leader._do_job = lose_the_first
+        leader._do_task = lose_the_first
         workload = LadderWorkload(Ladder((4,), 0.3), 6, brickwork(6, 10), Request(), 0)
         cluster.submit_workload(workload, Tuning())
         cluster.finish()

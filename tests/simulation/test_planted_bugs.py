@@ -6,21 +6,21 @@ import textwrap
 
 import pytest
 
-from bondchain.protocol.cluster.replication import Errands
+from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.leader import status
-from bondchain.protocol.leader.handover import Succession
+from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import Judge
 from bondchain.protocol.node import gates
-from bondchain.protocol.node.gates import Gates
+from bondchain.protocol.node.gates import GateQueue
 from bondchain.protocol.node.link import Link, Links
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.node.saving import Saver
-from bondchain.protocol.node.sites import Segment
+from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.run import fallback
-from bondchain.protocol.run.controller import Conductor
-from bondchain.protocol.run.quarantine import Blame
+from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.quarantine import FailureTracker
 from bondchain.runtime.disk import Disk
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LADDERS_FROM, node_count_of, simulate
@@ -35,63 +35,62 @@ BUGS = {
     "a gate applied twice, with clocks and histories that count it once": (
         "exactly once",
         gates._take_from,
-        "traveller.site = site",
-        "traveller.site = site if site.clock != 5 else "
-        "__import__('msgspec').structs.replace(traveller.site, tensor=site.tensor, schmidt=site.schmidt)",
+        "tracked.site = site",
+        "tracked.site = site if site.clock != 5 else "
+        "__import__('msgspec').structs.replace(tracked.site, tensor=site.tensor, schmidt=site.schmidt)",
     ),
     "a packet that arrives twice is delivered twice": (
         "one place",
         Link.receive,
-        "packet.parcel if is_new else None",
-        "packet.parcel",
+        "packet.payload if is_new else None",
+        "packet.payload",
     ),
     "a site dropped in a migration": (
         "one place",
-        Segment.adopt,
+        NodeSites.adopt,
         "sorted(resting,",
         "sorted((each for each in resting "
         "if each.bond != plan.layout.by_node.get(self._node.name, range(0)).stop),",
     ),
     "a site doubled in a migration": (
         "one place",
-        Segment.adopt,
+        NodeSites.adopt,
         "self.saver.hand_on_if_leaving()",
         "self._parked |= {each.site.index: each for each in resting}\n    self.saver.hand_on_if_leaving()",
     ),
-    "the sites of a convoy are lost, but for the first": (
+    "the sites of a site batch are lost, but for the first": (
         "one place",
-        Segment.receive,
-        "in travellers]",
-        "in travellers[:1]]",
+        NodeSites.receive,
+        "in tracked_sites]",
+        "in tracked_sites[:1]]",
     ),
     "a site that a swinging cut lends out also stays where it was": (
         "one place",
-        Segment._sort_out,
-        "leaving[node].append(traveller)",
-        "leaving[node].append(traveller); "
-        "node == self._layout.owner(traveller.bond) or going_on.append(traveller)",
+        NodeSites._sort_out,
+        "leaving[node].append(tracked)",
+        "leaving[node].append(tracked); node == self._layout.owner(tracked.bond) or going_on.append(tracked)",
     ),
     "a tile runs past the horizon and the layers that are to be read": (
         "assertion",
-        Gates._put,
+        GateQueue._put,
         "left_stop = right_stop = stop",
         "left_stop = right_stop = stop = stop + 2",
     ),
     "a site that comes out of a tile keeps the value that it went in with": (
         "never stuck",
         gates._take_from,
-        "traveller.site = site",
-        "traveller.site = site if site.index != 1 else traveller.site",
+        "tracked.site = site",
+        "tracked.site = site if site.index != 1 else tracked.site",
     ),
     "a node leaves before it has handed on its sites": (
         "one place",
-        Conductor._release_leavers,
+        RunController._release_leavers,
         "not may_go(name, m.left)",
         "False",
     ),
     "a manifest committed with one copy": (
         "two copies",
-        Errands.secure,
+        Replicator.secure,
         "all(arrived)",
         "(any if 'checkpoint' in name else all)(arrived)",
     ),
@@ -107,18 +106,19 @@ BUGS = {
         "one place",
         Links.open,
         "return None  # From before a restart",
-        "return envelope.packet.parcel  #",
+        "return envelope.packet.payload  #",
     ),
     "a deposed leader's write accepted": ("deposed leader", Store.accepts, "term == self.term and ", ""),
     "a deposed leader's orders obeyed": (
         "deposed leader",
         Node._follow,
-        "orders.stamp <= self._stamp",
-        "orders.stamp[0] == self._stamp[0] and orders.stamp <= self._stamp",
+        "orders.sequence_number <= self._sequence_number",
+        "orders.sequence_number[0] == self._sequence_number[0] and orders.sequence_number <= "
+        "self._sequence_number",
     ),
     "a restart from an older manifest": (
         "newest manifest",
-        Conductor._start,
+        RunController._start,
         "_newest(saved)",
         "_newest(replace(saved, manifests=saved.manifests[-1:]))",
     ),
@@ -137,30 +137,30 @@ BUGS = {
     "a pause that is not reported": (
         "pauses are reported",
         status._state,
-        "stale or trouble or run.reason",
+        "stale or stall or run.reason",
         "stale",
     ),
     "a value retained for a layer that its site had already passed": (
         "assertion",
         RetainedSites.newly_reached,
-        "traveller.site.layer, ",
+        "tracked.site.layer, ",
         "",
     ),
     "a run blamed for its first failure": (
         "only speed may degrade",
-        Blame._are_enough,
-        "len(repeats) >= enough and machine_count >= self._machines_to_convict(run)",
+        FailureTracker._are_enough,
+        "len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)",
         "True",
     ),
     "a leader hands over to a coordinator that is no better": (
         "never stuck",
-        Succession._is_better,
-        "rival.node_count > own_count",
-        "rival.node_count >= own_count",
+        Handover._is_better,
+        "candidate.node_count > own_count",
+        "candidate.node_count >= own_count",
     ),
     "a ladder ends before it has a verdict": (
         "right answer",
-        Judge.conduct,
+        Judge.manage,
         "climb is not None and climb.next_cap is None",
         "climb is None or climb.next_cap is None",
     ),

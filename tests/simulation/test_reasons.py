@@ -4,8 +4,8 @@ import pytest
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.leader.commands import Declare
-from bondchain.protocol.node.share import Part
-from bondchain.protocol.run.health import Watch
+from bondchain.protocol.node.share import RunShare
+from bondchain.protocol.run.health import HealthCheck
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
@@ -14,31 +14,31 @@ from tests.simulation.harness.scripted import scene
 @pytest.fixture
 def reasons(monkeypatch):
     """All that the leader finds wrong with an attempt, however briefly."""
-    found, check = set(), Watch.check
+    found, check = set(), HealthCheck.check
 
     def check_and_note(*args, **kwargs):
-        if trouble := check(*args, **kwargs):
-            found.add(trouble.reason)
-        return trouble
+        if stall := check(*args, **kwargs):
+            found.add(stall.reason)
+        return stall
 
-    monkeypatch.setattr(Watch, "check", check_and_note)
+    monkeypatch.setattr(HealthCheck, "check", check_and_note)
     return found
 
 
 def delay_a_load(cluster, monkeypatch, seconds):
-    """One member takes this long over its files, while its neighbours send it sites. Return its name."""
+    """One participant takes this long over its files, while its neighbours send it sites. Return its name."""
     cluster.until(cluster.leader)
     cluster.processes["n0"].core.leave()  # The coordinator's machine does not compute.
     cluster.world.run_for(1)
     cluster.submit(qubit_count=20, depth=200)
     name = cluster.until(lambda: cluster.run and cluster.run.plan).layout.ranges[0].node
-    ready_s, load = cluster.world.now_s + seconds, Part._try_to_load
+    ready_s, load = cluster.world.now_s + seconds, RunShare._try_to_load
 
-    def load_late(part):
-        if part._node.name != name or cluster.world.now_s >= ready_s:
-            load(part)
+    def load_late(share):
+        if share._node.name != name or cluster.world.now_s >= ready_s:
+            load(share)
 
-    monkeypatch.setattr(Part, "_try_to_load", load_late)
+    monkeypatch.setattr(RunShare, "_try_to_load", load_late)
     return name
 
 
@@ -47,7 +47,7 @@ def idle_time_after(cluster, seconds):
     end_s, busy_s = cluster.world.now_s + seconds, cluster.world.now_s
     while cluster.world.now_s < end_s:
         cluster.world.run_for(0.002)
-        if any(node.jobs_under_way for node in cluster.living(NodeProcess)):
+        if any(node.tasks_under_way for node in cluster.living(NodeProcess)):
             busy_s = cluster.world.now_s
     return end_s - busy_s
 
@@ -82,12 +82,12 @@ def test_revoked_machines_are_named_and_not_held_against_the_run(reasons):
         revoked = set()
         for _ in range(2):
             cluster.until(lambda: cluster.run and cluster.run.plan and cluster.run.started_at)
-            machine = min({cluster.machine_of[name].name for name in cluster.run.plan.members} - {"m0"})
+            machine = min({cluster.machine_of[name].name for name in cluster.run.plan.participants} - {"m0"})
             revoked.add(machine)
             attempt = cluster.run.attempt
             cluster.world.spawn(insist(cluster, Declare(machine, "revoked")))
             cluster.until(lambda attempt=attempt: cluster.run.attempt > attempt, within_s=3)
-            assert not cluster.run.suspicion.lost_attempts
+            assert not cluster.run.failure_history.lost_attempts
         assert len(revoked) == 2 and reasons == {f"{machine} was revoked" for machine in revoked}
         cluster.until(lambda: cluster.run.phase == "done")
 

@@ -11,14 +11,14 @@ def test_a_torn_checkpoint_is_never_loaded():
     with scene() as cluster:
         cluster.submit()
         whole = cluster.until(lambda: cluster.saved and cluster.saved.manifests)[0]
-        mark = cluster.until(lambda: cluster.run.plan.mark)
-        folder = f"checkpoint-{mark.serial}/"
+        pending = cluster.until(lambda: cluster.run.plan.pending_checkpoint)
+        folder = f"checkpoint-{pending.serial}/"
         cluster.until(lambda: sum(machine.volume.holds(name) for machine, name in cluster.files(folder)) >= 3)
         for machine in cluster.machines.values():
             cluster.power_off(machine)
             cluster.power_on(machine)
         cluster.until(lambda: cluster.run.attempt == 2)
-        assert cluster.run.plan.start_layer == whole.layer < mark.layer
+        assert cluster.run.plan.start_layer == whole.layer < pending.layer
         cluster.finish()
         assert not cluster.files(folder)
 

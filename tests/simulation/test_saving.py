@@ -135,10 +135,10 @@ def test_one_slow_write_does_not_stop_the_checkpoints():
     with scene(grace_s=10.0) as cluster:
         cluster.submit(depth=3000, checkpoint_every_s=None)
         cluster.until(lambda: cluster.run and cluster.run.checkpoint_count == 2)
-        cluster.until(lambda: cluster.run.plan.mark)
+        cluster.until(lambda: cluster.run.plan.pending_checkpoint)
         machine = cluster.machines["m1"]
         machine.volume.slowness = 600
-        cluster.until(lambda: any(isinstance(job, WriteShard) for job in machine.jobs))
+        cluster.until(lambda: any(isinstance(task, WriteShard) for task in machine.tasks))
         machine.volume.slowness = 1
         cluster.until(lambda: cluster.run.checkpoint_count == 3)
         cluster.until(lambda: cluster.run.checkpoint_count == 5, within_s=30)
@@ -167,7 +167,7 @@ def test_checkpoints_keep_coming_when_cheap_sites_are_far_ahead_of_a_hot_spot(me
         for process in cluster.living():
             process.machine.slowness = 2500 if process.machine.name == "m0" else 1
         cluster.world.run_for(30)
-        progress = cluster.leader().core.term.conductors["r1"].progress
+        progress = cluster.leader().core.term.controllers["r1"].progress
         assert progress.front - progress.slowest > 100
         if meanwhile == "a cheap machine is drained":
             cluster.world.spawn(insist(cluster, Declare("m2", "draining")))
@@ -197,8 +197,8 @@ def start_a_run_that_gathers_pace(cluster):
     for machine in cluster.machines.values():
         machine.slowness = 1
     cluster.world.run_for(3)
-    cluster.until(lambda: not cluster.run.plan.mark)
-    cluster.until(lambda: cluster.run.plan.mark)
+    cluster.until(lambda: not cluster.run.plan.pending_checkpoint)
+    cluster.until(lambda: cluster.run.plan.pending_checkpoint)
 
 
 def never_let_go_of_old_values(monkeypatch):
@@ -228,12 +228,14 @@ def test_a_new_leader_that_has_not_heard_of_every_site_saves_nothing_older_than_
 def test_a_pending_checkpoint_that_is_older_than_the_newest_is_dropped(monkeypatch):
     """No leader names one any more, so the test does, and excuses it. The manifests are still watched."""
     never_let_go_of_old_values(monkeypatch)
-    monkeypatch.setattr(Observer, "_check_mark", lambda *_: None)
+    monkeypatch.setattr(Observer, "_check_pending_checkpoint", lambda *_: None)
     with scene(gate_s=0.005) as cluster:
         start_a_run_that_gathers_pace(cluster)
         stale = [max(stale_retained_layers(cluster))]
         monkeypatch.setattr(Checkpoints, "_nearer", lambda *_: stale.pop() if stale else None)
-        cluster.until(lambda: cluster.run.plan.mark and cluster.run.plan.mark.from_retained)
+        cluster.until(
+            lambda: cluster.run.plan.pending_checkpoint and cluster.run.plan.pending_checkpoint.from_retained
+        )
         cluster.finish()
 
 
@@ -246,13 +248,16 @@ def test_nodes_let_go_of_old_values_that_a_checkpoint_has_overtaken():
 def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_history():
     with scene(machine_count=4, grace_s=10.0) as cluster:
         cluster.submit(depth=1000)
-        cluster.until(lambda: cluster.saved and cluster.saved.manifests and not cluster.run.plan.mark)
+        cluster.until(
+            lambda: cluster.saved and cluster.saved.manifests and not cluster.run.plan.pending_checkpoint
+        )
         machine, tally = cluster.machines["m1"], cluster.world.tally
         machine.volume.slowness = 100
-        cluster.until(lambda: any(isinstance(job, WriteShard) for job in machine.jobs))
-        mark = cluster.run.plan.mark
-        cluster.processes["n2"].core.parts["r1"].segment.saver.snapshot.miss()  # As if it heard too late.
-        cluster.until(lambda: cluster.run.plan.mark != mark)
+        cluster.until(lambda: any(isinstance(task, WriteShard) for task in machine.tasks))
+        pending = cluster.run.plan.pending_checkpoint
+        # As if it heard too late.
+        cluster.processes["n2"].core.run_shares["r1"].node_sites.saver.snapshot.miss()
+        cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending)
         assert not tally["history: checkpoint_failed"]
         machine.volume.full = True
         cluster.until(lambda: cluster.processes["n1"].core._context.disk_errors)

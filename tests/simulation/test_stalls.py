@@ -23,7 +23,9 @@ def cut_the_workers_apart(cluster):
     cuts = [({name}, workers - {name}) for name in sorted(workers)]
     for cut in cuts:
         cluster.network.cut(*cut)
-    cluster.until(lambda: cluster.leader() and len(cluster.leader().core.roster.homes()) > len(workers))
+    cluster.until(
+        lambda: cluster.leader() and len(cluster.leader().core.roster.storage_machines()) > len(workers)
+    )
     cluster.processes["n0"].core.leave()
     cluster.world.run_for(1)
     return cuts
@@ -40,7 +42,7 @@ def seconds_for_small_runs(cluster, owners, depth):
 
 
 def has_loaded(node):
-    return any(part.segment for part in node.core.parts.values())
+    return any(share.node_sites for share in node.core.run_shares.values())
 
 
 def test_a_finished_reading_is_copied_to_a_machine_that_can_reach_it():
@@ -87,7 +89,7 @@ def test_runs_go_on_from_their_checkpoints_while_the_workers_are_apart_and_then_
 def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere():
     with scene(machine_count=4) as cluster:
         cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)
-        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).participants
         cluster.until(lambda: has_loaded(cluster.processes[name]))
         del cluster.network.listeners[cluster.processes[name].core.identity.files_address]
         cluster.until(lambda: cluster.status().state == "paused")
@@ -100,7 +102,7 @@ def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere(
 def test_a_reading_that_waits_for_a_disk_says_so():
     with scene(grace_s=GRACE_S) as cluster:
         cluster.submit(qubit_count=2, depth=100, checkpoint_every_s=1000)
-        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).participants
         cluster.until(lambda: has_loaded(cluster.processes[name]))
         cluster.machine_of[name].volume.lasting = "hung"
         cluster.until(lambda: cluster.status().state == "paused")
@@ -130,10 +132,10 @@ def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become(
     with scene(moves_per_s=0.001, grace_s=GRACE_S) as cluster:
         cluster.submit(depth=1000)
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
-        cluster.leader().core.term.conductors["r1"].watch._stalls = 3
+        cluster.leader().core.term.controllers["r1"].health._timeout_count = 3
         receiver = cluster.processes[cluster.run.plan.layout.ranges[0].node]
         for node in cluster.living(NodeProcess):  # As with large sites, whose silence is long excused.
-            for link in node.core.parts["r1"].links.by_peer.values() if node.core.parts else ():
+            for link in node.core.run_shares["r1"].links.by_peer.values() if node.core.run_shares else ():
                 link.unanswered_s = lambda _: 0.0
         del cluster.network.listeners[receiver.core.identity.files_address]
         cluster.until(lambda: cluster.status().state == "paused", within_s=GRACE_S)
@@ -141,19 +143,24 @@ def test_a_wait_for_sites_is_told_at_once_however_patient_the_leader_has_become(
 
 
 def test_a_checkpoint_whose_retained_values_are_gone_is_given_up_at_once():
-    """No gate joins sites 0-3 to the rest, and they fall far behind. Values go just as the mark comes."""
+    """No gate joins sites 0-3 to the rest, and they fall far behind.
+
+    Values go just as the pending checkpoint comes.
+    """
     places = [(layer, bond) for layer, bond in brickwork(12, 400) if bond != 3]
     with scene(gate_s=0.002, grace_s=GRACE_S) as cluster:
         cluster.submit_workload(Workload(12, places, Request(), max_bond=1024), Tuning(balance=False))
         cluster.until(lambda: cluster.run and cluster.run.started_at)
         cluster.machines["m0"].slowness = 2500
-        mark = cluster.until(lambda: (mark := cluster.run.plan.mark) and mark.from_retained and mark)
-        retained = cluster.processes["n2"].core.parts["r1"].segment.saver.retained
-        assert retained.take(mark.layer)
-        cluster.until(lambda: cluster.run.plan.mark != mark, within_s=4)
-        conductor = cluster.leader().core.term.conductors["r1"]
-        assert "had not been retained" in conductor.why_unsaved(cluster.run, cluster.saved)
-        assert cluster.until(lambda: cluster.run.plan.mark).from_retained
+        pending = cluster.until(
+            lambda: (pending := cluster.run.plan.pending_checkpoint) and pending.from_retained and pending
+        )
+        retained = cluster.processes["n2"].core.run_shares["r1"].node_sites.saver.retained
+        assert retained.take(pending.layer)
+        cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending, within_s=4)
+        controller = cluster.leader().core.term.controllers["r1"]
+        assert "had not been retained" in controller.why_unsaved(cluster.run, cluster.saved)
+        assert cluster.until(lambda: cluster.run.plan.pending_checkpoint).from_retained
         cluster.until(lambda: cluster.saved.manifests, within_s=200)
 
 
@@ -180,7 +187,7 @@ def test_a_slow_machine_is_named_and_gets_no_more_small_runs(ailment, victim):
 def test_a_run_that_cannot_load_through_a_full_disk_starts_elsewhere_at_once():
     with scene(machine_count=4, grace_s=GRACE_S) as cluster:
         cluster.submit(qubit_count=2, depth=100)
-        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).members
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).participants
         cluster.machine_of[name].volume.full = True
         cluster.until(lambda: cluster.run.phase == "done", within_s=5)
         assert cluster.run.restart_count == 1

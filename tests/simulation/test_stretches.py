@@ -12,13 +12,13 @@ from tests.simulation.harness.simulation import STRETCHES_FROM, simulate
 def test_faults_change_only_the_speed_of_a_reading_in_stretches(monkeypatch, first_seed):
     cross, crossings = Sweep.cross, Counter()
 
-    def counted(sweep, wave, sites, threads):
-        crossings[wave.number > 0, wave.is_settled, wave.environment is not None] += 1
-        return cross(sweep, wave, sites, threads)
+    def counted(sweep, sweep_pass, sites, threads):
+        crossings[sweep_pass.number > 0, sweep_pass.is_settled, sweep_pass.environment is not None] += 1
+        return cross(sweep, sweep_pass, sites, threads)
 
     monkeypatch.setattr(Sweep, "cross", counted)
     for seed in range(first_seed, first_seed + 15):
         simulate(seed)
     assert crossings[True, False, True], "no stretch had a second pass"
-    assert crossings[True, True, True], "no settled wave had to cross a stretch again"
+    assert crossings[True, True, True], "no settled pass had to cross a stretch again"
     assert crossings[True, True, False], "no pass ever stood"

@@ -79,7 +79,7 @@ def machine(monkeypatch):
     return state
 
 
-def test_jobs_that_do_not_fit_together_go_one_after_the_other(machine):
+def test_tasks_that_do_not_fit_together_go_one_after_the_other(machine):
     budget, events = Budget(1024 * MIB), []
     budget.reserve(600 * MIB)
     second = Thread(target=lambda: (budget.reserve(600 * MIB), events.append("second begins")))
@@ -91,18 +91,18 @@ def test_jobs_that_do_not_fit_together_go_one_after_the_other(machine):
     assert events == ["first ends", "second begins"]
 
 
-def test_a_job_that_is_too_large_is_told_from_a_node_that_is_crowded(machine):
+def test_a_task_that_is_too_large_is_told_from_a_node_that_is_low_on_memory(machine):
     budget = Budget(1024 * MIB)
     with pytest.raises(OutOfMemory) as too_large:
         budget.reserve(2000 * MIB)
-    assert not too_large.value.is_crowded and not budget.is_crowded()
+    assert not too_large.value.is_low_on_memory and not budget.is_low_on_memory()
 
     machine.room = 10 * MIB
-    with pytest.raises(OutOfMemory) as crowded:
+    with pytest.raises(OutOfMemory) as low_on_memory:
         budget.reserve(100 * MIB)
-    assert crowded.value.is_crowded and budget.is_crowded()
+    assert low_on_memory.value.is_low_on_memory and budget.is_low_on_memory()
     machine.room = 1000 * MIB
-    assert not budget.is_crowded()
+    assert not budget.is_low_on_memory()
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
-from bondchain.system.supervisor import Notice
+from bondchain.system.supervisor import StopNotice
 
 
 def test_a_notice_is_over_only_while_all_are_ready() -> None:
-    notice = Notice(["a", "b"], period_s=3600)
+    notice = StopNotice(["a", "b"], period_s=3600)
     notice.give()
     notice.answer("a", True)
     assert not notice.is_over()
@@ -13,7 +13,7 @@ def test_a_notice_is_over_only_while_all_are_ready() -> None:
 
 
 def test_a_notice_runs_out_but_only_once_it_is_given() -> None:
-    notice = Notice(["a"], period_s=0)
+    notice = StopNotice(["a"], period_s=0)
     assert not notice.is_over()
     notice.give()
     assert notice.is_over()

@@ -15,7 +15,7 @@ import math
 import numpy as np
 
 from bondchain.circuit.operations import NONE, Operations
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.site import Array
 from bondchain.readout.request import FIDELITY_CHECK_LAYERS, FIDELITY_CHECKS, MAX_POINTS
@@ -23,7 +23,7 @@ from bondchain.readout.request import FIDELITY_CHECK_LAYERS, FIDELITY_CHECKS, MA
 _USE_BARRIERS = "put a barrier after each step, before any transpiling"
 
 
-def place_barriers(operations: Operations, options: Options) -> tuple[Operations, int | None, int]:
+def place_barriers(operations: Operations, options: CompileOptions) -> tuple[Operations, int | None, int]:
     """The circuit with the barriers that its readings need, and `every_layers` and `every_barriers`.
 
     Those two say what the barriers stand for, as in the program's header.

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
-from bondchain.circuit.operations import NONE, Gates, Operations, fuse, join
-from bondchain.circuit.options import Options, partial_path
+from bondchain.circuit.operations import NONE, Operations, RoutedGates, fuse, join
+from bondchain.circuit.options import CompileOptions, partial_path
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
 
-def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Options) -> Header:
+def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: CompileOptions) -> Header:
     """Compile OpenQASM 2 or 3, QPY, a circuit object, or a program. `out` appears whole or not at all."""
     name = options.name or (str(source) if isinstance(source, Path) else source.name)
     partial = partial_path(out)
@@ -46,7 +46,7 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Options
     return header
 
 
-def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options) -> Header:
+def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileOptions) -> Header:
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return _with_cuts_as_asked(copy_program(data, file), options)
@@ -74,10 +74,10 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     operations, swap_count = route(operations, site_count)
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
-    gates = Gates.of(operations)
+    gates = RoutedGates.of(operations)
     del operations
     is_transpiled = standard_names <= library.HARDWARE_GATES
-    gates, frames, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
+    gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
     return write_program(
@@ -86,7 +86,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
         *arrays,
         swap_count,
         barrier_layers,
-        frames,
+        bases,
         wiring=wiring,
         symmetry=symmetry,
         every_layers=every_layers,
@@ -95,19 +95,20 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: Options)
     )
 
 
-def _with_cuts_as_asked(header: Header, options: Options) -> Header:
+def _with_cuts_as_asked(header: Header, options: CompileOptions) -> Header:
     """A program no longer knows the order in which its circuit was written, so it cannot be cut anew."""
     if options.counts_layers and not header.is_compiled:
         raise Refusal("this program does not say where it may be read.", "give the circuit itself.")
     if options.counts_layers and not (header.every_layers or header.barrier_layers or options.every_layers):
         raise Refusal(
             "this program has no barrier at which a run could stop early.",
-            "give the circuit itself, or compile it with Options(may_stop=True).",
+            "give the circuit itself, or compile it with CompileOptions(may_stop=True).",
         )
     if options.every_layers not in (None, header.every_layers):
         raise Refusal(
             f"this program was not compiled to be read every {options.every_layers} layers.",
-            f"give the circuit itself, or compile it with Options(every_layers={options.every_layers}).",
+            "give the circuit itself, or compile it with "
+            f"CompileOptions(every_layers={options.every_layers}).",
         )
     return header
 

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.circuit import loops
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
@@ -30,7 +30,7 @@ class Operations(Struct, frozen=True):
 Parsed = tuple[int, list[Operations], Wiring, set[str]]
 
 
-class Gates(Struct, frozen=True):
+class RoutedGates(Struct, frozen=True):
     """A fused and routed circuit. Gate k is matrices[numbers[k]] on bonds[k], in circuit order."""
 
     bonds: Array
@@ -39,26 +39,28 @@ class Gates(Struct, frozen=True):
     barriers: Array  # For each barrier, the number of gates before it.
 
     @classmethod
-    def of(cls, operations: Operations) -> "Gates":
+    def of(cls, operations: Operations) -> "RoutedGates":
         rows, is_gate = operations.rows, operations.rows[:, 0] != NONE
         barriers = np.flatnonzero(~is_gate) - np.arange(np.sum(~is_gate))
         numbers = first_equal(operations.matrices)[rows[:, 2][is_gate]]
         return cls(rows[:, 0][is_gate], numbers, operations.matrices, barriers)
 
-    def first(self, count: int) -> "Gates":
+    def first(self, count: int) -> "RoutedGates":
         barriers = self.barriers[self.barriers <= count]
-        return Gates(self.bonds[:count], self.numbers[:count], self.matrices, barriers)
+        return RoutedGates(self.bonds[:count], self.numbers[:count], self.matrices, barriers)
 
-    def only(self, is_kept: Array) -> "Gates":
+    def only(self, is_kept: Array) -> "RoutedGates":
         barriers = np.append(0, np.cumsum(is_kept))[self.barriers]
-        return Gates(self.bonds[is_kept], self.numbers[is_kept], self.matrices, barriers).with_used_matrices()
+        return RoutedGates(
+            self.bonds[is_kept], self.numbers[is_kept], self.matrices, barriers
+        ).with_used_matrices()
 
-    def with_used_matrices(self) -> "Gates":
+    def with_used_matrices(self) -> "RoutedGates":
         """With a copy of the matrices, less those that no gate uses."""
         is_used = np.zeros(len(self.matrices), bool)
         is_used[self.numbers] = True
         numbers = (np.cumsum(is_used, dtype=np.int32) - 1)[self.numbers]
-        return Gates(self.bonds, numbers, self.matrices[is_used], self.barriers)
+        return RoutedGates(self.bonds, numbers, self.matrices[is_used], self.barriers)
 
     def layers(self, site_count: int) -> tuple[Array, tuple[int, ...]]:
         """The lowest possible layer of each gate, and the first layer after each barrier."""
@@ -118,7 +120,11 @@ def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array])
 
 
 def composite_gate(
-    angle_count: int, qubit_count: int, unfold: Callable[[Array], Operations], size: int, options: Options
+    angle_count: int,
+    qubit_count: int,
+    unfold: Callable[[Array], Operations],
+    size: int,
+    options: CompileOptions,
 ) -> Gate:
     """A gate whose steps are fused before they are placed; just once, if it takes no angles.
 
@@ -196,7 +202,7 @@ def adjoint(matrices: Array) -> Array:
     return np.asarray(matrices.conj().swapaxes(-1, -2))
 
 
-def shrink(batch: Operations, qubit_count: int, options: Options) -> Operations:
+def shrink(batch: Operations, qubit_count: int, options: CompileOptions) -> Operations:
     """Make a batch as small as it may be. Fusing reorders gates, so it waits if layers are to be counted."""
     return tidy(batch if options.counts_layers else fuse(batch, qubit_count))
 

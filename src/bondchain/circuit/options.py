@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec import Struct
 
 
-class Options(Struct, frozen=True, kw_only=True):
+class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Make each barrier a cut through the whole program, rather than ignore it.
     # Also cut the circuit after every so many of its layers. See barriers.py.
     every_layers: int | None = None
@@ -28,7 +28,7 @@ class Options(Struct, frozen=True, kw_only=True):
         return self.keep_barriers or self.counts_layers
 
 
-class Limits(Struct, frozen=True, kw_only=True):
+class CompileLimits(Struct, frozen=True, kw_only=True):
     """What one compilation may use. Three million gates that all differ take 22 s and 2.4 GB."""
 
     time_s: float = 900.0

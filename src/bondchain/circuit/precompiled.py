@@ -65,7 +65,7 @@ def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Arr
         history = history_after(history, page.layers, page.bonds)
         if page.axes is not None:
             if not are_axes(page.axes) or tuple(page.axes[0]) != axis:
-                raise Corrupt(f"the program's frames for site {site} are damaged")
+                raise Corrupt(f"the program's bases for site {site} are damaged")
             axis = tuple(page.axes[-1])
         writer.add_page(raw)
         pages.append((page.layers, page.bonds))

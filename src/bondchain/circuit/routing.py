@@ -24,9 +24,9 @@ def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:
     if not is_distant.any():
         return operations, 0
     travellers = _choose_travellers(rows, is_distant)
-    chain = _Chain(qubit_count).run(rows, travellers, True, refusals.MAX_GATES)
+    chain = _QubitOrder(qubit_count).run(rows, travellers, True, refusals.MAX_GATES)
     half = chain.swap_count // 2
-    if (untethered := _Chain(qubit_count).run(rows, travellers, False, half)).swap_count <= half:
+    if (untethered := _QubitOrder(qubit_count).run(rows, travellers, False, half)).swap_count <= half:
         chain = untethered
     refusals.check_gate_count(chain.swap_count + len(rows))
     routed = _spell_out(np.frombuffer(chain.rows, np.int32).reshape(-1, 3), swap=len(operations.matrices))
@@ -43,13 +43,13 @@ def _choose_travellers(rows: Array, is_distant: Array) -> Array:
     return travellers
 
 
-class _Chain:
+class _QubitOrder:
     def __init__(self, qubit_count: int) -> None:
         self.rows, self.swap_count = array("i"), 0
         self._qubit_at = list(range(qubit_count))
         self._site_of = [*range(qubit_count), NONE]  # So that NONE stays NONE.
 
-    def run(self, rows: Array, travellers: Array, tethered: bool, max_swaps: int) -> "_Chain":
+    def run(self, rows: Array, travellers: Array, tethered: bool, max_swaps: int) -> "_QubitOrder":
         """Gives up once it has used more than `max_swaps`."""
         site_of, away = self._site_of, NONE  # `away` is the one tethered qubit that may not be at home.
         for first, second, number, traveller in zip(*(c.data for c in (*rows.T, travellers)), strict=True):

@@ -51,24 +51,25 @@ def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile =
 def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or a cluster.")]) -> None:
     """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
     config = one_host.load_config(folder)
-    verdicts = verify_cluster(config, partial(one_host.read_store, folder))
-    if not verdicts and not (config.coordinators[0].data_dir / "store.sqlite").exists():
+    check_results = verify_cluster(config, partial(one_host.read_store, folder))
+    if not check_results and not (config.coordinators[0].data_dir / "store.sqlite").exists():
         raise BadInput(f"{folder} has no store, so there is nothing to check against.")
-    for verdict in verdicts:
-        for breach in verdict.breaches:
-            print(f"{verdict.run}: BREACH: {breach}")
+    for check_result in check_results:
+        for breach in check_result.breaches:
+            print(f"{check_result.run}: BREACH: {breach}")
         print(
-            f"{verdict.run}: {'failed' if verdict.breaches else 'ok'}; "
-            f"checked {verdict.event_count:,} events, "
-            f"{verdict.checkpoint_count} kept checkpoints and {verdict.copy_count:,} copies of files"
+            f"{check_result.run}: {'failed' if check_result.breaches else 'ok'}; "
+            f"checked {check_result.event_count:,} events, "
+            f"{check_result.checkpoint_count} kept checkpoints and {check_result.copy_count:,} copies of "
+            "files"
         )
-    if not verdicts:
+    if not check_results:
         print("no run has been submitted")
     if config.copy_count < 2:
         print("note: this cluster is one machine, so nothing is saved on two", file=sys.stderr)
     elif config.one_file_system:
         print("note: all of this cluster's machines save to one shared file system", file=sys.stderr)
-    if any(verdict.breaches for verdict in verdicts):
+    if any(check_result.breaches for check_result in check_results):
         raise Exit(1)
 
 

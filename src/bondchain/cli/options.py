@@ -14,9 +14,9 @@ from typer import Argument, Option
 from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
-from bondchain.frontend.job import Job
+from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, WHAT, Declared, JobOptions
-from bondchain.launch.host import Host
+from bondchain.launch.host import HostOptions
 from bondchain.protocol.ledger import MAX_UNSAVED_S, Tuning
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
@@ -69,7 +69,7 @@ def _make_job(
     ] = None,
     *,
     options: Annotated[JobOptions, MadeBy(_make_job_options)],
-) -> Job:
+) -> JobDescription:
     try:
         caps = [int(word) for word in max_bond.split(",")]
     except ValueError:
@@ -108,12 +108,12 @@ def _make_host(
     ] = 1,
     racks: Annotated[int, _speed(min=0, help="Put neighbouring machines into so many pretend racks.")] = 0,
     grace: Annotated[float, _speed(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
-) -> Host:
-    return Host(nodes, threads, machines, grace, racks=racks)
+) -> HostOptions:
+    return HostOptions(nodes, threads, machines, grace, racks=racks)
 
 
-GivenHost = Annotated[Host, MadeBy(_make_host)]
-GivenJob = Annotated[Job, MadeBy(_make_job)]
+GivenHost = Annotated[HostOptions, MadeBy(_make_host)]
+GivenJob = Annotated[JobDescription, MadeBy(_make_job)]
 GivenTuning = Annotated[Tuning, MadeBy(_make_tuning)]
 
 

@@ -59,7 +59,7 @@ class Defaults(_Section, frozen=True, kw_only=True):
     first_node_port: Port = 0
 
 
-class Machine(_Section, frozen=True, kw_only=True):
+class MachineConfig(_Section, frozen=True, kw_only=True):
     """What fails as one: the two copies of a checkpoint go to different machines."""
 
     name: Name
@@ -75,7 +75,7 @@ class Machine(_Section, frozen=True, kw_only=True):
         return self.first_node_port + node_index if self.first_node_port else 0
 
 
-class Coordinator(_Section, frozen=True, kw_only=True):
+class CoordinatorConfig(_Section, frozen=True, kw_only=True):
     name: Name
     machine: Name  # In the file it defaults to the name,
     host: Host  # and this to the machine's host.
@@ -87,7 +87,7 @@ class Coordinator(_Section, frozen=True, kw_only=True):
     etcd_guard_port: Port = 7404
 
 
-class Limits(_Section, frozen=True, kw_only=True):
+class UserLimits(_Section, frozen=True, kw_only=True):
     """What one researcher may ask of the cluster. Operators are bound only by those of compiling."""
 
     upload_bytes: Amount = 4 * 2**30  # One submission: its circuit, and the state that it starts from.
@@ -99,11 +99,11 @@ class Limits(_Section, frozen=True, kw_only=True):
 
 
 class Config(_Section, frozen=True, kw_only=True):
-    coordinators: tuple[Coordinator, ...]
-    machines: tuple[Machine, ...] = ()
+    coordinators: tuple[CoordinatorConfig, ...]
+    machines: tuple[MachineConfig, ...] = ()
     defaults: Defaults = Defaults()
     racks: dict[Name, tuple[str, ...]] = {}  # Patterns for the machines whose entry names no rack.
-    limits: Limits = Limits()
+    limits: UserLimits = UserLimits()
     store: Literal["sqlite", "etcd"] = "sqlite"
     keys_dir: Path = Path("keys")
     listen: Host | None = None  # The address to bind, such as 0.0.0.0, where it is not one's own `host`.
@@ -114,21 +114,21 @@ class Config(_Section, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         _check(self)
 
-    def machine(self, name: str, host: str | None = None, rack: str | None = None) -> Machine:
+    def machine(self, name: str, host: str | None = None, rack: str | None = None) -> MachineConfig:
         """The entry with this name, or else the defaults. `host` and `rack` override what the file says."""
         if rack and not re.match(_NAME_PATTERN, rack):
             raise BadInput(f"{rack!r} cannot name a rack.", "use letters, digits, `_`, `.` and `-`.")
         if not re.match(_NAME_PATTERN, name):
             raise BadInput(f"{name!r} cannot name a machine.", "use letters, digits, `_`, `.` and `-`.")
         listed = next((machine for machine in self.machines if machine.name == name), None)
-        machine = listed or Machine(**_machine_entry({"name": name}, self.defaults))
+        machine = listed or MachineConfig(**_machine_entry({"name": name}, self.defaults))
         matching = (
             each for each, patterns in self.racks.items() if any(fnmatchcase(name, p) for p in patterns)
         )
         rack = rack or machine.rack or next(matching, None)
         return msgspec.structs.replace(machine, host=host or machine.host, rack=rack)
 
-    def coordinator(self, name: str) -> Coordinator:
+    def coordinator(self, name: str) -> CoordinatorConfig:
         for coordinator in self.coordinators:
             if coordinator.name == name:
                 return coordinator
@@ -151,7 +151,7 @@ class Config(_Section, frozen=True, kw_only=True):
         """What a client of the API must trust."""
         return self.keys_dir / "ca.crt" if self.api_needs_tls else None
 
-    def api_url(self, coordinator: Coordinator) -> str:
+    def api_url(self, coordinator: CoordinatorConfig) -> str:
         return f"http{'s' * self.api_needs_tls}://{host_port(coordinator.host, coordinator.api_port)}"
 
     @property
@@ -255,7 +255,7 @@ def _check(config: Config) -> None:
         if machine.node_port(machine.nodes - 1) > 65535:
             raise BadInput(f"The nodes of {machine.name} run out of ports.", "lower first_node_port.")
 
-    entries: list[Machine | Coordinator] = [*config.machines, *config.coordinators]
+    entries: list[MachineConfig | CoordinatorConfig] = [*config.machines, *config.coordinators]
     uses = Counter(
         [f"The machine name {machine.name}" for machine in config.machines]
         + [f"The coordinator name {each.name}" for each in config.coordinators]

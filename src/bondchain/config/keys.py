@@ -23,7 +23,7 @@ from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple
 
-from bondchain.config.cluster import Config, Machine
+from bondchain.config.cluster import Config, MachineConfig
 from bondchain.errors import BadInput
 from bondchain.system.files import write_whole
 
@@ -47,7 +47,7 @@ def generate_token(config: Config) -> list[Path]:
     return _ensure(config.keys_dir / "operator.token", lambda: secrets.token_urlsafe(32).encode() + b"\n")
 
 
-def generate(config: Config, machines: Iterable[Machine] = ()) -> list[Path]:
+def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Path]:
     """Write the keys that this cluster and these machines do not have yet, and return their paths."""
     from bondchain.config import certificates
 
@@ -60,7 +60,7 @@ def generate(config: Config, machines: Iterable[Machine] = ()) -> list[Path]:
         hosts = {"localhost", "127.0.0.1", "::1"} | {each.host for each in config.coordinators}
         return certificates.to_pem(certificates.for_servers(name, key, signer, hosts))
 
-    def for_machine(machine: Machine) -> bytes:
+    def for_machine(machine: MachineConfig) -> bytes:
         return certificates.issue(_credentials_in(folder / AUTHORITY), _holder(config, machine)).to_pem()
 
     if not (folder / AUTHORITY).exists() and any(folder.glob("machine-*.pem")):
@@ -82,7 +82,7 @@ def generate(config: Config, machines: Iterable[Machine] = ()) -> list[Path]:
     return written
 
 
-def load_credentials(config: Config, machine: Machine, node: str = "") -> "Credentials":
+def load_credentials(config: Config, machine: MachineConfig, node: str = "") -> "Credentials":
     """What a process on this machine shows to the others."""
     from bondchain.config import certificates
 
@@ -111,7 +111,7 @@ def load_store_credentials(config: Config) -> "Credentials":
     return _credentials_in(files.key, files.certificate, files.ca)
 
 
-def _holder(config: Config, machine: Machine, node: str = "") -> "Holder":
+def _holder(config: Config, machine: MachineConfig, node: str = "") -> "Holder":
     from bondchain.config.certificates import Holder
 
     if any(each.machine == machine.name for each in config.coordinators):

@@ -19,8 +19,8 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
-from bondchain.frontend.job import Compiled, Job, compile_jobs, seeded
-from bondchain.launch.host import RESULT_FILE, Host, HostCluster
+from bondchain.frontend.job import Compiled, JobDescription, compile_jobs, seeded
+from bondchain.launch.host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -57,7 +57,7 @@ class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
 
-class _Pace:
+class _GateTime:
     """The CPU time that gates or readings have lately taken.
 
     A busy host does not count, as a cluster would be no faster on it.
@@ -86,7 +86,7 @@ class Execution:
 
     def __init__(
         self,
-        jobs: Sequence[Job],
+        jobs: Sequence[JobDescription],
         display: Display,
         tuning: Tuning | None = None,
         on_points: OnPoints | None = None,
@@ -112,9 +112,11 @@ class Execution:
                 self._run_here(at, math.inf, until)
         return self._finished()
 
-    def on_this_host(self, host: Host) -> list[Result]:
+    def on_this_host(self, host: HostOptions) -> list[Result]:
         """Unless a cluster was asked for, jobs run in this process for as long as that looks quicker."""
-        is_certain = host != Host() or self._tuning != Tuning() or any(job.is_large for job in self._jobs)
+        is_certain = (
+            host != HostOptions() or self._tuning != Tuning() or any(job.is_large for job in self._jobs)
+        )
         with ExitStack() as stack:
             # It starts as we compile.
             cluster = stack.enter_context(HostCluster(host)) if is_certain else None
@@ -177,7 +179,7 @@ class Execution:
         """Give up once the gates or the readings that are left would take longer than `patience_s`."""
         job, compiled, points = self._jobs[at], self._compiled[at], list[Point]()
         gate_count = compiled.header.gate_count if until is None else until
-        gates, readings, shown_s = _Pace(), _Pace(), time.monotonic()
+        gates, readings, shown_s = _GateTime(), _GateTime(), time.monotonic()
 
         def on_gate(done: int, sites: Sequence[Site]) -> None:
             nonlocal shown_s

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import structs
 
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -27,7 +27,7 @@ LARGE_INSTRUCTION_COUNT = 30_000
 
 
 @dataclass(frozen=True, eq=False)
-class Job:
+class JobDescription:
     circuit: "Path | QuantumCircuit"
     truncation: Truncation
     request: Request = field(default_factory=Request)
@@ -58,7 +58,7 @@ class Job:
         return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
 
-def seeded(jobs: Sequence[Job], identity: str) -> list[Job]:
+def seeded(jobs: Sequence[JobDescription], identity: str) -> list[JobDescription]:
     """Those that want samples and name no seed get one that follows from the identity."""
     return [replace(job, request=job.request.seeded(identity)) for job in jobs]
 
@@ -70,7 +70,7 @@ class Compiled:
     compile_s: float
 
 
-def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
+def compile_jobs(jobs: Sequence[JobDescription], scratch: Path) -> list[Compiled]:
     """One program for each job. Jobs that differ only in their cutoff or precision share theirs."""
     known: dict[object, Compiled] = {}
     keys = [
@@ -82,9 +82,9 @@ def compile_jobs(jobs: Sequence[Job], scratch: Path) -> list[Compiled]:
     return [known[key] for key in keys]
 
 
-def _compile(job: Job, path: Path) -> Compiled:
+def _compile(job: JobDescription, path: Path) -> Compiled:
     began_s = time.monotonic()
-    options = Options(
+    options = CompileOptions(
         keep_barriers=job.request.at_barriers,
         every_layers=job.request.every_layers,
         may_stop=job.request.stop_below_fidelity is not None,

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, get_args
 import numpy as np
 
 from bondchain.errors import BadInput
-from bondchain.frontend.job import Job
+from bondchain.frontend.job import JobDescription
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder, choose_ladder
@@ -104,7 +104,7 @@ class JobOptions(AccuracyOptions):
         max_bond: Caps,
         observables: Iterable[str],
         save_state: Path | None = None,
-    ) -> Job:
+    ) -> JobDescription:
         request = Request(
             observables=tuple(observables),
             correlations=tuple(map(str, _several(self.correlations))),
@@ -120,7 +120,9 @@ class JobOptions(AccuracyOptions):
             exact_readout=bool(self.exact_readout),
         )
         truncation, ladder = self.truncation_and_ladder(max_bond)
-        return Job(circuit, truncation, request, optional_path(self.start_state), save_state, ladder=ladder)
+        return JobDescription(
+            circuit, truncation, request, optional_path(self.start_state), save_state, ladder=ladder
+        )
 
 
 class Declared(NamedTuple):

@@ -10,7 +10,7 @@ from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import POINTS_TIME_SHARE, is_at_largest_cap
-from bondchain.frontend.job import Job, compile_jobs
+from bondchain.frontend.job import JobDescription, compile_jobs
 from bondchain.protocol.leader.status import Status
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.submission import Submission
@@ -18,7 +18,7 @@ from bondchain.schemas.submission import Submission
 COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluster's check of a program.
 
 
-def submit(client: Client, job: Job, submission: Submission) -> str:
+def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller."""
     path = Path(job.circuit)
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:

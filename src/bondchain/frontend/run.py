@@ -18,7 +18,7 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, Caps, JobOptions, PathLike, optional_path
-from bondchain.launch.host import Host
+from bondchain.launch.host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series
 
@@ -68,7 +68,7 @@ def run(
     job = JobOptions(**options).job(source, max_bond, texts, optional_path(save_state))
     if on_series and not job.request.wants_series:
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
-    destination = Destination.choose(Host(nodes, threads, folder=optional_path(dir)), server, token)
+    destination = Destination.choose(HostOptions(nodes, threads, folder=optional_path(dir)), server, token)
 
     def on_points(so_far: Result) -> None:
         if on_series and so_far.series:
@@ -122,14 +122,14 @@ def as_ladder(rungs: Sequence[Result]) -> Result:
 class Destination:
     """Where jobs run: on a shared cluster if there is a client, and otherwise on this host."""
 
-    host: Host
+    host: HostOptions
     client: Client | None
 
     @classmethod
-    def choose(cls, host: Host, server: str | None, token: str | None) -> "Destination":
-        if server and host != Host():
+    def choose(cls, host: HostOptions, server: str | None, token: str | None) -> "Destination":
+        if server and host != HostOptions():
             raise BadInput("nodes, threads and dir are for this host, but a server is named.", "drop either.")
-        if host == Host() and (server or os.environ.get("BONDCHAIN_SERVER")):
+        if host == HostOptions() and (server or os.environ.get("BONDCHAIN_SERVER")):
             return cls(host, Client.from_environment(server=server, token=token))
         return cls(host, None)
 

@@ -26,7 +26,7 @@ RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain r
 
 
 @dataclass(frozen=True)
-class Host:
+class HostOptions:
     nodes: int | None = (
         None  # None: one for each machine, or as many as fill the cores if `threads` is given.
     )
@@ -52,7 +52,7 @@ class Host:
 
 
 class HostCluster:
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: HostOptions) -> None:
         self._host = host
         self._node_count, self._threads = host.shape(usable_cores())
 
@@ -113,7 +113,7 @@ class HostCluster:
             )
 
 
-def start_in_background(folder: Path, host: Host) -> Config:
+def start_in_background(folder: Path, host: HostOptions) -> Config:
     """Start a cluster that outlives this process, and return once all its nodes answer."""
     nodes, threads = host.shape(usable_cores())
     config, supervisor = one_host.start(

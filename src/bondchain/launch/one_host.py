@@ -21,7 +21,7 @@ from typing import IO
 import msgspec
 
 from bondchain.config import keys
-from bondchain.config.cluster import Config, Coordinator, Limits, Machine
+from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, Unreachable
 from bondchain.protocol.leader.status import Process
 from bondchain.runtime.net import slow_link
@@ -189,7 +189,7 @@ def configure(
         raise BadInput(f"{racks} racks need as many machines, not {machines}.", "raise --machines.")
     earlier = Config.load(config_path(folder)) if config_path(folder).exists() else None
     entries = tuple(
-        Machine(
+        MachineConfig(
             name=f"m{k}",
             host=host,
             data_dir=folder / "machines" / f"m{k}",
@@ -200,7 +200,7 @@ def configure(
         for k in range(max(machines, len(earlier.machines) if earlier else 0))
     )
     api_port, port = _free_ports(2, earlier.coordinators[0].api_port if earlier else None)
-    coordinator = Coordinator(
+    coordinator = CoordinatorConfig(
         name="c0", machine="m0", host=host, data_dir=folder / "coordinator", port=port, api_port=api_port
     )
     return Config(
@@ -208,7 +208,7 @@ def configure(
         machines=entries,
         keys_dir=folder / "keys",
         grace_s=grace_s,
-        limits=earlier.limits if earlier else Limits(),
+        limits=earlier.limits if earlier else UserLimits(),
     )
 
 

@@ -14,14 +14,14 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bondchain.config import keys
-from bondchain.config.cluster import Config, Coordinator, Machine
+from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig
 from bondchain.launch import one_host
 from bondchain.protocol.leader.status import Process, Role
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.runtime.node import NodeProcess
 from bondchain.system.files import close_to_others
 from bondchain.system.memory import total_bytes
-from bondchain.system.supervisor import Notice, supervise
+from bondchain.system.supervisor import StopNotice, supervise
 
 SAVE_WITHIN_S = 120.0
 
@@ -30,11 +30,11 @@ Children = dict[str, Callable[[], object]]
 
 def node_children(
     config: Config,
-    machine: Machine,
+    machine: MachineConfig,
     names: Sequence[str],
     sharing: int,
     keeper: str = "",
-    notice: Notice | None = None,
+    notice: StopNotice | None = None,
     host_bytes: int | None = None,
 ) -> Children:
     """One node for each name, of `sharing` on this host. With no names, one that only keeps files."""
@@ -50,7 +50,7 @@ def node_children(
     return {name: partial(be_node, name, index, machine.threads) for index, name in enumerate(names)}
 
 
-def coordinator_child(config: Config, name: str, notice: Notice | None = None) -> Children:
+def coordinator_child(config: Config, name: str, notice: StopNotice | None = None) -> Children:
     def be_coordinator() -> None:
         from bondchain.service.server import run_coordinator  # Here, as most machines need no web server.
 
@@ -60,11 +60,11 @@ def coordinator_child(config: Config, name: str, notice: Notice | None = None) -
     return {name: be_coordinator}
 
 
-def run_nodes(config: Config, machine: Machine, notice_s: float) -> None:
+def run_nodes(config: Config, machine: MachineConfig, notice_s: float) -> None:
     """Run a separate machine's nodes until stopped. After SIGTERM they have `notice_s` to hand over."""
     keys.load_credentials(config, machine)  # Better to refuse here than in each node.
     names = [f"{machine.name}-{index}" for index in range(machine.nodes)]
-    notice = Notice(names, notice_s)
+    notice = StopNotice(names, notice_s)
     children = node_children(config, machine, names, machine.nodes, notice=notice if names else None)
     supervise(children, notice=notice)
 
@@ -81,7 +81,9 @@ def run_coordinator_host(config: Config, name: str) -> None:
 
 
 def run_everything(folder: Path, attached: bool) -> None:
-    def announced(children: Children, role: Role, place: Coordinator | Machine, machine: str) -> Children:
+    def announced(
+        children: Children, role: Role, place: CoordinatorConfig | MachineConfig, machine: str
+    ) -> Children:
         def be(name: str) -> None:
             one_host.announce(folder, Process(name, role, os.getpid(), machine, str(place.data_dir)))
             children[name]()
@@ -91,7 +93,7 @@ def run_everything(folder: Path, attached: bool) -> None:
     config, first = one_host.load_config(folder), 0
     keys.generate(config)
     head = config.coordinators[0]
-    notice = Notice([head.name], SAVE_WITHIN_S)  # On SIGTERM, runs are first suspended to a checkpoint.
+    notice = StopNotice([head.name], SAVE_WITHIN_S)  # On SIGTERM, runs are first suspended to a checkpoint.
     children = announced(coordinator_child(config, head.name, notice), "coordinator", head, head.machine)
     for machine in config.machines:
         names = [f"n{first + index}" for index in range(machine.nodes)]

@@ -34,7 +34,7 @@ from bondchain.launch import one_host
 from bondchain.launch.host import has_all_nodes
 from bondchain.launch.processes import coordinator_child, node_children
 from bondchain.system import files
-from bondchain.system.supervisor import Notice, start_thread, supervise
+from bondchain.system.supervisor import StopNotice, start_thread, supervise
 
 ASK_EVERY_S = 2.0  # Slurm's controller is shared by everybody.
 NOTICE_USED = (
@@ -63,7 +63,7 @@ class Allocation(NamedTuple):
     sbatch_options: Sequence[str]
 
 
-class Job(NamedTuple):
+class SlurmJob(NamedTuple):
     """A line of squeue."""
 
     id: str
@@ -152,7 +152,7 @@ def run_head(folder: Path, srun: Sequence[str], notice_s: int) -> None:
         host_count = int(os.environ["SLURM_JOB_NUM_NODES"])
         config = _move_in(folder, host_count)
         me = config.coordinators[0]
-        notice = Notice([me.name], NOTICE_USED * notice_s)
+        notice = StopNotice([me.name], NOTICE_USED * notice_s)
         children = coordinator_child(config, me.name, notice)
         children["srun"] = partial(os.execvp, srun[0], list(srun))
         # This host serves the files of the coordinator's machine, and of any that only an earlier job had.
@@ -170,7 +170,7 @@ def run_task(config_file: Path, most_threads: int, notice_s: int, guest_certific
     threads = min(most_threads, cores)
     machine = replace(Config.load(config_file).machine(name, _own_address()), threads=threads)
     names = [f"{name}-{index}" for index in range(cores // threads)]
-    notice = Notice(names, NOTICE_USED * notice_s)
+    notice = StopNotice(names, NOTICE_USED * notice_s)
 
     def be_node(node: str) -> None:
         config = Config.load(config_file)  # Afresh at each start, since the coordinator may have moved.
@@ -244,10 +244,10 @@ def _submit(name: str, command: Sequence[str], allocation: Allocation, log: Path
     return job_id
 
 
-def _jobs(name: str) -> list[Job]:
+def _jobs(name: str) -> list[SlurmJob]:
     """Our jobs of this name that have not ended."""
     lines = _call("squeue", "--noheader", "--me", f"--name={name}", "--format=%i|%T|%l|%r").splitlines()
-    return [Job(*line.split("|", 3)) for line in lines]
+    return [SlurmJob(*line.split("|", 3)) for line in lines]
 
 
 def _job_name(config_file: Path) -> str:

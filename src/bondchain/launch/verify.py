@@ -24,7 +24,7 @@ Event = dict[str, Any]
 
 
 @dataclass
-class Verdict:
+class CheckResult:
     run: str
     event_count: int = 0
     copy_count: int = 0
@@ -32,18 +32,20 @@ class Verdict:
     breaches: list[str] = field(default_factory=list)
 
 
-def verify(config: Config, read: Read) -> list[Verdict]:
+def verify(config: Config, read: Read) -> list[CheckResult]:
     """The cluster may be running, so a file counts as missing only if the store still names it afterwards."""
-    ledger, verdicts = read_ledger(read), []
+    ledger, check_results = read_ledger(read), []
     for run in sorted(ledger.runs.values(), key=lambda run: run.number):
         events = [msgspec.json.decode(line) for line in read_history(read, run.id).splitlines()]
-        verdict = Verdict(run.id, len(events))
+        check_result = CheckResult(run.id, len(events))
         if len(events) < run.event - run.forgotten and run.id in read_ledger(read, run.id).runs:
-            verdict.breaches.append(f"the history lacks {run.event - run.forgotten - len(events)} events")
-        verdict.breaches += check_history(events, run.spec.site_count, run.spec.keep_state)
-        _check_files(config, read, run, ledger.saved[run.id], verdict)
-        verdicts.append(verdict)
-    return verdicts
+            check_result.breaches.append(
+                f"the history lacks {run.event - run.forgotten - len(events)} events"
+            )
+        check_result.breaches += check_history(events, run.spec.site_count, run.spec.keep_state)
+        _check_files(config, read, run, ledger.saved[run.id], check_result)
+        check_results.append(check_result)
+    return check_results
 
 
 def check_history(events: Sequence[Event], site_count: int, keep_state: bool = False) -> Iterator[str]:
@@ -124,22 +126,24 @@ def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:
             yield f"{name} has sites {name_sites(shard['sites'])} on too few machines"
 
 
-def _check_files(config: Config, read: Read, run: Run, saved: Saved, verdict: Verdict) -> None:
+def _check_files(config: Config, read: Read, run: Run, saved: Saved, check_result: CheckResult) -> None:
     sound: dict[str, Path] = {}
     faults = []
     inputs = run.input_names if run.phase in ("active", "done") else []
     for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
         if len(machines := set(saved.copies.get(name, ()))) < config.copy_count:
-            verdict.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
+            check_result.breaches.append(
+                f"{name} is saved on {len(machines)} machines, not {config.copy_count}"
+            )
         for machine in sorted(machines):
             path = config.machine(machine).data_dir / name
-            verdict.copy_count += 1
+            check_result.copy_count += 1
             if fault := _fault_of(path):
                 faults.append((name, machine, f"{path} {fault}"))
             else:
                 sound[name] = path
     now = read_ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
-    verdict.breaches += [fault for name, machine, fault in faults if machine in now.get(name, ())]
+    check_result.breaches += [fault for name, machine, fault in faults if machine in now.get(name, ())]
 
     with ExitStack() as stack:
         try:
@@ -147,15 +151,15 @@ def _check_files(config: Config, read: Read, run: Run, saved: Saved, verdict: Ve
         except (KeyError, FileNotFoundError):
             return
         for manifest in saved.manifests:
-            verdict.checkpoint_count += 1
-            verdict.breaches += _check_manifest(manifest, program, sound)
+            check_result.checkpoint_count += 1
+            check_result.breaches += _check_manifest(manifest, program, sound)
         for point in saved.points:
             with _open(sound.get(point.file)) as file:
                 found = msgspec.msgpack.decode(file.read(), type=Point) if file else None
             if found and (found.layer, found.gate_index) != (point.layer, program.layer_starts[point.layer]):
-                verdict.breaches.append(f"{point.file} was not read at layer {point.layer}")
+                check_result.breaches.append(f"{point.file} was not read at layer {point.layer}")
     if run.phase == "done" and not (saved.points and saved.points[-1].final):
-        verdict.breaches.append("the run is done, but its result is not saved")
+        check_result.breaches.append("the run is done, but its result is not saved")
 
 
 def _check_manifest(manifest: Manifest, program: Program, sound: dict[str, Path]) -> Iterator[str]:

@@ -1,11 +1,11 @@
-"""Frames: a site may be stored in another basis than the user's, so that a conserved charge shows as zeros.
+"""A site may be stored in another basis than the user's, so that a conserved charge shows as zeros.
 
-A *frame* is named by its axis on the Bloch sphere. The stored site's |0> is the user's state that points
-along that axis, so the user's own basis has the axis +Z. The compiler chooses the frames, in
+A *basis* is named by its axis on the Bloch sphere. The stored site's |0> is the user's state that points
+along that axis, so the user's own basis has the axis +Z. The compiler chooses the bases, in
 circuit/symmetry/search.py, and writes the gates in them. Whatever reads or saves a site turns it back.
 
-A saved site is in the user's basis, but its blocks still show the frame that it had: the two blocks between
-one pair of sectors are multiples of one matrix. So a run that starts from it turns it into that frame again.
+A saved site is in the user's basis, but its blocks still show the basis that it had: the two blocks between
+one pair of sectors are multiples of one matrix. So a run that starts from it turns it into that basis again.
 """
 
 import math
@@ -24,8 +24,8 @@ USERS_AXIS: Axis = 0.0, 0.0, 1.0
 ROUNDING = 1e-14  # A block that is so much smaller than its twin is zero.
 
 
-class Frames(Struct, frozen=True):
-    """The frames of a whole program."""
+class SiteBases(Struct, frozen=True):
+    """The bases of a whole program."""
 
     start_axes: Array  # float64[site, 3]. They are USERS_AXIS unless the run starts from a saved state.
     axes: Array  # float64[:, 3]
@@ -33,7 +33,7 @@ class Frames(Struct, frozen=True):
 
 
 def are_axes(axes: Array) -> bool:
-    """Are these unit vectors, and far from -Z, where the formula of `frame_matrices` has its pole?"""
+    """Are these unit vectors, and far from -Z, where the formula of `basis_matrices` has its pole?"""
     with np.errstate(all="ignore"):
         return bool(np.all(abs(np.sum(axes * axes, axis=1) - 1) < 1e-12) and np.all(axes[:, 2] > -0.5))
 
@@ -43,14 +43,14 @@ def lean(x: Array | float, y: Array | float, z: Array | float) -> Array:
     return np.asarray(0.2 * x + 0.13 * y + z)
 
 
-def frame_matrices(axes: Array) -> Array:
+def basis_matrices(axes: Array) -> Array:
     """For each axis, the shortest rotation F from +Z to it. The user's amplitudes are F @ the stored ones."""
     x, y, z = axes.T
     parts = np.stack([1 + z, 0 * z, -x, y, x, y, 1 + z, 0 * z], axis=1) / np.sqrt(2 + 2 * z)[:, None]
     return np.asarray(parts.view(complex).reshape(-1, 2, 2))
 
 
-def frame_rotations(axes: Array) -> Array:
+def basis_rotations(axes: Array) -> Array:
     """The same rotations on the Bloch sphere. Row i is the user's I, X, Y or Z in terms of the stored."""
     x, y, z = axes.T
     one, zero = np.ones_like(z), np.zeros_like(z)
@@ -64,14 +64,14 @@ def frame_rotations(axes: Array) -> Array:
 
 
 def in_users_basis(site: Site, axis: Sequence[float]) -> Site:
-    """From the frame with this axis. Each block then has both values of the qubit, so the site may double."""
-    return site if tuple(axis) == USERS_AXIS else _turned(site, frame_matrices(np.array([axis]))[0])
+    """From the basis with this axis. Each block then has both values of the qubit, so the site may double."""
+    return site if tuple(axis) == USERS_AXIS else _turned(site, basis_matrices(np.array([axis]))[0])
 
 
-def _turned(site: Site, frame: Array) -> Site:
+def _turned(site: Site, basis: Array) -> Site:
     sums: dict[tuple[int, int, int], Array] = defaultdict(lambda: np.zeros((), complex))
     for left, stored, right, matrix in site.tensor.blocks():
-        for qubit, factor in enumerate(frame[:, stored]):
+        for qubit, factor in enumerate(basis[:, stored]):
             # By parts, because NumPy rounds a complex product differently on different processors.
             wide = matrix.astype(complex)
             turned = (wide.view(float) * factor.real + (1j * wide).view(float) * factor.imag).view(complex)
@@ -82,7 +82,7 @@ def _turned(site: Site, frame: Array) -> Site:
 
 
 def axis_of(site: Site) -> Axis | None:
-    """The frame in which one block joins each pair of sectors, if any, judged by the blocks' first rows."""
+    """The basis in which one block joins each pair of sectors, if any, judged by the blocks' first rows."""
     rows: dict[tuple[int, int], Array] = {}
     for left, qubit, right, matrix in site.tensor.blocks():
         rows.setdefault((left, right), np.zeros((2, matrix.shape[1]), complex))[qubit] = matrix[0]
@@ -98,11 +98,11 @@ def axis_of(site: Site) -> Axis | None:
     return x / length + 0.0, y / length + 0.0, z / length + 0.0
 
 
-def in_frame(site: Site, axis: Axis) -> Site:
+def in_basis(site: Site, axis: Axis) -> Site:
     """The reverse of `in_users_basis`, without the blocks that then hold only rounding."""
     if axis == USERS_AXIS:
         return site
-    turned = _turned(site, frame_matrices(np.array([axis]))[0].conj().T).tensor
+    turned = _turned(site, basis_matrices(np.array([axis]))[0].conj().T).tensor
     sizes = {block[:3]: abs(block.matrix.view(block.matrix.real.dtype)).max() for block in turned.blocks()}
     blocks = [
         block

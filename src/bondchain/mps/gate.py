@@ -14,7 +14,7 @@ from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.native import for_kernel, kernel, single_threaded, tensor_for_kernel
 from bondchain.mps.pages import Page
 from bondchain.mps.program import Program
-from bondchain.mps.site import TALLIES, Array, Site
+from bondchain.mps.site import RUNNING_TOTALS, Array, Site
 from bondchain.mps.tensor import BlockTensor
 
 __all__ = ["Truncation", "advance", "apply_gate", "single_threaded"]
@@ -25,7 +25,7 @@ PRECISIONS = ("auto", "double")
 UPDATES = ("auto", "full")
 
 _RECORD = struct.Struct(
-    f"3Q{len(TALLIES)}d"
+    f"3Q{len(RUNNING_TOTALS)}d"
 )  # The fields of a Site after its arrays: kernel/batch.c's Record.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from bondchain.errors import Corrupt
 from bondchain.mps import pages
-from bondchain.mps.basis import USERS_AXIS, Axis, Frames, frame_matrices
+from bondchain.mps.basis import USERS_AXIS, Axis, SiteBases, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.pages import Page, history_after
 from bondchain.mps.site import Array, Site
@@ -55,12 +55,12 @@ class Header(Struct, frozen=True, omit_defaults=True):
     wiring: Wiring = Wiring()
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
     symmetry: Symmetry = Symmetry()
-    final_axes: tuple[Axis, ...] = ()  # Of each site's last frame. Empty if no site leaves the user's basis.
+    final_axes: tuple[Axis, ...] = ()  # Of each site's last basis. Empty if no site leaves the user's basis.
     every_barriers: int = 1  # Only every so-manyth barrier of the circuit was kept.
     is_compiled: bool = False  # Otherwise it was written gate by gate, and is its own circuit.
     # How fast errors travel: see travel.py.
     speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
-    start_axes: tuple[Axis, ...] = ()  # The frames that a start state must be turned into, if there are any.
+    start_axes: tuple[Axis, ...] = ()  # The bases that a start state must be turned into, if there are any.
 
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
@@ -151,7 +151,7 @@ class Program:
         return history_after(page.first_history, page.layers[:at], page.bonds[:at]) == site.history
 
     def axis(self, site: int, clock: int) -> Axis:
-        """The axis of the frame that the site is stored in after so many steps."""
+        """The axis of the basis that the site is stored in after so many steps."""
         if not self.header.final_axes:
             return USERS_AXIS
         page = self.page(site, clock)
@@ -160,22 +160,22 @@ class Program:
         return x, y, z
 
     def stored_gates(self) -> Iterator[tuple[int, int, Array]]:
-        """Every (layer, bond, matrix), in order of gate index, as they are applied: from frame to frame."""
+        """Every (layer, bond, matrix), in order of gate index, as they are applied: from basis to basis."""
         return heapq.merge(*map(self._gates_on, range(self.site_count - 1)))
 
     def gates(self) -> Iterator[tuple[int, int, Array]]:
         """The same in the user's basis, to rounding, for whoever checks a program with another simulator."""
         clocks = np.zeros(self.site_count, int)
 
-        def pair_frame(bond: int) -> Array:
+        def pair_basis(bond: int) -> Array:
             axes = [self.axis(site, clocks.item(site)) for site in (bond, bond + 1)]
-            return np.kron(*frame_matrices(np.array(axes)))
+            return np.kron(*basis_matrices(np.array(axes)))
 
         for layer, bond, matrix in self.stored_gates():
             if self.header.final_axes:
-                before = pair_frame(bond)
+                before = pair_basis(bond)
                 clocks[bond : bond + 2] += 1
-                matrix = pair_frame(bond) @ matrix @ before.conj().T
+                matrix = pair_basis(bond) @ matrix @ before.conj().T
             yield layer, bond, matrix
 
     def matrix_blocks(self) -> Iterator[Array]:
@@ -272,7 +272,7 @@ def write_program(
     matrices: Array,
     swap_count: int = 0,
     barrier_layers: tuple[int, ...] = (),
-    frames: Frames | None = None,
+    bases: SiteBases | None = None,
     **other_header_fields: Any,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
@@ -293,9 +293,9 @@ def write_program(
         steps = doubled_layers[start:stop] + (np.arange(start, stop) >= middle)  # As in pages.encode.
         order = np.argsort(steps, kind="stable")
         steps, own_numbers, axes, history = steps[order], numbers[start:stop][order], np.empty((0, 3)), 0
-        if frames:  # On its right bond, a site is the gate's left one.
-            after_steps = frames.after_gates[by_bond[start:stop][order], 1 - (steps & 1)]
-            axes = np.concatenate([frames.start_axes[site, None], frames.axes[after_steps]])
+        if bases:  # On its right bond, a site is the gate's left one.
+            after_steps = bases.after_gates[by_bond[start:stop][order], 1 - (steps & 1)]
+            axes = np.concatenate([bases.start_axes[site, None], bases.axes[after_steps]])
             final_axes.append(tuple(axes[-1].tolist()))
         for first in range(0, len(steps) + 1, page_steps):
             page, page_axes = steps[first : first + page_steps], axes[first : first + page_steps + 1]
@@ -303,8 +303,8 @@ def write_program(
             writer.add_page(pages.encode(history, page, *table.select(on_right_bond), page_axes))
             history = history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
-    if frames and np.any(frames.start_axes != USERS_AXIS):
-        header = replace(header, start_axes=tuple(map(tuple, frames.start_axes.tolist())))
+    if bases and np.any(bases.start_axes != USERS_AXIS):
+        header = replace(header, start_axes=tuple(map(tuple, bases.start_axes.tolist())))
     return writer.finish(replace(header, final_axes=tuple(final_axes)), page_steps, layers, bonds)
 
 

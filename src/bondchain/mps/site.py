@@ -2,7 +2,7 @@
 
 Error and history travel inside the site, so they migrate and roll back with it for free.
 
-The floats at the end of a site are its *tallies*: what the gates on its left bond have added up to.
+The floats at the end of a site are its *running totals*: what the gates on its left bond have added up to.
 To add one, list it here and in kernel/batch.c: shards, readings and saved states follow this class.
 """
 
@@ -45,9 +45,9 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
 
 
-def same_from_cap(tallies: Iterable[float]) -> int | None:
-    """That tally for several sites together. None if the cap has mattered."""
-    largest = max(tallies, default=0.0)
+def same_from_cap(running_totals: Iterable[float]) -> int | None:
+    """That running total for several sites together. None if the cap has mattered."""
+    largest = max(running_totals, default=0.0)
     return int(largest) if math.isfinite(largest) else None
 
 
@@ -60,7 +60,7 @@ def zero_site(index: int, start_bits: str = "") -> Site:
 _STORED_AS = {int: "<u8", float: "<f8"}
 _SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if kind in _STORED_AS}
 SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
-TALLIES = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
+RUNNING_TOTALS = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
 # Only these outlast their run.
 ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred")
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.

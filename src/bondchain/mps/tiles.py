@@ -22,7 +22,7 @@ from bondchain.mps.site import Array, Site
 LAST_RANK = 255
 
 
-class Pace(ctypes.Structure):
+class TilePace(ctypes.Structure):
     """How one thread works in the loop. The first three are in the seconds of cost.py, the rest real ones."""
 
     _fields_ = (
@@ -47,7 +47,7 @@ class Spent(ctypes.Structure):
     )
 
 
-class Counts(ctypes.Structure):
+class TileCounts(ctypes.Structure):
     """Of the gates that are ready, the tiles under way, and the sites that wait to be taken out."""
 
     _fields_ = (("ready", ctypes.c_ssize_t), ("tiles", ctypes.c_ssize_t), ("leaving", ctypes.c_ssize_t))
@@ -62,7 +62,7 @@ class TileLoop:
         self._memory = kernel.new_loop(program.site_count, gate.settings_for_kernel(truncation, threads))
         self._address = self._memory.ctypes.data
         self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
-        self.counts = Counts.from_buffer(self._memory)
+        self.counts = TileCounts.from_buffer(self._memory)
         weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
 
     def put(self, site: Site, left_stop: int, right_stop: int, widest: int, rank: int) -> None:
@@ -78,7 +78,7 @@ class TileLoop:
         self._borrowed[index] = site, fields
         kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank)
 
-    def advance(self, pace: Pace, spent: Spent, most_sites: int) -> list[Site]:
+    def advance(self, pace: TilePace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
         with gate.single_threaded():
             kernel.run_tiles(self._address, ctypes.byref(pace), ctypes.byref(spent))
@@ -102,7 +102,7 @@ class TileLoop:
         kernel.call_back(self._address, sites.start, min(sites.stop, self._program.site_count), thread_count)
 
 
-def run_to_end(program: Program, sites: Sequence[Site], truncation: Truncation, pace: Pace) -> list[Site]:
+def run_to_end(program: Program, sites: Sequence[Site], truncation: Truncation, pace: TilePace) -> list[Site]:
     """All the gates that these sites have left, on this thread alone."""
     loop, finished, never = TileLoop(program, truncation, 1), list[Site](), sys.maxsize
     while len(finished) < program.site_count:

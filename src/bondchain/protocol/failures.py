@@ -25,11 +25,11 @@ Kind = Literal[
 NEGLIGIBLE_SHARE = 0.1
 
 
-class Spot(Struct, frozen=True, array_like=True, gc=False):
-    """The piece of a run that one job works on: a rectangle of sites and layers, both ends included."""
+class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
+    """The piece of a run that one task works on: a rectangle of sites and layers, both ends included."""
 
     run: str
-    work: str  # The job's label: "gates", "reading" or "load".
+    work: str  # The task's label: "gates", "reading" or "load".
     first_site: int
     last_site: int
     first_layer: int
@@ -43,7 +43,7 @@ class Spot(Struct, frozen=True, array_like=True, gc=False):
         is_one_gate = self.last_site - self.first_site == 1 and self.first_layer == self.last_layer
         return self.work == "gates" and not is_one_gate
 
-    def overlaps(self, other: "Spot") -> bool:
+    def overlaps(self, other: "ProgramPlace") -> bool:
         """Tasks are cut differently in each attempt, so the same gate is found by overlap, not equality."""
         shares_site = self.first_site <= other.last_site and other.first_site <= self.last_site
         shares_layer = self.first_layer <= other.last_layer and other.first_layer <= self.last_layer
@@ -55,12 +55,14 @@ class Spot(Struct, frozen=True, array_like=True, gc=False):
         return f"the {self.work} of sites {self.first_site}-{self.last_site} at layer {self.first_layer}"
 
 
-class Failure(Struct, frozen=True):
-    """Why one node had to give up its part in one run."""
+# `rename` keeps the names under which fields are stored.
+class Failure(Struct, frozen=True, rename={"places": "spots"}):
+    """Why one node had to give up its share of one run."""
 
     kind: Kind
     text: str
-    spots: tuple[Spot, ...] = ()  # What the node was doing for the run. Several, if it has several threads.
+    # What the node was doing for the run. Several, if it has several threads.
+    places: tuple[ProgramPlace, ...] = ()
     held_bytes: int = 0  # For lack of memory: what the run had on the node,
     needed_bytes: int = 0  # and what one task needed beyond that.
 
@@ -71,28 +73,28 @@ class Death(Struct, frozen=True):
     incarnation: int
     cause: str  # Such as "SIGSEGV" or "exit code 1".
     kind: Kind  # "crash", "oom kill" or "killed".
-    spots: tuple[Spot, ...]  # The jobs that were under way, of all runs.
+    places: tuple[ProgramPlace, ...]  # The tasks that were under way, of all runs.
 
     def failure_of(self, run: str) -> Failure | None:
-        """None if no job of this run was under way: then it only happened to be there."""
-        spots = tuple(spot for spot in self.spots if spot.run == run)
-        return Failure(self.kind, f"its process died ({self.cause})", spots) if spots else None
+        """None if no task of this run was under way: then it only happened to be there."""
+        places = tuple(place for place in self.places if place.run == run)
+        return Failure(self.kind, f"its process died ({self.cause})", places) if places else None
 
 
-def classify(error: Exception, spot: Spot | None = None, held_bytes: int = 0) -> Failure:
+def classify(error: Exception, place: ProgramPlace | None = None, held_bytes: int = 0) -> Failure:
     """`held_bytes` is what the run has on this node."""
-    spots = (spot,) if spot else ()
+    places = (place,) if place else ()
     if isinstance(error, OutOfMemory):
         is_negligible = held_bytes + error.needed_bytes < NEGLIGIBLE_SHARE * error.limit_bytes
-        kind: Kind = "crowded" if error.is_crowded or is_negligible else "too large"
-        return Failure(kind, str(error), spots, held_bytes, error.needed_bytes)
-    if isinstance(error, MemoryError):  # Outside any job, so nobody measured anything.
-        return Failure("crowded", "out of memory", spots)
+        kind: Kind = "crowded" if error.is_low_on_memory or is_negligible else "too large"
+        return Failure(kind, str(error), places, held_bytes, error.needed_bytes)
+    if isinstance(error, MemoryError):  # Outside any task, so nobody measured anything.
+        return Failure("crowded", "out of memory", places)
     if isinstance(error, OSError):
-        return Failure("disk", str(error) or type(error).__name__, spots)
+        return Failure("disk", str(error) or type(error).__name__, places)
     if isinstance(error, BadInput):
-        return Failure("bad input", str(error), spots)
-    return Failure("error", describe(error), spots)
+        return Failure("bad input", str(error), places)
+    return Failure("error", describe(error), places)
 
 
 def describe(error: Exception) -> str:
@@ -100,7 +102,7 @@ def describe(error: Exception) -> str:
     return f"{type(error).__name__}: {error}".removesuffix(": ").partition("\n")[0][:300]
 
 
-class Strike(Struct, frozen=True):
+class FailureRecord(Struct, frozen=True):
     """A failure that the run may have caused."""
 
     failure: Failure
@@ -108,14 +110,25 @@ class Strike(Struct, frozen=True):
     machine: str
 
 
-class Suspicion(Struct, frozen=True, omit_defaults=True):
+# `rename` keeps the names under which fields are stored.
+class FailureHistory(
+    Struct,
+    frozen=True,
+    omit_defaults=True,
+    rename={
+        "is_quarantined": "is_isolated",
+        "quarantine_count": "isolation_count",
+        "failed_layer": "trouble_layer",
+        "failures": "strikes",
+    },
+):
     """What the store remembers about a run's failures, so that a new leader need not learn it again."""
 
-    is_isolated: bool = False  # It shares no node with another run.
-    isolation_count: int = 0  # In its whole life. The other fields are about its present trouble only.
+    is_quarantined: bool = False  # It shares no node with another run.
+    quarantine_count: int = 0  # In its whole life. The other fields are about its present trouble only.
     lost_attempts: int = 0
-    trouble_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.
+    failed_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.
     passed_layer: int = 0  # All work below this layer has been done once without harm.
-    strikes: tuple[Strike, ...] = ()  # The last few, oldest first.
+    failures: tuple[FailureRecord, ...] = ()  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.

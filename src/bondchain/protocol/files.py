@@ -65,7 +65,7 @@ def checkpoint_folder(run: str, serial: int) -> str:
     return f"{run}/checkpoint-{serial}"
 
 
-class Want(Struct, frozen=True):
+class Transfer(Struct, frozen=True):
     """Hold the file `name`. If it is not there yet, copy it from `origin`."""
 
     name: str
@@ -76,7 +76,7 @@ class Want(Struct, frozen=True):
 class Listing:
     """The names of one machine's files, indexed so that no question about them takes longer as they pile up.
 
-    A keeper has one for its disk, and the leader has a copy of each keeper's.
+    A file keeper has one for its disk, and the leader has a copy of each file keeper's.
     """
 
     def __init__(self, names: Iterable[str] = ()) -> None:

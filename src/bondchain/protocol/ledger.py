@@ -11,7 +11,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.failures import Suspicion
+from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import content_of, input_name, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Climb, Ladder
@@ -90,7 +90,7 @@ class Spec(Struct, frozen=True):
     )
 
 
-class Member(Struct, frozen=True):
+class Participant(Struct, frozen=True):
     """One life of one node, taking part in an attempt."""
 
     incarnation: int
@@ -100,7 +100,7 @@ class Member(Struct, frozen=True):
     left: int | None = None  # The version since which it owns nothing. It stays until it has handed all on.
 
 
-class Mark(Struct, frozen=True):
+class PendingCheckpoint(Struct, frozen=True):
     """A checkpoint that has been named but is not yet saved."""
 
     serial: int
@@ -108,7 +108,8 @@ class Mark(Struct, frozen=True):
     from_retained: bool = False  # Sites that are past the layer give the values that were retained there.
 
 
-class Plan(Struct, frozen=True):
+# `rename` keeps the names under which fields are stored.
+class AttemptPlan(Struct, frozen=True, rename={"participants": "members", "pending_checkpoint": "mark"}):
     """An attempt, as it stands."""
 
     attempt: int
@@ -118,8 +119,8 @@ class Plan(Struct, frozen=True):
     read_after: int  # Points up to this layer were saved before it began.
     epoch: int
     layout: Layout
-    members: dict[str, Member]
-    mark: Mark | None = None
+    participants: dict[str, Participant]
+    pending_checkpoint: PendingCheckpoint | None = None
     # Start and stop. Gates there run one at a time; see quarantine.py.
     suspect_layers: tuple[int, int] = (0, 0)
 
@@ -128,14 +129,15 @@ Phase = Literal["staging", "active", "done", "failed", "cancelled"]
 UNFINISHED: tuple[Phase, ...] = ("staging", "active")
 
 
-class Run(Struct, frozen=True):
+# `rename` keeps the names under which fields are stored.
+class Run(Struct, frozen=True, rename={"failure_history": "suspicion", "checkpoint_serial": "mark"}):
     id: str
     spec: Spec
     submitted_at: float
     phase: Phase = "staging"  # Staging lasts until the inputs are safe; only then is the run confirmed.
     reason: str = ""  # Why it failed or is paused.
     arithmetic: str | None = None
-    plan: Plan | None = None
+    plan: AttemptPlan | None = None
     started_at: float | None = None
     gates_done_at: float | None = None
     ended_at: float | None = None
@@ -144,7 +146,7 @@ class Run(Struct, frozen=True):
     forgotten: int = 0  # How many of its first events have been dropped from the history.
     history_bytes: int = 0  # Of all the events that it has ever had.
     block_ends: tuple[int, ...] = ()  # The last event of each of the history's full blocks.
-    suspicion: Suspicion = Suspicion()
+    failure_history: FailureHistory = FailureHistory()
     climb: Climb | None = None  # The last verdict on its ladder.
     earlier_attempts: int = 0  # Those of the rungs before this one,
     earlier_restarts: int = 0  # and how many of them were not a rung's first.
@@ -152,7 +154,7 @@ class Run(Struct, frozen=True):
     attempt: int = 0
     version: int = 0
     epoch: int = 0
-    mark: int = 0
+    checkpoint_serial: int = 0
     event: int = 0
     checkpoint_count: int = 0
 

@@ -1,7 +1,7 @@
 """Everything slow that a node or a leader can ask for, as plain data.
 
 A state machine never waits. It returns one of these among its effects, runtime/tasks.py carries it out on
-another thread, and the event `Done` brings back what that returned or raised. Each docstring says what.
+another thread, and the event `TaskDone` brings back what that returned or raised. Each docstring says what.
 """
 
 from collections.abc import Callable
@@ -12,9 +12,9 @@ from msgspec import Struct
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.tiles import Pace, Spent, TileLoop
-from bondchain.protocol.failures import Spot
-from bondchain.protocol.files import Listing, Want
+from bondchain.mps.tiles import Spent, TileLoop, TilePace
+from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.files import Listing, Transfer
 from bondchain.protocol.ledger import Inputs, Shard
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
@@ -22,16 +22,16 @@ from bondchain.readout.steps import Step
 from bondchain.results.ladder import Climber
 
 
-class Job(Struct, eq=False, kw_only=True):
+class Task(Struct, eq=False, kw_only=True):
     """Two are equal only if they are the same object, so an answer always finds the very one that asked."""
 
     run: str = ""  # That it works for. Empty for those that look after a machine's files.
-    spot: Spot | None = None  # Where in the run it works, should it fail or take the process down.
+    place: ProgramPlace | None = None  # Where in the run it works, should it fail or take the process down.
     memory_bytes: int = 0  # The most that it allocates. Its result is OutOfMemory if that cannot be had.
 
 
-class Done(Struct):
-    job: Job
+class TaskDone(Struct):
+    task: Task
     result: Any  # An exception, if it failed.
     took_s: float = 0.0
 
@@ -39,21 +39,21 @@ class Done(Struct):
 # Computing.
 
 
-class Task(Job, kw_only=True):
-    """A job that needs a core. A node never has more tasks under way than it has threads."""
+class ComputeTask(Task, kw_only=True):
+    """A task that needs a core. A node never has more tasks under way than it has threads."""
 
     cost_s: float  # By the model.
 
 
-class RunTiles(Task):
+class RunTiles(ComputeTask):
     """Stay in the native loop for a while, and run whichever gates are ready there. Gives `Advanced`."""
 
     loop: TileLoop  # Shared by all threads of the node: the one thing here that is not an immutable value.
-    pace: Pace
+    pace: TilePace
     most_sites: int  # To take out of the loop afterwards.
 
 
-class RunGate(Task):
+class RunGate(ComputeTask):
     """Apply the next gate of two neighbouring sites. Gives `Advanced`."""
 
     program: Program
@@ -68,7 +68,7 @@ class Advanced(NamedTuple):
     spent: Spent
 
 
-class RunReadingStep(Task):
+class RunReadingStep(ComputeTask):
     """Gives what `Reader.run` returns."""
 
     reader: Reader
@@ -79,7 +79,7 @@ class RunReadingStep(Task):
 # Loading and saving a run's state.
 
 
-class LoadSites(Job):
+class LoadSites(Task):
     """Open the run's program, and read these sites from the shards, or make them anew. Gives `Loaded`."""
 
     inputs: Inputs
@@ -94,14 +94,14 @@ class Loaded(NamedTuple):
     sites: list[Site]
 
 
-class WriteShard(Job):
+class WriteShard(Task):
     """Save sites for the checkpoint with this serial. Gives the file's name."""
 
     serial: int
     sites: list[Site]
 
 
-class WritePoint(Job):
+class WritePoint(Task):
     """Gives the file's name."""
 
     point: Point
@@ -110,28 +110,29 @@ class WritePoint(Job):
 # Looking after a machine's files.
 
 
-class ScanFiles(Job):
+class ScanFiles(Task):
     """Compare the disk with the files that are known. Gives `Scanned`."""
 
     known: frozenset[str]
-    appointment: tuple[int, int]  # Of the keeper that asks.
+    keeper_epoch: tuple[int, int]  # Of the file keeper that asks.
 
 
 class Scanned(NamedTuple):
-    new: list[str]  # Shuffled in each appointment, or frequent restarts would leave the last ones unscrubbed.
+    # Shuffled in each keeper epoch, or frequent restarts would leave the last ones unscrubbed.
+    new: list[str]
     gone: list[str]
     first_listing: Listing | None  # If none were known. The node would fall silent while it built this.
 
 
-class FetchFile(Job):
-    want: Want
+class FetchFile(Task):
+    transfer: Transfer
 
 
-class DeleteFolder(Job):
+class DeleteFolder(Task):
     folder: str
 
 
-class CheckFiles(Job):
+class CheckFiles(Task):
     """Read these files, and remove the damaged ones. Fails if there were any."""
 
     names: list[str]
@@ -140,17 +141,17 @@ class CheckFiles(Job):
 # For the leader.
 
 
-class OpenProgram(Job):
+class OpenProgram(Task):
     """Gives the `Program` and the `Request` in these two files."""
 
     names: list[str]
     probes: bool
 
 
-class JudgeLadder(Job):
+class JudgeLadder(Task):
     """Read a ladder's new points, and ask its policy what comes next. Gives a `Climb`."""
 
     climber: Callable[[], Climber]  # Making it parses the request, which is no work for the leader's loop.
     files_by_cap: dict[int, list[str]]
     copies: dict[str, str]  # For each file that has not been read yet, its copy on this machine.
-    read: dict[str, Point]  # By file. The job adds to it, and nothing else may touch it meanwhile.
+    read: dict[str, Point]  # By file. The task adds to it, and nothing else may touch it meanwhile.

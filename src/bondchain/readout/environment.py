@@ -58,9 +58,9 @@ _LEG_OF_SECOND = weights_of([[1, 0], [0, 0]], [[0, 1], [0, 0]])
 _LEG_OF_FIRST = weights_of([[1, 0], [0, 0]], [[0, 0], [1, 0]])
 
 
-def turning_weights(frame: Array) -> bytes:
+def turning_weights(basis: Array) -> bytes:
     """For a product whose second factor has a qubit, which is to be turned by this matrix."""
-    return weights_of([frame[0], [0, 0]], [frame[1], [0, 0]])
+    return weights_of([basis[0], [0, 0]], [basis[1], [0, 0]])
 
 
 class Contracted(NamedTuple):
@@ -95,7 +95,7 @@ class Contractions:
         """Row vectors times a site, with every block there. See `turning_weights`."""
         return self._add(rows, site, _FILLED, weights)
 
-    def draw(self, rows: Operand, site: BlockTensor, half: BlockTensor, frame: bytes, chances: Array) -> int:
+    def draw(self, rows: Operand, site: BlockTensor, half: BlockTensor, basis: bytes, chances: Array) -> int:
         """Carry each row over the site, with the qubit at a value that is drawn for that row.
 
         The value is 1 if the row's chance is below the probability of that, which the right `half` gives.
@@ -103,10 +103,10 @@ class Contractions:
         are used up, so a list of any length holds only a few tensors at a time.
         """
         assert half.shape == site.shape, "the kernel compares the two products without a check"
-        branches = self._add(rows, site, _FILLED, frame)
-        closed = self._add(rows, half, _FILLED | _LAST_USE_OF_A * isinstance(rows, int), frame)
+        branches = self._add(rows, site, _FILLED, basis)
+        closed = self._add(rows, half, _FILLED | _LAST_USE_OF_A * isinstance(rows, int), basis)
         self._more[len(self._list)] = chances
-        self._add(closed, branches, _DRAWN | _LAST_USE_OF_A, frame)
+        self._add(closed, branches, _DRAWN | _LAST_USE_OF_A, basis)
         return branches
 
     def close_left(

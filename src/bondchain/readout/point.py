@@ -14,11 +14,11 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Array, same_from_cap
 from bondchain.readout import probes, walks
 from bondchain.readout.request import PauliString, Quantities, Request
-from bondchain.readout.steps import Findings, Topic
-from bondchain.readout.survey import SUMMARY_COLUMNS, Surveyor, is_local
+from bondchain.readout.steps import PartialResults, Topic
+from bondchain.readout.survey import SUMMARY_COLUMNS, LocalReader, is_local
 from bondchain.readout.walks import Amplitude
 
-MAX_LANE_STEPS = 2**20  # The sites of all lanes together. A full table of 1,500 qubits takes 142,000.
+MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500 qubits takes 142,000.
 NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
 
 
@@ -45,7 +45,7 @@ class Point(Struct, frozen=True):
     single_precision_gates: int = 0
     warm_gates: int = 0
     same_from_cap: int | None = None  # See Site. None if the cap has mattered.
-    readout_mismatch: float = 0.0  # The worst that any seam between two stretches kept: see stretches.py.
+    readout_mismatch: float = 0.0  # The worst that any boundary between two stretches kept: see stretches.py.
     observables: dict[str, float] = {}  # Empty if the point was read only to watch the fidelity.
     correlations: dict[str, Correlations] = {}
     entropies: list[float] = []
@@ -80,8 +80,10 @@ def _covered(spans: Iterable[range], site_count: int) -> frozenset[int]:
     return frozenset(np.flatnonzero(is_covered).tolist())
 
 
-class Plan:
-    """The survey and the lanes that read some quantities, and how their findings make a point."""
+class ReadoutPlan:
+    """The local reading and the walks that read some quantities, and how their partial results make a
+    point.
+    """
 
     def __init__(self, program: Program, request: Request, quantities: Quantities, is_final: bool) -> None:
         self._program, self._quantities, self._is_final = program, quantities, is_final
@@ -93,52 +95,59 @@ class Plan:
         strings = {string for _, string in terms if string}
         local = set(filter(is_local, strings))
         probed_bonds = probes.probed_bonds(quantities, header.qubit_count) if request.probes else []
-        self.surveyor = Surveyor(
+        self.local_reader = LocalReader(
             local, probed_bonds, self.cut_bonds, set(request.spectra), bool(header.final_axes), is_final
         )
 
-        string_strands = walks.string_strands(strings - local)
-        self._tables = {key: walks.table_strands(table) for key, table in quantities.correlations.items()}
-        strands = [strand for strand, _ in string_strands]
-        strands += [strand for rows in self._tables.values() for strand in rows]
-        pauli_lanes = walks.pauli_lanes(strands)
-        self._vector_lanes = walks.vector_lanes(request, header)
-        self.lanes: list[walks.Lane] = [*pauli_lanes, *self._vector_lanes]
-        if sum(len(lane.sites) for lane in self.lanes) > MAX_LANE_STEPS:
+        string_groups = walks.open_strings_for(strings - local)
+        self._tables = {
+            key: walks.open_strings_for_table(table) for key, table in quantities.correlations.items()
+        }
+        open_strings = [open_string for open_string, _ in string_groups]
+        open_strings += [open_string for rows in self._tables.values() for open_string in rows]
+        pauli_walks = walks.pauli_walks(open_strings)
+        self._vector_walks = walks.vector_walks(request, header)
+        self.walks: list[walks.Walk] = [*pauli_walks, *self._vector_walks]
+        if sum(len(walk.sites) for walk in self.walks) > MAX_WALK_STEPS:
             raise BadInput(
                 "the request has too many Pauli strings that span many qubits.",
                 "ask for fewer or shorter ones, or save the state and read it in several runs.",
             )
-        self.read_sites = _covered((lane.sites for lane in self.lanes), header.site_count)
-        self.read_sites |= frozenset(self.surveyor.qubits)
+        self.read_sites = _covered((walk.sites for walk in self.walks), header.site_count)
+        self.read_sites |= frozenset(self.local_reader.qubits)
         # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
-        # seam between its ends, so sweeps must not guess at the left bond of these sites.
-        spans = {range(each.first + 1, each.last + 1) for each in strands if each.widest_gap > NEAR_SITES}
+        # boundary between its ends, so sweeps must not guess at the left bond of these sites.
+        spans = {
+            range(each.first + 1, each.last + 1) for each in open_strings if each.widest_gap > NEAR_SITES
+        }
         self.correlated_sites = _covered(spans, header.site_count)
 
-        # All means stand in one row: those of the survey, those of the strands, and a 1 for the identity.
-        in_order = [strand for lane in pauli_lanes for strand in lane.strands]
+        # All means stand in one row: those of the local reading, those of the open strings, and a 1 for the
+        # identity.
+        in_order = [open_string for walk in pauli_walks for open_string in walk.open_strings]
         edges = list(
-            accumulate((len(each.probe_sites) for each in in_order), initial=self.surveyor.mean_count)
+            accumulate((len(each.closing_sites) for each in in_order), initial=self.local_reader.mean_count)
         )
         self._span_of = dict(zip(in_order, starmap(slice, pairwise(edges)), strict=True))
         positions: dict[PauliString, int] = {(): edges[-1]}
-        for strand, group in string_strands:
-            positions |= {string: at for at, string in enumerate(group, self._span_of[strand].start)}
-        positions |= {string: self.surveyor.position_of(string) for string in local}
+        for open_string, group in string_groups:
+            positions |= {string: at for at, string in enumerate(group, self._span_of[open_string].start)}
+        positions |= {string: self.local_reader.position_of(string) for string in local}
         self._term_positions = np.array([positions[string] for _, string in terms], int)
         self._term_weights = np.array([weight for weight, _ in terms], float)
         self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
 
-    def point(self, layer: int, findings: Findings) -> Point:
+    def point(self, layer: int, partial_results: PartialResults) -> Point:
         found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
-        for finding in sorted(findings.found, key=lambda finding: finding.first):
-            found[finding.topic].append(finding.data)
+        for partial_result in sorted(partial_results.found, key=lambda partial_result: partial_result.first):
+            found[partial_result.topic].append(partial_result.data)
         summaries = np.frombuffer(b"".join(found[Topic.SUMMARIES])).reshape(-1, len(SUMMARY_COLUMNS))
         columns = dict(zip(SUMMARY_COLUMNS, summaries.T.tolist(), strict=True))
-        local_means, probed = self.surveyor.means(b"".join(found[Topic.QUBITS]), b"".join(found[Topic.PAIRS]))
-        pauli_count = len(self.lanes) - len(self._vector_lanes)
-        means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.LANE][:pauli_count]), [1.0]])
+        local_means, probed = self.local_reader.means(
+            b"".join(found[Topic.QUBITS]), b"".join(found[Topic.PAIRS])
+        )
+        pauli_count = len(self.walks) - len(self._vector_walks)
+        means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.WALK][:pauli_count]), [1.0]])
         cuts = dict(zip(sorted(self.cut_bonds), map(msgpack.decode, found[Topic.CUT]), strict=True))
 
         # If no gate has met the loss yet, only this reading has seen it.
@@ -175,8 +184,8 @@ class Plan:
             kernel_cpu_s=total(columns["cpu_s"]) if is_final else 0.0,
             critical_path_s=max(columns["path_s"]) if is_final else 0.0,
         )
-        for lane, data in zip(self._vector_lanes, found[Topic.LANE][pauli_count:], strict=True):
-            lane.record(data, point)
+        for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
+            walk.record(data, point)
         return point
 
     def _observables(self, means: Array) -> dict[str, float]:
@@ -187,6 +196,8 @@ class Plan:
     def _correlations(self, means: Array) -> dict[str, Correlations]:
         correlations = {}
         for key, table in self._quantities.correlations.items():
-            filled = walks.fill_table(table, [means[self._span_of[strand]] for strand in self._tables[key]])
+            filled = walks.fill_table(
+                table, [means[self._span_of[open_string]] for open_string in self._tables[key]]
+            )
             correlations[key] = Correlations(table.qubits, filled.tolist())
         return correlations

@@ -1,8 +1,8 @@
 """The plain data that a reading is made of.
 
-Each site of the state *rests* with its owner until the reading has done with it. Everything else *walks* from
-site to site: environments, Pauli strings, samples. Both are *pieces*, and move when the cuts do. A *step*
-takes one walker over as many resting sites as are at hand. No bit depends on how many those are.
+Each site of the state *rests* with its owner until the reading has done with it. Everything else *moves* from
+site to site: environments, Pauli strings, samples. Both are *pieces*, and change nodes when the cuts do. A
+*step* takes one moving piece over as many resting sites as are at hand. No bit depends on how many those are.
 """
 
 import math
@@ -24,8 +24,8 @@ class Purpose(IntEnum):
 
     FINAL = 0
     SERIES = 1
-    WATCH = 2  # Nothing is read but the fidelity.
-    VERDICT = 3  # The fidelity has yet to decide among the other three.
+    FIDELITY = 2  # Nothing is read but the fidelity.
+    UNDECIDED = 3  # The fidelity has yet to decide among the other three.
 
 
 def _size_bytes(*tensors: BlockTensor | None) -> int:
@@ -42,10 +42,10 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
     on_right_bond: Environment | None = None  # Kept only where Schmidt values are wanted.
 
 
-class Seam(Struct, frozen=True, eq=False, array_like=True, gc=False):
+class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """What a sweep remembers at the bond where one stretch ends and the next begins."""
 
-    waves_seen: int = 0  # From the stretch before.
+    passes_seen: int = 0  # From the stretch before.
     passes: int = 0  # Over the next stretch.
     assumed: Environment | None = None  # What the newest of those started from, unless that was the guess.
     better: Environment | None = None  # What the stretch before has ended with since, if it is too different.
@@ -54,20 +54,20 @@ class Seam(Struct, frozen=True, eq=False, array_like=True, gc=False):
     widest_bond: int = 1  # In the stretch before.
 
 
-class _Payload(Struct, eq=False, tag=True, array_like=True, gc=False):
+class _Body(Struct, eq=False, tag=True, array_like=True, gc=False):
     @property
     def nbytes(self) -> int:
         return 0
 
 
-class Resting(_Payload):
+class Resting(_Body):
     """A site as it was at the reading's layer. Only board.py changes it."""
 
     site: Site
-    axis: Axis  # Of the frame that it is stored in.
-    visits: int  # How many walkers have yet to come, not counting waves.
+    axis: Axis  # Of the basis that it is stored in.
+    visits: int  # How many moving pieces have yet to come, not counting passes.
     crossed: list[Crossed]  # This and the next are by side.
-    seams: list[Seam | None]  # Where the site is the first of a stretch.
+    boundaries: list[StretchBoundary | None]  # Where the site is the first of a stretch.
     steps_under_way: int = 0
 
     @property
@@ -83,21 +83,23 @@ class Resting(_Payload):
     @property
     def nbytes(self) -> int:
         kept = sum(_size_bytes(each.half, each.on_right_bond) for each in self.crossed)
-        at_seams = sum(_size_bytes(seam.assumed, seam.better) for seam in self.seams if seam)
-        return self.site.tensor.nbytes + kept + at_seams
+        at_boundaries = sum(
+            _size_bytes(boundary.assumed, boundary.better) for boundary in self.boundaries if boundary
+        )
+        return self.site.tensor.nbytes + kept + at_boundaries
 
 
-class Wave(_Payload):
-    """One pass of an environment along a stretch, and on to the next seam. See stretches.py."""
+class SweepPass(_Body):
+    """One pass of an environment along a stretch, and on to the next boundary. See stretches.py."""
 
     side: int
     environment: Environment | None  # None: start from the guess; or, if it is settled, the last pass stands.
-    is_settled: bool  # No other wave will follow.
+    is_settled: bool  # No other pass will follow.
     number: int = 0  # How many passes the stretch has had before this one.
-    is_at_seam: bool = False  # It has come to the end of its stretch.
-    schmidt: Array | None = None  # Those of that seam, if it comes from the right.
+    is_at_boundary: bool = False  # It has come to the end of its stretch.
+    schmidt: Array | None = None  # Those of that boundary, if it comes from the right.
     discarded: float = 0.0  # A fading mean over the bonds that it has just crossed.
-    widest_bond: int = 1  # This and the next cover all stretches so far, if the wave is settled.
+    widest_bond: int = 1  # This and the next cover all stretches so far, if the pass is settled.
     worst_mismatch: float = 0.0
 
     @property
@@ -105,11 +107,11 @@ class Wave(_Payload):
         return _size_bytes(self.environment)
 
 
-class Survey(_Payload):
+class LocalReading(_Body):
     """Reads what is local, from its site to the end of that site's window. See survey.py."""
 
 
-class OpenPair(_Payload):
+class OpenPair(_Body):
     """The left part of a pair of neighbours, on its way to the right one."""
 
     parts: tuple[BlockTensor, ...]
@@ -119,11 +121,11 @@ class OpenPair(_Payload):
         return _size_bytes(*self.parts)
 
 
-class Cargo(_Payload):
-    """What a lane carries from site to site. Empty before its first. See walks.py."""
+class WalkState(_Body):
+    """What a walk carries from site to site. Empty before its first. See walks.py."""
 
-    lane: int
-    stride: int = 0  # A long lane that ends starts the one whose turn is this much later.
+    walk: int
+    stride: int = 0  # A long walk that ends starts the one whose turn is this much later.
     arrays: tuple[Array, ...] = ()
     environments: tuple[Environment | None, ...] = ()
 
@@ -132,7 +134,7 @@ class Cargo(_Payload):
         return sum(array.nbytes for array in self.arrays) + _size_bytes(*self.environments)
 
 
-class Verdict(_Payload):
+class ReadingChoice(_Body):
     """Begins the reading that the fidelity has chosen, from its site to the end of that site's window."""
 
     purpose: Purpose
@@ -144,43 +146,43 @@ class Topic(IntEnum):
     QUBITS = 2
     PAIRS = 3
     CUT = 4
-    LANE = 5
+    WALK = 5
     MISMATCH = 6
 
 
-class Finding(Struct, frozen=True, array_like=True, gc=False):
+class PartialResult(Struct, frozen=True, array_like=True, gc=False):
     """Part of a point: some items on one topic."""
 
     topic: Topic
-    first: int  # A site, a bond, a lane or a side. It puts the findings on a topic in order.
+    first: int  # A site, a bond, a walk or a side. It puts the partial results on a topic in order.
     count: int
     data: bytes
 
 
-class Findings(_Payload):
+class PartialResults(_Body):
     """On their way to the owner of site 0, which makes the point once it has them all."""
 
-    found: list[Finding]
+    found: list[PartialResult]
     cpu_s: float = 0.0  # Of the steps that led to them.
 
     @property
     def nbytes(self) -> int:
-        return sum(len(finding.data) for finding in self.found)
+        return sum(len(partial_result.data) for partial_result in self.found)
 
 
-Payload = Resting | Wave | Survey | OpenPair | Cargo | Verdict | Findings
+PieceBody = Resting | SweepPass | LocalReading | OpenPair | WalkState | ReadingChoice | PartialResults
 
 
 class Piece(Struct, frozen=True, eq=False, gc=False):
     layer: int
     purpose: Purpose
     site: int
-    payload: Payload
-    cpu_s: float = 0.0  # Of the steps that led to it, as far as no findings have reported that yet.
+    body: PieceBody
+    cpu_s: float = 0.0  # Of the steps that led to it, as far as no partial results have reported that yet.
 
     @property
     def nbytes(self) -> int:
-        return self.payload.nbytes
+        return self.body.nbytes
 
 
 class Step(Struct, frozen=True, eq=False):
@@ -193,8 +195,8 @@ class Step(Struct, frozen=True, eq=False):
 class Outcome(Struct, eq=False):
     """What a step has made. The last three say how its sites are to change."""
 
-    walkers: list[tuple[int, Payload]] = []  # Each with the site that it goes to.
-    findings: list[Finding] = []
+    moving_pieces: list[tuple[int, PieceBody]] = []  # Each with the site that it goes to.
+    partial_results: list[PartialResult] = []
     visits: Sequence[int] = ()  # How many of each site's visits the step has made.
     crossed: Sequence[Crossed] = ()
-    seam: Seam | None = None
+    boundary: StretchBoundary | None = None

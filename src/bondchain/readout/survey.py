@@ -1,4 +1,5 @@
-"""The survey: all that is read from one site, or from two neighbours, once both sweeps have settled there.
+"""The local reading: all that is read from one site, or from two neighbours, once both sweeps have settled
+there.
 
 Every Pauli string on one qubit follows from that qubit's density matrix, which its two halves give at once.
 For a pair, each site is closed with the *parts* |0><0|, |1><1| and |0><1| on its qubit:
@@ -20,8 +21,8 @@ import numpy as np
 import xxhash
 from msgspec import msgpack
 
-from bondchain.mps.basis import frame_rotations
-from bondchain.mps.site import TALLIES, Array, Site, stored_arrays
+from bondchain.mps.basis import basis_rotations
+from bondchain.mps.site import RUNNING_TOTALS, Array, Site, stored_arrays
 from bondchain.readout import environment
 from bondchain.readout.environment import (
     EACH_VALUE,
@@ -34,12 +35,13 @@ from bondchain.readout.environment import (
     Operand,
 )
 from bondchain.readout.request import PauliString
-from bondchain.readout.steps import LEFT, RIGHT, Finding, OpenPair, Outcome, Resting, Step, Topic
+from bondchain.readout.steps import LEFT, RIGHT, OpenPair, Outcome, PartialResult, Resting, Step, Topic
 
 LETTERS = "IXYZ"
-SUMMARY_COLUMNS = ("left_bond", "least_schmidt", *TALLIES)  # What every point needs to know of each site.
+# What every point needs to know of each site.
+SUMMARY_COLUMNS = ("left_bond", "least_schmidt", *RUNNING_TOTALS)
 
-_tallies_of = attrgetter(*TALLIES)
+_running_totals_of = attrgetter(*RUNNING_TOTALS)
 
 
 def is_local(string: PauliString) -> bool:
@@ -60,12 +62,12 @@ def one_qubit_paulis(densities: Array) -> Array:
     """The traces with I, X, Y and Z of density matrices, of which only the upper triangles are given."""
     up, down, flip = densities[:, 0, 0].real, densities[:, 1, 1].real, densities[:, 0, 1]
     paulis = np.stack([up + down, 2 * flip.real, -2 * flip.imag, up - down], axis=1)
-    return np.asarray(paulis + 0.0)  # Turning a frame would drop the sign of a zero, so none may have one.
+    return np.asarray(paulis + 0.0)  # Turning a basis would drop the sign of a zero, so none may have one.
 
 
-def in_users_frames(paulis: Array, axes: Array) -> Array:
+def in_users_bases(paulis: Array, axes: Array) -> Array:
     """From [qubit, stored letter, ...] to [qubit, the user's letter, ...]. BLAS would round as it likes."""
-    rotations = frame_rotations(axes).reshape(-1, 4, 4, *[1] * (paulis.ndim - 2))
+    rotations = basis_rotations(axes).reshape(-1, 4, 4, *[1] * (paulis.ndim - 2))
     turned = np.zeros_like(paulis)
     for stored in range(4):
         turned += rotations[:, :, stored] * paulis[:, None, stored]
@@ -100,12 +102,12 @@ def _normalised(paulis: Array) -> Array:
 
 
 class LocalMeans(NamedTuple):
-    means: Array  # Flat. See Surveyor.position_of.
+    means: Array  # Flat. See LocalReader.position_of.
     probed: Array  # See Probes in probes.py.
 
 
-class Surveyor:
-    """The steps of the survey, at any layer."""
+class LocalReader:
+    """The steps of the local reading, at any layer."""
 
     def __init__(
         self,
@@ -113,7 +115,7 @@ class Surveyor:
         probed_bonds: Sequence[int],
         cut_bonds: Collection[int],
         spectrum_bonds: Collection[int],
-        has_frames: bool,
+        has_bases: bool,
         takes_digests: bool,
     ) -> None:
         """A pair is named by its left qubit, as its bond is."""
@@ -122,13 +124,13 @@ class Surveyor:
         self.pairs = {left: row for row, left in enumerate(sorted(pairs))}
         self.qubits = {qubit: row for row, qubit in enumerate(sorted(qubits))}
         self._probed_bonds, self._cut_bonds, self._spectrum_bonds = probed_bonds, cut_bonds, spectrum_bonds
-        self._has_frames, self._takes_digests = has_frames, takes_digests
+        self._has_bases, self._takes_digests = has_bases, takes_digests
         flips = {len(string) for string in strings if any(letter != "Z" for _, letter in string)}
-        self._flips_qubits = has_frames or 1 in flips
-        self._flips_pairs = has_frames or 2 in flips or bool(probed_bonds)
+        self._flips_qubits = has_bases or 1 in flips
+        self._flips_pairs = has_bases or 2 in flips or bool(probed_bonds)
 
     def item_count(self, site_count: int) -> int:
-        """In all of its findings together."""
+        """In all of its partial results together."""
         of_each_site = site_count * (1 + self._takes_digests)
         return of_each_site + len(self.qubits) + len(self.pairs) + len(self._cut_bonds)
 
@@ -140,7 +142,7 @@ class Surveyor:
         parts = 6 * step.bond_squares if self.pairs else 0
         return 16 * (parts + (10 if self._cut_bonds else 6) * step.widest_bond**2)
 
-    def survey(self, sites: Sequence[Resting], threads: int) -> Outcome:
+    def read(self, sites: Sequence[Resting], threads: int) -> Outcome:
         start, work = sites[0].site.index, Contractions()
         read = [resting for resting in sites if resting.site.index in self.qubits]
         wanted, by_state = UPPER_TRIANGLE if self._flips_qubits else IDENTITY, bool(self._probed_bonds)
@@ -154,28 +156,30 @@ class Surveyor:
             opened = self._parts(work, resting, LEFT) if resting.site.index in self.pairs else []
         results = work.run(threads)
 
-        outcome = Outcome(findings=self._describe([resting.site for resting in sites]))
+        outcome = Outcome(partial_results=self._describe([resting.site for resting in sites]))
         outcome.visits = [1, *map(self.visits, range(start + 1, start + len(sites)))]
         if read:
             rows = np.zeros((len(read), 12))
             rows[:, :8] = results.numbers[densities].view(float).reshape(-1, 8)
             rows[:, 8:11] = [resting.axis for resting in read]
             rows[:, 11] = _reweightings(read, results.more) if by_state else 0
-            outcome.findings.append(Finding(Topic.QUBITS, start, len(read), rows.tobytes()))
+            outcome.partial_results.append(PartialResult(Topic.QUBITS, start, len(read), rows.tobytes()))
         if pair_joins:
             joined = results.numbers[np.array(pair_joins)]
-            outcome.findings.append(Finding(Topic.PAIRS, start, len(joined), joined.tobytes()))
+            outcome.partial_results.append(PartialResult(Topic.PAIRS, start, len(joined), joined.tobytes()))
         if opened:
-            outcome.walkers.append((start + len(sites), OpenPair(tuple(map(results.tensor, opened)))))
-        outcome.findings += [self._cut(resting) for resting in sites if resting.site.index in self._cut_bonds]
+            outcome.moving_pieces.append((start + len(sites), OpenPair(tuple(map(results.tensor, opened)))))
+        outcome.partial_results += [
+            self._cut(resting) for resting in sites if resting.site.index in self._cut_bonds
+        ]
         return outcome
 
     def close_pair(self, pair: OpenPair, resting: Resting, threads: int) -> Outcome:
-        """A pair whose left site was surveyed in another step."""
+        """A pair whose left site was read in another step."""
         work = Contractions()
         joins = _join_parts(work, pair.parts, self._parts(work, resting, RIGHT))
         joined = work.run(threads).numbers[joins]
-        return Outcome([], [Finding(Topic.PAIRS, resting.site.index - 1, 1, joined.tobytes())], [1])
+        return Outcome([], [PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined.tobytes())], [1])
 
     def _parts(self, work: Contractions, resting: Resting, side: int) -> list[int]:
         half = resting.halves[side]
@@ -184,21 +188,23 @@ class Surveyor:
         operators = (EACH_VALUE, flip) if self._flips_pairs else (EACH_VALUE,)
         return [close(half, resting.site.tensor, operator) for operator in operators]
 
-    def _describe(self, sites: Sequence[Site]) -> list[Finding]:
+    def _describe(self, sites: Sequence[Site]) -> list[PartialResult]:
         is_probed, start = bool(self._probed_bonds), sites[0].index
-        rows = [(len(s.schmidt), s.schmidt.min() if is_probed else 0, *_tallies_of(s)) for s in sites]
-        findings = [Finding(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
+        rows = [(len(s.schmidt), s.schmidt.min() if is_probed else 0, *_running_totals_of(s)) for s in sites]
+        partial_results = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
         if self._takes_digests:
-            findings.append(Finding(Topic.DIGESTS, start, len(sites), b"".join(map(site_digest, sites))))
-        return findings
+            partial_results.append(
+                PartialResult(Topic.DIGESTS, start, len(sites), b"".join(map(site_digest, sites)))
+            )
+        return partial_results
 
-    def _cut(self, resting: Resting) -> Finding:
+    def _cut(self, resting: Resting) -> PartialResult:
         """The entropy of the site's right bond, and its Schmidt values if they are wanted."""
         bond, (left, right) = resting.site.index, (crossed.on_right_bond for crossed in resting.crossed)
         assert left and right
         values = environment.schmidt_values(left, right)
         found = environment.entropy_bits(values), values.tolist() if bond in self._spectrum_bonds else []
-        return Finding(Topic.CUT, bond, 1, msgpack.encode(found))
+        return PartialResult(Topic.CUT, bond, 1, msgpack.encode(found))
 
     @property
     def mean_count(self) -> int:
@@ -212,16 +218,16 @@ class Surveyor:
         return 4 * len(self.qubits) + 16 * self.pairs[first] + 4 * letters[0] + letters[1]
 
     def means(self, of_qubits: bytes, of_pairs: bytes) -> LocalMeans:
-        """From all findings on these two topics, in order."""
+        """From all partial results on these two topics, in order."""
         rows = np.frombuffer(of_qubits).reshape(-1, 12)
         singles = one_qubit_paulis(rows[:, :8].copy().view(complex).reshape(-1, 2, 2))
         pairs = _pair_paulis(
             np.frombuffer(of_pairs, complex).reshape(-1, 5 if self._flips_pairs else 1, 2, 2)
         )
-        if self._has_frames:
+        if self._has_bases:
             axes, lefts = rows[:, 8:11], self._rows_of(self.pairs)
-            singles, pairs = in_users_frames(singles, axes), in_users_frames(pairs, axes[lefts])
-            pairs = in_users_frames(pairs.swapaxes(1, 2), axes[lefts + 1]).swapaxes(1, 2)
+            singles, pairs = in_users_bases(singles, axes), in_users_bases(pairs, axes[lefts])
+            pairs = in_users_bases(pairs.swapaxes(1, 2), axes[lefts + 1]).swapaxes(1, 2)
         singles, pairs = _normalised(singles), _normalised(pairs)
         probed_pairs = pairs[[self.pairs[bond] for bond in self._probed_bonds], 1:]
         probed = np.column_stack([probed_pairs, rows[self._rows_of(self._probed_bonds) + 1, 11]])

@@ -49,7 +49,7 @@ def run_reference(
 
     With `until`, only the gates below that gate index run, and the final reading is made there. It has values
     only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
-    `on_gate` gets the number of gates done and the sites, still in their frames, after every gate.
+    `on_gate` gets the number of gates done and the sites, still in their bases, after every gate.
     `on_reading` gets how many readings are left, fractions too, after every step of one.
     """
     request = request or Request()

@@ -17,7 +17,7 @@ from typing import IO, NamedTuple
 import numpy as np
 
 from bondchain.errors import BadInput
-from bondchain.mps.basis import USERS_AXIS, Axis, axis_of, in_frame
+from bondchain.mps.basis import USERS_AXIS, Axis, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header
 from bondchain.mps.site import ERRORS, Array, Site, read_sites, write_sites
@@ -76,12 +76,12 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:
     """The whole state in order, ready to start the program with this header."""
-    sites = (site for shard in stream_state(folder, header) for site in _in_start_frames(shard, header))
+    sites = (site for shard in stream_state(folder, header) for site in _in_start_bases(shard, header))
     return sorted(sites, key=lambda site: site.index)
 
 
 def start_axes(paths: Iterable[Path]) -> tuple[Axis, ...]:
-    """The frames in which these shards have their blocks. Empty for the user's basis, or for a dense state.
+    """The bases in which these shards have their blocks. Empty for the user's basis, or for a dense state.
 
     This is only a hint to the compiler, so a state that is not sound is left for the later checks to refuse.
     """
@@ -99,9 +99,9 @@ def check_needs_no_state(header: Header) -> None:
         raise BadInput("this program was compiled to start from a saved state.", "give the circuit itself.")
 
 
-def _in_start_frames(sites: list[Site], header: Header | None) -> list[Site]:
+def _in_start_bases(sites: list[Site], header: Header | None) -> list[Site]:
     axes = header.start_axes if header else ()
-    return [in_frame(site, axes[site.index]) if site.index < len(axes) else site for site in sites]
+    return [in_basis(site, axes[site.index]) if site.index < len(axes) else site for site in sites]
 
 
 def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Site]]:
@@ -118,7 +118,7 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
     shard_sites = []
     for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
         with path.open("wb") as file:
-            write_sites(file, _in_start_frames(sites, header))
+            write_sites(file, _in_start_bases(sites, header))
         shard_sites.append(tuple(site.index for site in sites))
     return shard_sites
 

@@ -104,13 +104,13 @@ def core_table(nodes: list[NodeTrace], start_s: float, stop_s: float) -> TextTab
 
 
 def transfers(nodes: list[NodeTrace]) -> Iterator[tuple[Passed, float]]:
-    """Each parcel that arrived, with its time under way. That includes the offset between the two clocks."""
+    """Each payload that arrived, with its time under way. That includes the offset between the two clocks."""
     sent: dict[object, Passed] = {}
     arrived: dict[object, Passed] = {}
     for node in nodes:
         for event in node.of(Passed):
             seen = sent if node.name == event.sender else arrived
-            seen[event.sender, event.receiver, event.attempt, event.stamp] = event
+            seen[event.sender, event.receiver, event.attempt, event.sequence_number] = event
     return ((event, arrived[key].at_s - event.at_s) for key, event in sent.items() if key in arrived)
 
 
@@ -119,10 +119,10 @@ def link_table(nodes: list[NodeTrace]) -> TextTable:
     for sent, took_s in transfers(nodes):
         links[f"{sent.sender} > {sent.receiver}"].append((sent.size_bytes / 1e6, 1e3 * took_s))
     rows = []
-    for name, parcels in links.items():
-        sizes_mb, times_ms = zip(*parcels, strict=True)
+    for name, payloads in links.items():
+        sizes_mb, times_ms = zip(*payloads, strict=True)
         figures = sum(sizes_mb), median(times_ms), max(times_ms)
-        rows.append([name, str(len(parcels)), *(f"{figure:.2f}" for figure in figures)])
+        rows.append([name, str(len(payloads)), *(f"{figure:.2f}" for figure in figures)])
     return TextTable(rows, ["link", "parcels", "MB", "median ms", "longest ms"])
 
 
@@ -144,7 +144,7 @@ def timeline(nodes: list[NodeTrace]) -> list[dict[str, Any]]:
         add(node.name, "M", "process_name", args={"name": node.name})
         for span in node.of(Worked):
             thread = threads.setdefault((node.name, span.thread), len(nodes) + 1 + len(threads))
-            details = asdict(span.spot) if span.spot else {}
+            details = asdict(span.place) if span.place else {}
             add(node.name, "X", span.label, span.at_s, dur=1e6 * span.took_s, tid=thread, args=details)
         reasons = {state.reason: 0 for state in node.of(Waiting) if state.cores}
         for state in node.of(Waiting):

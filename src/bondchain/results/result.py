@@ -216,7 +216,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
     wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
-    # The worst at any seam of any reading. 0 for an exact sweep: see stretches.py.
+    # The worst at any boundary of any reading. 0 for an exact sweep: see stretches.py.
     readout_mismatch: float = 0.0
     warnings: list[str]
     qubit_count: int
@@ -228,7 +228,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
     discarded_amplitudes: list[float] = []  # and the sum of their square roots.
     symmetry: Symmetry = Symmetry()
-    final_axes: tuple[Axis, ...] = ()  # The frames that a cluster keeps the final state in: see basis.py.
+    final_axes: tuple[Axis, ...] = ()  # The bases that a cluster keeps the final state in: see basis.py.
     block_gates: list[int] = []  # For each bond, how many of its gates went by blocks,
     last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
     plain_correlations: dict[str, Correlations]

@@ -29,21 +29,21 @@ from bondchain.protocol.leader.coordinator import (
     Event,
     Term,
 )
-from bondchain.protocol.leader.handover import POST_EVERY_S, Standing, Standings
+from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
 from bondchain.protocol.leader.status import CoordinatorStatus, Process
 from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
-from bondchain.protocol.tasks import Done, Job
+from bondchain.protocol.tasks import Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import fetch_file
 from bondchain.runtime.net.peers import SERVICE, Inbox, Peers
-from bondchain.runtime.net.stream import Listener, Stream, Trust
+from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store.etcd import survey as etcd_survey
 from bondchain.runtime.store.store import StoreError, open_store
 from bondchain.runtime.tasks import perform
 from bondchain.system.memory import limit_heaps
-from bondchain.system.supervisor import Notice, crash_on_error, start_thread
+from bondchain.system.supervisor import StopNotice, crash_on_error, start_thread
 
 if TYPE_CHECKING:
     from bondchain.runtime.store.etcd.member import EtcdMember
@@ -65,7 +65,9 @@ class CoordinatorProcess:
         self.config, self.settings = config, config.coordinator(name)
         settings = self.settings
         self._trust = trust = Trust(load_credentials(config, config.machine(settings.machine)))
-        self._listener = Listener(trust, config.bind_address(settings.host), settings.host, settings.port)
+        self._listener = StreamListener(
+            trust, config.bind_address(settings.host), settings.host, settings.port
+        )
         self._peers, self._inbox = Peers(trust), Inbox()
         self._secret = load_operator_token(config).encode()  # Every coordinator has it, and no other machine.
         self.store = open_store(config, name)
@@ -104,8 +106,8 @@ class CoordinatorProcess:
         return is_fresh and self._core.term is not None and not self._core.is_behind
 
     @property
-    def better_rival(self) -> str:
-        return self._core.succession.better_rival
+    def better_candidate(self) -> str:
+        return self._core.handover.better_candidate
 
     def coordinators(self) -> list[CoordinatorStatus]:
         """All of them, as this one sees them. That is only ever shown to people, and decides nothing."""
@@ -141,12 +143,12 @@ class CoordinatorProcess:
             raise value
         return value
 
-    def run(self, notice: Notice | None = None) -> NoReturn:
+    def run(self, notice: StopNotice | None = None) -> NoReturn:
         """A notice means that the whole cluster will be stopped."""
         start_thread("lease", self._keep_lease)
         if len(self.config.coordinators) > 1:
-            start_thread("succession", self._compare_standings)
-            start_thread("succession", self._keep_standing_by)
+            start_thread("handover", self._compare_reachability)
+            start_thread("handover", self._keep_standing_by)
         for other in self.config.coordinators:
             if other != self.settings:
                 start_thread("survey", self._keep_surveying, other.name)
@@ -210,24 +212,24 @@ class CoordinatorProcess:
                 match effect:
                     case Send(address, message):
                         if isinstance(message, Orders):
-                            message = replace(message, term_proof=self._proof(message.stamp[0]))
+                            message = replace(message, term_proof=self._proof(message.sequence_number[0]))
                         to_flush.append(self._peers.post(address, message))
                     case Commit():
                         self._store_thread.submit(crash_on_error(self._commit), effect)
                     case LogBug(run, error):
-                        log.error("cannot conduct %s", run, exc_info=error)
-                    case Job():
-                        self._disk_threads.submit(crash_on_error(self._do_job), effect)
+                        log.error("cannot manage %s", run, exc_info=error)
+                    case Task():
+                        self._disk_threads.submit(crash_on_error(self._do_task), effect)
         for peer in filter(None, to_flush):
             peer.flush()
 
-    def _do_job(self, job: Job) -> None:
+    def _do_task(self, task: Task) -> None:
         try:
-            result = perform(job, self.disk)
+            result = perform(task, self.disk)
         except Exception as error:
-            log.warning("%s failed: %s", type(job).__name__, error)
+            log.warning("%s failed: %s", type(task).__name__, error)
             result = error
-        self._feed(Done(job, result))
+        self._feed(TaskDone(task, result))
 
     def _keep_lease(self) -> None:
         """Terms only rise, so a thread that is slow to notice a change of leader can do no harm."""
@@ -255,17 +257,19 @@ class CoordinatorProcess:
                 time.sleep(2 * self.config.lease_s)  # Let another take the lease.
                 held = None
 
-    def _compare_standings(self) -> None:
+    def _compare_reachability(self) -> None:
         while True:
             free_bytes = 0
             with suppress(OSError):
                 free_bytes = self._file_system.free_bytes()
             with self._lock:
-                own = msgspec.msgpack.encode(self._core.succession.standing(free_bytes))
+                own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):
                 notes = self.store.exchange(self.settings.name, own)
-                posted = {name: msgspec.msgpack.decode(note, type=Standing) for name, note in notes.items()}
-                self._feed(Standings(posted))
+                posted = {
+                    name: msgspec.msgpack.decode(note, type=Reachability) for name, note in notes.items()
+                }
+                self._feed(PostedReachability(posted))
             time.sleep(POST_EVERY_S)
 
     def _begin_term(self, term: int | None) -> None:

@@ -19,12 +19,13 @@ from blake3 import blake3
 
 from bondchain.errors import Corrupt
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
-from bondchain.protocol.files import PARTIAL, FetchError, Want, content_of, folder_of, is_old_name
+from bondchain.protocol.files import PARTIAL, FetchError, Transfer, content_of, folder_of, is_old_name
 from bondchain.system.files import sync
 
 NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
-SYNC_ALL_FROM_FOLDERS = 256  # A keeper that starts may find a hundred thousand, and each takes four fsyncs.
+# A file keeper that starts may find a hundred thousand, and each takes four fsyncs.
+SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 
@@ -183,25 +184,25 @@ class Disk:
         self._system.sync_folder(folder)
         return name
 
-    def obtain(self, want: Want) -> None:
+    def obtain(self, transfer: Transfer) -> None:
         try:
-            self.open(want.name).close()
+            self.open(transfer.name).close()
         except (FileNotFoundError, Corrupt):
             self.write(
-                folder_of(want.name),
-                _suffix(want.name),
-                lambda file: file.writelines(self.read(want)),
-                want.name,
+                folder_of(transfer.name),
+                _suffix(transfer.name),
+                lambda file: file.writelines(self.read(transfer)),
+                transfer.name,
             )
         else:
-            self._system.sync_folder(folder_of(want.name))  # Its writer may have died before it did.
+            self._system.sync_folder(folder_of(transfer.name))  # Its writer may have died before it did.
 
-    def load(self, sources: Sequence[Want]) -> bytes:
+    def load(self, sources: Sequence[Transfer]) -> bytes:
         """A file's bytes, from the first source that has them intact. It needs no room on this disk."""
-        for want in sources:
+        for transfer in sources:
             with suppress(FetchError):
-                data = b"".join(self.read(want))
-                if fits_name(io.BytesIO(data), want.name):
+                data = b"".join(self.read(transfer))
+                if fits_name(io.BytesIO(data), transfer.name):
                     return data
         raise FetchError(f"no machine that holds {sources[0].name} can be reached")
 
@@ -221,16 +222,16 @@ class Disk:
         assert re.fullmatch(r"\w+(/[\w-]+)?", folder), f"not a folder of ours: {folder!r}"
         self._system.remove_folder(folder)
 
-    def read(self, want: Want) -> Iterator[bytes]:
+    def read(self, transfer: Transfer) -> Iterator[bytes]:
         try:
-            if want.address is None:
-                with self.open(want.origin) as file:
+            if transfer.address is None:
+                with self.open(transfer.origin) as file:
                     yield from _chunks(file)
             else:
                 assert self._fetch is not None
-                yield from self._fetch(want.address, want.origin)
+                yield from self._fetch(transfer.address, transfer.origin)
         except OSError as error:
-            raise FetchError(f"cannot get {want.origin}: {error}") from error
+            raise FetchError(f"cannot get {transfer.origin}: {error}") from error
 
 
 def _chunks(file: IO[bytes]) -> Iterator[bytes]:

@@ -15,25 +15,25 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from typing import NoReturn
 
-from bondchain.config.cluster import Config, Machine, host_port
+from bondchain.config.cluster import Config, MachineConfig, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.gate import single_threaded
 from bondchain.mps.native import kernel
 from bondchain.protocol.effects import LogBug, Send, Tick
-from bondchain.protocol.failures import Spot
+from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import Done, Job, LoadSites, Task
+from bondchain.protocol.tasks import ComputeTask, LoadSites, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.slow_link import slowed_if_wanted
-from bondchain.runtime.net.stream import Listener, Service, Trust
+from bondchain.runtime.net.stream import Service, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
 from bondchain.system.memory import Budget, limit_heaps
-from bondchain.system.supervisor import Notice, crash_on_error, inheritance
+from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor
 
 TICK_S = 0.04
 IDLE_TICK_S = 0.2
@@ -48,7 +48,7 @@ class NodeProcess:
     def __init__(
         self,
         config: Config,
-        machine: Machine,
+        machine: MachineConfig,
         name: str,
         index: int,
         threads: int,
@@ -58,7 +58,7 @@ class NodeProcess:
         limit_heaps(2 * threads - 1)  # With one heap, cores that run small gates would queue for its lock.
         self._trust = trust = Trust(load_credentials(config, machine, name))
         system, port = FileSystem(machine.data_dir), machine.node_port(index)
-        self._listener = Listener(trust, config.bind_address(machine.host), machine.host, port)
+        self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
         self._services: dict[bytes, Service] = {
             peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
             copying.SERVICE: copying.file_service(system),
@@ -84,19 +84,19 @@ class NodeProcess:
         )
         self._syncs = system.syncs
         self._budget, self._measured_s = Budget(memory_bytes), 0.0
-        self._memory_bytes, self._is_crowded = memory_bytes, False  # As last measured.
-        self._recorder = Recorder(inheritance(), identity.incarnation)
+        self._memory_bytes, self._is_low_on_memory = memory_bytes, False  # As last measured.
+        self._recorder = Recorder(predecessor(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
         self._tracer = tracer_if_wanted(identity)
         self._lock = threading.Lock()
-        self._tasks: SimpleQueue[Task] = SimpleQueue()
+        self._tasks: SimpleQueue[ComputeTask] = SimpleQueue()
         self._workers = [
             threading.Thread(target=self._work, name=f"worker {k}", daemon=True) for k in range(threads)
         ]
         self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
 
-    def run(self, notice: Notice | None = None) -> NoReturn:
+    def run(self, notice: StopNotice | None = None) -> NoReturn:
         log.info("listening on %s with arithmetic %s", self._listener.address, self._node.identity.arithmetic)
         with single_threaded():
             for worker in self._workers:
@@ -104,7 +104,7 @@ class NodeProcess:
             self._listener.start(self._services)
             ticked_s = 0.0
             while True:
-                wait_s = ticked_s + (TICK_S if self._node.parts else IDLE_TICK_S) - time.monotonic()
+                wait_s = ticked_s + (TICK_S if self._node.run_shares else IDLE_TICK_S) - time.monotonic()
                 if wait_s < 0.001:
                     self._feed(self._tick(time.monotonic()))
                     with self._lock:
@@ -131,25 +131,28 @@ class NodeProcess:
         """A packet of an attempt that is over would only hold up those behind it. Any thread may ask."""
         if not isinstance(message, Envelope):
             return True
-        part = self._node.parts.get(message.run)
-        return part is not None and part.joined == message.sender_joined
+        share = self._node.run_shares.get(message.run)
+        return share is not None and share.joined == message.sender_joined
 
     def _tick(self, now_s: float) -> Tick:
-        self._link_meter.tick(self._node.link_partners, is_busy=bool(self._node.parts))
+        self._link_meter.tick(self._node.link_partners, is_busy=bool(self._node.run_shares))
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
-            self._memory_bytes, self._is_crowded = self._budget.limit_bytes(), self._budget.is_crowded()
+            self._memory_bytes, self._is_low_on_memory = (
+                self._budget.limit_bytes(),
+                self._budget.is_low_on_memory(),
+            )
             self._recorder.note_oom_kills()
         return Tick(
             now_s,
             task_cpu_s=self._task_cpu_s(),
             memory_bytes=self._memory_bytes,
-            is_crowded=self._is_crowded,
+            is_low_on_memory=self._is_low_on_memory,
             slow_sync_s=self._syncs.slow_sync_s(),
             link=self._link_meter.link,
         )
 
-    def _feed(self, event: Message | Done | Tick, as_worker: bool = False) -> Task | None:
+    def _feed(self, event: Message | TaskDone | Tick, as_worker: bool = False) -> ComputeTask | None:
         """Hand over an event and carry out its effects. A worker keeps one new task for itself."""
         own, tracer, to_flush = None, self._tracer, []
         if tracer:
@@ -161,13 +164,13 @@ class NodeProcess:
                     if tracer:
                         tracer.passed(effect.message)
                     to_flush.append(self._peers.post(effect.address, effect.message))
-                elif isinstance(effect, Task):
+                elif isinstance(effect, ComputeTask):
                     if as_worker and own is None:
                         own = effect
                     else:
                         self._tasks.put(effect)
-                elif isinstance(effect, Job):
-                    self._disk_threads.submit(crash_on_error(self._do_job), effect)
+                elif isinstance(effect, Task):
+                    self._disk_threads.submit(crash_on_error(self._do_task), effect)
                 elif isinstance(effect, LogBug):
                     log.error("giving up %s on this node", effect.run, exc_info=effect.error)
                 else:
@@ -191,43 +194,43 @@ class NodeProcess:
                 kernel.hold_core(len(self._workers))
             task = self._feed(self._perform(task), as_worker=True)
 
-    def _do_job(self, job: Job) -> None:
-        self._feed(self._perform(job))
+    def _do_task(self, task: Task) -> None:
+        self._feed(self._perform(task))
 
-    def _perform(self, job: Job) -> Done:
+    def _perform(self, task: Task) -> TaskDone:
         began_s, since = time.perf_counter(), self._tracer and self._tracer.now()
         try:
-            result = self._within_budget(job, job.spot) if job.spot else perform(job, self._disk)
+            result = self._within_budget(task, task.place) if task.place else perform(task, self._disk)
         except Exception as error:
-            if not (isinstance(job, LoadSites) and isinstance(error, FileNotFoundError)):
+            if not (isinstance(task, LoadSites) and isinstance(error, FileNotFoundError)):
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput)
-                log.warning("%s failed: %s", type(job).__name__, error, exc_info=is_bug)
+                log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             result = error
             if isinstance(error, OutOfMemory):
-                self._measured_s = 0.0  # The leader should soon hear if this node is crowded.
+                self._measured_s = 0.0  # The leader should soon hear if this node is low on memory.
         if self._tracer and since:
-            self._tracer.worked(since, job)
-        return Done(job, result, time.perf_counter() - began_s)
+            self._tracer.worked(since, task)
+        return TaskDone(task, result, time.perf_counter() - began_s)
 
-    def _within_budget(self, job: Job, spot: Spot) -> object:
-        """Do a run's job once its memory is reserved, with a note of it in the flight recorder."""
-        self._reserve(job)
-        slot = self._recorder.begin(spot)
+    def _within_budget(self, task: Task, place: ProgramPlace) -> object:
+        """Do a run's task once its memory is reserved, with a note of it in the flight recorder."""
+        self._reserve(task)
+        slot = self._recorder.begin(place)
         try:
-            return perform(job, self._disk)
+            return perform(task, self._disk)
         except MemoryError:  # It needed more than it declared, or another program was quicker.
-            raise self._budget.refusal(job.memory_bytes) from None
+            raise self._budget.refusal(task.memory_bytes) from None
         finally:
             self._recorder.end(slot)
-            self._budget.release(job.memory_bytes)
+            self._budget.release(task.memory_bytes)
 
-    def _reserve(self, job: Job) -> None:
+    def _reserve(self, task: Task) -> None:
         """A large task may have to wait until another ends. Meanwhile its core helps that one."""
-        if not isinstance(job, Task) or job.memory_bytes < LARGE_TASK_BYTES:
-            return self._budget.reserve(job.memory_bytes)
+        if not isinstance(task, ComputeTask) or task.memory_bytes < LARGE_TASK_BYTES:
+            return self._budget.reserve(task.memory_bytes)
         kernel.hold_core(0)
         try:
-            self._budget.reserve(job.memory_bytes)
+            self._budget.reserve(task.memory_bytes)
         finally:
             kernel.hold_core(len(self._workers))
 

@@ -1,8 +1,8 @@
-"""A node's flight recorder: which jobs were under way when its process died.
+"""A node's flight recorder: which tasks were under way when its process died.
 
-A process that is killed cannot say what it was doing. So each job is noted, while it runs, in memory that the
-supervisor shares with the node and hands to the node's next process. That one reads the notes and tells the
-leader. A note costs about a microsecond, and no system call.
+A process that is killed cannot say what it was doing. So each task is noted, while it runs, in memory that
+the supervisor shares with the node and hands to the node's next process. That one reads the notes and tells
+the leader. A note costs about a microsecond, and no system call.
 
 The kernel's count of out-of-memory kills is noted too, twice a second. If a process died of SIGKILL and the
 count has risen since its last note, the kernel killed it for its memory.
@@ -13,9 +13,9 @@ from collections.abc import Iterator
 
 import msgspec
 
-from bondchain.protocol.failures import Death, Spot
+from bondchain.protocol.failures import Death, ProgramPlace
 from bondchain.system.memory import oom_kill_count
-from bondchain.system.supervisor import Inheritance
+from bondchain.system.supervisor import Predecessor
 
 SLOT_BYTES = 128  # A byte for the note's length, 0 if there is none; then the note.
 _INCARNATION, _OOM_KILLS = slice(0, 8), slice(8, 16)  # In the first slot.
@@ -23,13 +23,13 @@ _CRASH_SIGNALS = signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, si
 
 
 class Recorder:
-    """The first slot is about the process. Each job under way has one of the others."""
+    """The first slot is about the process. Each task under way has one of the others."""
 
-    def __init__(self, inheritance: Inheritance, incarnation: int) -> None:
-        self._page = page = inheritance.page
+    def __init__(self, predecessor: Predecessor, incarnation: int) -> None:
+        self._page = page = predecessor.page
         self._slots = range(SLOT_BYTES, len(page), SLOT_BYTES)
         self._free_slots = list(reversed(self._slots))
-        self.last_death = self._read(inheritance.exit_code)
+        self.last_death = self._read(predecessor.exit_code)
         self.erase()
         self.note_oom_kills()
         page[_INCARNATION] = incarnation.to_bytes(8)
@@ -37,9 +37,9 @@ class Recorder:
     def note_oom_kills(self) -> None:
         self._page[_OOM_KILLS] = oom_kill_count().to_bytes(8)
 
-    def begin(self, spot: Spot) -> int:
+    def begin(self, place: ProgramPlace) -> int:
         """Returns the slot, for `end`. The length is written last, so that half a note is no note."""
-        slot, note = self._free_slots.pop(), msgspec.msgpack.encode(spot)
+        slot, note = self._free_slots.pop(), msgspec.msgpack.encode(place)
         self._page[slot + 1 : slot + 1 + len(note)] = note
         self._page[slot] = len(note)
         return slot
@@ -55,19 +55,19 @@ class Recorder:
         incarnation = int.from_bytes(self._page[_INCARNATION])
         if exit_code is None or not incarnation:
             return None
-        spots = tuple(self._notes())
+        places = tuple(self._notes())
         if exit_code >= 0:
-            return Death(incarnation, f"exit code {exit_code}", "crash", spots)
+            return Death(incarnation, f"exit code {exit_code}", "crash", places)
         if exit_code == -signal.SIGKILL and oom_kill_count() > int.from_bytes(self._page[_OOM_KILLS]):
-            return Death(incarnation, "the kernel's out-of-memory killer", "oom kill", spots)
+            return Death(incarnation, "the kernel's out-of-memory killer", "oom kill", places)
         names = {number.value: number.name for number in signal.Signals}
         cause = names.get(-exit_code, f"signal {-exit_code}")
-        return Death(incarnation, cause, "crash" if -exit_code in _CRASH_SIGNALS else "killed", spots)
+        return Death(incarnation, cause, "crash" if -exit_code in _CRASH_SIGNALS else "killed", places)
 
-    def _notes(self) -> Iterator[Spot]:
+    def _notes(self) -> Iterator[ProgramPlace]:
         for slot in self._slots:
             if length := self._page[slot]:
                 try:
-                    yield msgspec.msgpack.decode(self._page[slot + 1 : slot + 1 + length], type=Spot)
+                    yield msgspec.msgpack.decode(self._page[slot + 1 : slot + 1 + length], type=ProgramPlace)
                 except msgspec.DecodeError:
                     continue  # A process that crashes may scribble anywhere first.

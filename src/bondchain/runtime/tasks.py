@@ -19,7 +19,7 @@ from bondchain.readout.reading import Reader, Request
 from bondchain.runtime.disk import Disk
 
 
-def perform(job: tasks.Job, disk: Disk) -> object:
+def perform(job: tasks.Task, disk: Disk) -> object:
     """Do the job on this thread, and return its result."""
     match job:
         case tasks.RunTiles(loop, pace, most_sites):
@@ -39,12 +39,12 @@ def perform(job: tasks.Job, disk: Disk) -> object:
         case tasks.WritePoint(point):
             data = msgspec.msgpack.encode(point)
             return disk.write(f"{job.run}/points", ".point", lambda file: file.write(data))
-        case tasks.ScanFiles(known, appointment):
-            found, salt = disk.scan(known), str(appointment)
+        case tasks.ScanFiles(known, keeper_epoch):
+            found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
             return tasks.Scanned(new, sorted(known - found), None if known else Listing(new))
-        case tasks.FetchFile(want):
-            disk.obtain(want)
+        case tasks.FetchFile(transfer):
+            disk.obtain(transfer)
         case tasks.DeleteFolder(folder):
             disk.delete(folder)
         case tasks.CheckFiles(names):

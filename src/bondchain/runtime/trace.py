@@ -14,10 +14,10 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from bondchain.protocol.failures import Spot
-from bondchain.protocol.messages import Envelope, Identity, travellers_in
+from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.messages import Envelope, Identity, sites_in
 from bondchain.protocol.node.link import size_bytes
-from bondchain.protocol.tasks import Job
+from bondchain.protocol.tasks import Task
 
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
@@ -29,45 +29,45 @@ _KINDS_OF_THREAD = {
 }
 
 
-class _Event(Struct, array_like=True, tag=True):
+class _TraceEvent(Struct, array_like=True, tag=True):
     at_s: float
 
 
-class Started(_Event):
+class Started(_TraceEvent):
     node: str
     cores: int
 
 
-class Worked(_Event):
-    """A thread did a job, or was "deciding": it handed an event to the node and sent what came of it."""
+class Worked(_TraceEvent):
+    """A thread did a task, or was "deciding": it handed an event to the node and sent what came of it."""
 
     took_s: float
     cpu_s: float
     thread: str
     label: str
-    spot: Spot | None
+    place: ProgramPlace | None
 
 
-class Waiting(_Event):
+class Waiting(_TraceEvent):
     """From now on, so many cores have no task of their own."""
 
     cores: int
     reason: str
 
 
-class Used(_Event):
+class Used(_TraceEvent):
     """The CPU time of the whole process so far, by the kind of thread."""
 
     cpu_s: dict[str, float]
 
 
-class Passed(_Event):
-    """A parcel was handed to the wire, or has arrived. The first four fields tell which one."""
+class Passed(_TraceEvent):
+    """A payload was handed to the wire, or has arrived. The first four fields tell which one."""
 
     sender: str
     receiver: str
     attempt: str
-    stamp: int
+    sequence_number: int
     size_bytes: int
     content: str
 
@@ -88,13 +88,13 @@ class Tracer:
     def now() -> tuple[float, float]:
         return time.time(), time.thread_time()
 
-    def worked(self, since: tuple[float, float], job: Job | None = None) -> None:
+    def worked(self, since: tuple[float, float], task: Task | None = None) -> None:
         (began_s, cpu_before_s), (now_s, cpu_s) = since, self.now()
-        label, spot = "deciding", None
-        if job:
-            label, spot = job.spot.work if job.spot else type(job).__name__, job.spot
+        label, place = "deciding", None
+        if task:
+            label, place = task.place.work if task.place else type(task).__name__, task.place
         thread = threading.current_thread().name
-        self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, label, spot))
+        self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, label, place))
 
     def waiting(self, cores: int, reason: str) -> None:
         if (cores, reason) != self._waiting:
@@ -102,12 +102,17 @@ class Tracer:
             self._events.append(Waiting(time.time(), cores, reason))
 
     def passed(self, message: object) -> None:
-        if isinstance(message, Envelope) and (parcel := message.packet.parcel):
-            sites = [traveller.site for traveller in travellers_in(parcel)]
+        if isinstance(message, Envelope) and (payload := message.packet.payload):
+            sites = [tracked.site for tracked in sites_in(payload)]
             content = ", ".join(f"site {site.index} after layer {site.layer - 1}" for site in sites)
-            content = content or type(parcel).__name__
-            which = message.sender, message.receiver, f"{message.run} {message.attempt}", message.packet.stamp
-            self._events.append(Passed(time.time(), *which, size_bytes(parcel), content))
+            content = content or type(payload).__name__
+            which = (
+                message.sender,
+                message.receiver,
+                f"{message.run} {message.attempt}",
+                message.packet.sequence_number,
+            )
+            self._events.append(Passed(time.time(), *which, size_bytes(payload), content))
 
     def flush(self) -> None:
         """Call it from one thread. A full disk costs the trace, and not the run."""

@@ -26,8 +26,8 @@ from bondchain.service import dashboard
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api
 from bondchain.service.phases import Phases
-from bondchain.service.queries import Desk
-from bondchain.service.submitting import FORM, Intake
+from bondchain.service.queries import Queries
+from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
@@ -40,11 +40,11 @@ log = logging.getLogger(__name__)
 
 
 def make_app(process: CoordinatorProcess) -> Starlette:
-    desk, tokens = Desk(process), Tokens(process)
+    queries, tokens = Queries(process), Tokens(process)
     api = Api(tokens.identify)
     phases = Phases(process)
-    _add_runs(api, desk, Intake(process, phases), phases)
-    _add_cluster(api, desk, process)
+    _add_runs(api, queries, Submissions(process, phases), phases)
+    _add_cluster(api, queries, process)
     _add_tokens(api, tokens)
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
@@ -56,7 +56,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
         elif code == 401:
             headers["WWW-Authenticate"] = "Bearer"
         elif code == 503:
-            detail = desk.explain(error if isinstance(error, NotLeader | OSError) else NotLeader())
+            detail = queries.explain(error if isinstance(error, NotLeader | OSError) else NotLeader())
             if leader := next((each for each in process.coordinators() if each.leading), None):
                 headers[answers.LEADER_HEADER] = leader.url
         return Response(msgspec.json.encode(answers.Problem(detail)), code, headers, JSON)
@@ -75,8 +75,8 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     return app
 
 
-def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
-    statuses, last_frames = Batches(desk.statuses), Batches(desk.last_frames)
+def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phases) -> None:
+    statuses, last_frames = Batches(queries.statuses), Batches(queries.last_frames)
 
     @api.endpoint("POST", "/runs", Refused, Busy, DiskTrouble, form=FORM)
     async def submit(caller: Caller, request: Request) -> answers.Receipt:
@@ -84,12 +84,12 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
 
         Each `state` part is a shard of a saved state to start from.
         """
-        return answers.Receipt(await intake.submit(caller, request))
+        return answers.Receipt(await submissions.submit(caller, request))
 
     @api.endpoint("GET", "/runs", large=True)
     def runs(caller: Caller, limit: Count = 1000) -> list[answers.Summary]:
         """Your unfinished runs and the newest `limit` of those that have ended. Operators get everybody's."""
-        return desk.runs(caller, limit)
+        return queries.runs(caller, limit)
 
     @api.endpoint("GET", "/runs/{run}", *OWNED)
     async def status(caller: Caller, run: RunId, stale: bool = False, wait_s: Wait = 0.0) -> Status:
@@ -98,10 +98,10 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
         With `stale`, any coordinator answers, with no need of a quorum.
         """
         if wait_s and not stale:
-            desk.check_access(caller, run)
+            queries.check_access(caller, run)
             await phases.outlast(run, UNFINISHED, wait_s)
         if stale:  # It may have to wait for the store, and must hold up nobody else.
-            found = await run_in_threadpool(desk.status, caller, run, stale)
+            found = await run_in_threadpool(queries.status, caller, run, stale)
         else:
             found = await statuses.get((caller, run))
         has_left_its_nodes = found.attempt and not found.nodes
@@ -110,48 +110,48 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
     @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
     def change(caller: Caller, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
-        desk.change(caller, run, body)
+        queries.change(caller, run, body)
 
     @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
     def cancel(caller: Caller, run: RunId) -> None:
         """End a run for good, and drop its checkpoints."""
-        desk.cancel(caller, run)
+        queries.cancel(caller, run)
 
     @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
     def delete(caller: Caller, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
-        desk.delete(caller, run)
+        queries.delete(caller, run)
         _note(caller, "deleted a run", run=run)
 
     @api.endpoint("GET", "/runs/{run}/history", *OWNED, large=True, media_type="application/jsonl")
     def history(caller: Caller, run: RunId, stale: bool = False) -> Response:
         """Every layout, checkpoint, restart and pause, one JSON object a line, oldest first."""
-        return Response(desk.history(caller, run, stale), media_type="application/jsonl")
+        return Response(queries.history(caller, run, stale), media_type="application/jsonl")
 
     @api.endpoint("GET", "/runs/{run}/timeline", *OWNED, large=True)
     def timeline(caller: Caller, run: RunId, after: Time = 0.0, stale: bool = False) -> list[Frame]:
         """Bond dimensions, cuts and truncation error over time: the frames later than `after`."""
-        return [frame for frame in desk.timeline(caller, run, stale) if frame.time > after]
+        return [frame for frame in queries.timeline(caller, run, stale) if frame.time > after]
 
     @api.endpoint("GET", "/runs/{run}/events", *OWNED)
     def events(caller: Caller, run: RunId, after: Count = 0, stale: bool = False) -> answers.Events:
         """The history in brief, a page at a time: the next events whose serial is above `after`."""
-        return desk.events(caller, run, after, stale)
+        return queries.events(caller, run, after, stale)
 
     @api.endpoint("GET", "/runs/{run}/result", *OWNED, Refused, large=True)
     def result(caller: Caller, run: RunId, partial: bool = False) -> Result:
         """With `partial`, the time series so far of a run that is not done."""
-        return desk.result(caller, run, partial)
+        return queries.result(caller, run, partial)
 
     @api.endpoint("GET", "/runs/{run}/observables", *OWNED, Refused, large=True)
     def observables(caller: Caller, run: RunId, limit: Count = 1000) -> answers.Values:
         """The first `limit` final values of a run that is done, with their error bars, and nothing else."""
-        return answers.Values.of(desk.result(caller, run), limit)
+        return answers.Values.of(queries.result(caller, run), limit)
 
     @api.endpoint("GET", "/runs/{run}/state", *OWNED, Refused)
     def state(caller: Caller, run: RunId) -> list[Shard]:
         """The shards of the final state of a run that was submitted with `keep_state`."""
-        return list(desk.state(caller, run))
+        return list(queries.state(caller, run))
 
     @api.endpoint(
         "GET",
@@ -163,10 +163,10 @@ def _add_runs(api: Api, desk: Desk, intake: Intake, phases: Phases) -> None:
     )
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
         """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
-        return StreamingResponse(desk.shard(caller, run, number), media_type="application/octet-stream")
+        return StreamingResponse(queries.shard(caller, run, number), media_type="application/octet-stream")
 
 
-def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess) -> None:
+def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess) -> None:
     @api.endpoint("GET", "/health")
     async def health() -> answers.Health:
         """Whether this coordinator is alive, and whether it leads."""
@@ -181,7 +181,7 @@ def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess) -> None:
     @api.endpoint("GET", "/queue")
     def queue(caller: Caller) -> list[answers.Share]:
         """Who is using the cluster, and who is waiting for it."""
-        return desk.queue()
+        return queries.queue()
 
     @api.endpoint("GET", "/coordinators", any_coordinator=True)
     def coordinators(caller: Caller) -> list[CoordinatorStatus]:
@@ -191,12 +191,12 @@ def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess) -> None:
     @api.endpoint("GET", "/machines")
     def machines(caller: Caller, stale: bool = False) -> list[MachineStatus]:
         """The machines and their nodes."""
-        return desk.machines(caller, stale)
+        return queries.machines(caller, stale)
 
     @api.endpoint("PUT", "/machines/{machine}", NotFound, Refused, operator_only=True)
     def declare(caller: Caller, machine: Name, body: answers.Declaration) -> None:
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
-        desk.declare(machine, body.state)
+        queries.declare(machine, body.state)
         _note(caller, "declared a machine", machine=machine, state=body.state)
 
     @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
@@ -204,7 +204,7 @@ def _add_cluster(api: Api, desk: Desk, process: CoordinatorProcess) -> None:
         """For Prometheus."""
         from bondchain.service.metrics import Metrics  # Here, so that `bondchain run` starts sooner.
 
-        return Response(Metrics(process, desk, caller).text(), media_type="text/plain; version=0.0.4")
+        return Response(Metrics(process, queries, caller).text(), media_type="text/plain; version=0.0.4")
 
 
 def _add_tokens(api: Api, tokens: Tokens) -> None:

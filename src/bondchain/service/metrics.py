@@ -12,12 +12,12 @@ from prometheus_client.registry import Collector
 from bondchain.protocol.leader.commands import NotLeader
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.schemas.answers import Caller
-from bondchain.service.queries import Desk
+from bondchain.service.queries import Queries
 
 
 class Metrics(Collector):
-    def __init__(self, process: CoordinatorProcess, desk: Desk, caller: Caller) -> None:
-        self._process, self._desk, self._caller = process, desk, caller
+    def __init__(self, process: CoordinatorProcess, queries: Queries, caller: Caller) -> None:
+        self._process, self._queries, self._caller = process, queries, caller
 
     def text(self) -> bytes:
         return generate_latest(self)
@@ -32,7 +32,7 @@ class Metrics(Collector):
             yield from [*self._machines(), *self._queue(), *self._runs()]
 
     def _machines(self) -> Iterable[Metric]:
-        machines = self._desk.machines(self._caller)
+        machines = self._queries.machines(self._caller)
         threads = {m.name: sum(node.threads for node in m.nodes if node.responsive) for m in machines}
         failing = {machine.name: bool(machine.disk_error) for machine in machines}
         busy_s = {node.name: node.busy_s for machine in machines for node in machine.nodes}
@@ -44,7 +44,7 @@ class Metrics(Collector):
         ]
 
     def _queue(self) -> Iterable[Metric]:
-        shares = self._desk.queue()
+        shares = self._queries.queue()
         return [
             _gauge("runs_running", "Runs that have nodes.", "owner", {s.owner: s.running for s in shares}),
             _gauge("runs_waiting", "Runs that have none.", "owner", {s.owner: s.waiting for s in shares}),
@@ -53,7 +53,7 @@ class Metrics(Collector):
 
     def _runs(self) -> Iterable[Metric]:
         """Only the unfinished runs that the caller may see."""
-        runs = self._desk.runs(self._caller, limit=0)
+        runs = self._queries.runs(self._caller, limit=0)
         states = {"queued": 0, "running": 0, "paused": 0} | Counter(str(run.state) for run in runs)
         return [
             _gauge("runs", "Unfinished runs.", "state", states),

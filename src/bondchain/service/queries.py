@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import Want, run_of, size_of
+from bondchain.protocol.files import Transfer, run_of, size_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
 from bondchain.protocol.leader.jobs import ladder_result
 from bondchain.protocol.leader.status import (
@@ -26,7 +26,7 @@ from bondchain.protocol.leader.status import (
     with_duties,
 )
 from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, SavedRung, Shard, timeline_key
-from bondchain.protocol.run.controller import Conductor
+from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
@@ -46,7 +46,7 @@ PARALLEL_READS = 4  # Of a result's points, which other machines hold.
 PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.
 
 
-class Desk:
+class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process = process
         self._read_stale = partial(process.store.read, stale=True)
@@ -57,7 +57,7 @@ class Desk:
         try:
             with self._process.leading() as term:
                 run, saved = _find(term.ledger, caller, run_id)
-                status = run_status(run, saved, roster, term.conductors.get(run_id))
+                status = run_status(run, saved, roster, term.controllers.get(run_id))
         except NotLeader as why:
             run, saved = self._record(caller, run_id, stale)
             with self._process.view():
@@ -107,7 +107,7 @@ class Desk:
             ended = islice((run for run in newest_first if run.id not in term.unfinished), limit)
             records = [(run, ledger.saved[run.id]) for run in ended]
             summaries = [
-                _summarise(run, ledger.saved[name], roster, term.conductors.get(name))
+                _summarise(run, ledger.saved[name], roster, term.controllers.get(name))
                 for name in term.unfinished
                 if _may_see(caller, run := ledger.runs[name])
             ]
@@ -188,8 +188,8 @@ class Desk:
     def timeline(self, caller: Caller, run_id: str, stale: bool = False) -> list[Frame]:
         with suppress(NotLeader), self._process.leading() as term:
             _find(term.ledger, caller, run_id)
-            if conductor := term.conductors.get(run_id):
-                return list(conductor.timeline.frames)
+            if controller := term.controllers.get(run_id):
+                return list(controller.timeline.frames)
         self._record(caller, run_id, stale)
         return read_frames(partial(self._process.store.read, stale=stale), run_id)
 
@@ -238,9 +238,9 @@ class Desk:
         """Straight from a machine that holds it: the whole state may not fit on ours."""
         if number >= len(shards := self.state(caller, run_id)):
             raise NotFound(f"the state of run {run_id} has only {len(shards)} shards")
-        for want in self._sources(shards[number].file):
+        for transfer in self._sources(shards[number].file):
             with suppress(OSError):
-                chunks = self._process.disk.read(want)
+                chunks = self._process.disk.read(transfer)
                 return _chain(next(chunks), chunks)
         raise NotLeader(f"no machine that holds {shards[number].file} can be reached")
 
@@ -255,13 +255,13 @@ class Desk:
     def _bring(self, name: str) -> str:
         if (self._process.disk_root / name).exists():
             return name
-        for want in self._sources(name):
+        for transfer in self._sources(name):
             with suppress(OSError):
-                self._process.disk.obtain(want)
+                self._process.disk.obtain(transfer)
                 return name
         raise NotLeader(f"no machine that holds {name} can be reached")
 
-    def _sources(self, name: str) -> list[Want]:
+    def _sources(self, name: str) -> list[Transfer]:
         with self._process.leading() as term:
             saved = term.ledger.saved.get(run_of(name), Saved())
             return self._process.roster.sources(name, saved.copies.get(name, ()))
@@ -301,8 +301,8 @@ def _find(ledger: Ledger, caller: Caller, run_id: str) -> tuple[Run, Saved]:
     return _run(ledger, caller, run_id), ledger.saved[run_id]
 
 
-def _summarise(run: Run, saved: Saved, roster: Roster, conductor: Conductor | None) -> Summary:
-    status = run_status(run, saved, roster, conductor, detail=False)
+def _summarise(run: Run, saved: Saved, roster: Roster, controller: RunController | None) -> Summary:
+    status = run_status(run, saved, roster, controller, detail=False)
     shared = {name: getattr(status, name) for name in Summary.__struct_fields__ if hasattr(status, name)}
     return Summary(**shared, node_count=len(status.nodes), kept_bytes=saved.size_bytes)
 

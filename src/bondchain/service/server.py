@@ -11,11 +11,11 @@ from bondchain.config.keys import load_tls
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.net.stream import listen
 from bondchain.service.endpoints import make_app
-from bondchain.service.http.connections import Listener
-from bondchain.system.supervisor import Notice, start_thread
+from bondchain.service.http.connections import HttpListener
+from bondchain.system.supervisor import StopNotice, start_thread
 
 
-def run_coordinator(config: Config, name: str, notice: Notice | None = None) -> NoReturn:
+def run_coordinator(config: Config, name: str, notice: StopNotice | None = None) -> NoReturn:
     process = CoordinatorProcess(config, name)
     listening = listen(config.bind_address(process.settings.host), process.settings.api_port)
     tls = load_tls(config, "api") if config.api_needs_tls else None
@@ -31,5 +31,5 @@ def run_coordinator(config: Config, name: str, notice: Notice | None = None) -> 
         log_level=logging.ERROR,  # It warns of each malformed request, so a stranger could fill the log.
         access_log=False,
     )
-    start_thread("api", lambda: asyncio.run(Listener(settings).serve(listening)))
+    start_thread("api", lambda: asyncio.run(HttpListener(settings).serve(listening)))
     process.run(notice)

@@ -41,7 +41,7 @@ UNDER_WAY_PER_USER = 16
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 
 
-class Turns:
+class CompileSlots:
     """Who may compile. Up to `count` at once; as many again are kept for those who have nothing compiling."""
 
     def __init__(self, count: int) -> None:
@@ -70,11 +70,12 @@ class Turns:
         return ticket if self._running.total() < self._count * (1 if self._running[user] else 2) else None
 
 
-class Intake:
+class Submissions:
     def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
         self._process, self._phases, self._limits = process, phases, process.config.limits
-        self._turns = Turns(self._limits.compile_count)
-        self._threads = ThreadPoolExecutor(1024, "intake")  # Its own, so that no other call waits for one.
+        self._turns = CompileSlots(self._limits.compile_count)
+        # Its own, so that no other call waits for one.
+        self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
         self._folder = "incoming_" + re.sub(r"\W", "_", process.settings.name)
@@ -107,7 +108,7 @@ class Intake:
                 )
             return run_id
         except OSError as error:
-            if reason := self._process.better_rival:
+            if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
             raise DiskTrouble(
                 f"{self._process.settings.machine} cannot write the submission to its disk: "
@@ -145,7 +146,7 @@ class Intake:
 
         disk, path, began_s = self._process.disk, upload.folder / "program", time.monotonic()
         free_bytes = shutil.disk_usage(upload.folder).free
-        limits = options.Limits(
+        limits = options.CompileLimits(
             time_s=self._limits.compile_s,
             memory_bytes=self._limits.compile_bytes,
             file_bytes=free_bytes // 2,  # A small circuit can unfold into gigabytes, which are copied once.
@@ -191,10 +192,12 @@ class Intake:
                 "  To fix: fetch the results that you need, then `bondchain delete` some runs."
             )
 
-    def _compile(self, upload: Upload, out: Path, submission: Submission, limits: options.Limits) -> Header:
+    def _compile(
+        self, upload: Upload, out: Path, submission: Submission, limits: options.CompileLimits
+    ) -> Header:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         circuit = upload.only("circuit")
-        chosen = options.Options(
+        chosen = options.CompileOptions(
             keep_barriers=submission.request.at_barriers,
             every_layers=submission.request.every_layers,
             may_stop=submission.request.stop_below_fidelity is not None,
@@ -207,7 +210,7 @@ class Intake:
         return compile_file(circuit, out, chosen, limits, request)
 
     def _start_state(
-        self, paths: list[Path], header: Header, folder: str, limits: options.Limits
+        self, paths: list[Path], header: Header, folder: str, limits: options.CompileLimits
     ) -> tuple[Shard, ...]:
         """Nodes only ever see what we wrote ourselves, from sites that passed the checks."""
         if not paths:

@@ -21,10 +21,11 @@ from bondchain.errors import BadInput, OutOfMemory
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
-# Other programs may take memory meanwhile. So measure again once jobs have been granted this many bytes or,
+# Other programs may take memory meanwhile. So measure again once tasks have been granted this many bytes or,
 # if that is more, this share of what the node could still have; and in any case after this long.
 UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
-WAIT_FOR_ROOM_S = 1.0  # Before a job is refused. Sites that were just given up may still be on their way out.
+# Before a task is refused. Sites that were just given up may still be on their way out.
+WAIT_FOR_ROOM_S = 1.0
 HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
 _M_ARENA_MAX = -8  # For mallopt.
 
@@ -67,10 +68,10 @@ def limit_heaps(count: int) -> None:
 
 
 class Budget:
-    """Admits the jobs of one node, of whichever run, as long as what they declare fits in memory together.
+    """Admits the tasks of one node, of whichever run, as long as what they declare fits in memory together.
 
-    Measuring reads a dozen files, and meanwhile no thread can start a job. So one measurement gives an
-    allowance, and jobs draw on it as if they never freed anything, until it runs out or is too old.
+    Measuring reads a dozen files, and meanwhile no thread can start a task. So one measurement gives an
+    allowance, and tasks draw on it as if they never freed anything, until it runs out or is too old.
     """
 
     def __init__(self, share_bytes: int) -> None:
@@ -78,15 +79,15 @@ class Budget:
         self._share_bytes = share_bytes
         self._idle_bytes = _resident_bytes()
         self._allowance_bytes, self._measured_s = 0, 0.0
-        self._reserved_bytes = 0  # For the jobs under way.
-        self._crowded_below_bytes = (
-            0  # After a refusal: the node counts as crowded until it can have this much.
+        self._reserved_bytes = 0  # For the tasks under way.
+        self._low_below_bytes = (
+            0  # After a refusal: the node counts as low on memory until it can have this much.
         )
-        self._next_in_line = threading.Lock()  # Or small jobs could keep a large one waiting for ever.
+        self._next_in_line = threading.Lock()  # Or small tasks could keep a large one waiting for ever.
         self._released = threading.Condition()
 
     def reserve(self, needed_bytes: int) -> None:
-        """Wait until the job fits beside the others. Raises OutOfMemory if it does not even fit alone."""
+        """Wait until the task fits beside the others. Raises OutOfMemory if it does not even fit alone."""
         with self._next_in_line, self._released:
             if time.monotonic() - self._measured_s > UNCHECKED_S:
                 self._allowance_bytes = 0
@@ -112,22 +113,25 @@ class Budget:
         """What this node may use. Limits can be set at any time, so this can change."""
         return max(0, min(self._share_bytes, total_bytes(), self._used_bytes() + _address_room()))
 
-    def is_crowded(self) -> bool:
-        """A job was refused because of other programs, and they have not given the memory back."""
-        if self._crowded_below_bytes and self._used_bytes() + room_bytes() >= self._crowded_below_bytes:
-            self._crowded_below_bytes = 0
-        return bool(self._crowded_below_bytes)
+    def is_low_on_memory(self) -> bool:
+        """A task was refused because of other programs, and they have not given the memory back."""
+        if self._low_below_bytes and self._used_bytes() + room_bytes() >= self._low_below_bytes:
+            self._low_below_bytes = 0
+        return bool(self._low_below_bytes)
 
     def refusal(self, needed_bytes: int) -> OutOfMemory:
-        """Say why a job cannot have its memory: the node is crowded, or runs have used up what it has."""
+        """Say why a task cannot have its memory: the node is low on memory, or runs have used up what it
+        has.
+        """
         room, limit, used = room_bytes(), self.limit_bytes(), self._used_bytes()
-        fair_bytes = max(limit // 2, RESERVE_BYTES)  # With less than this for its runs, a node is crowded.
+        # With less than this for its runs, a node is low on memory.
+        fair_bytes = max(limit // 2, RESERVE_BYTES)
         would_fit_uncrowded = needed_bytes <= max(limit, RESERVE_BYTES)
-        is_crowded = would_fit_uncrowded and used + room < fair_bytes
-        if is_crowded:
-            self._crowded_below_bytes = min(fair_bytes, used + needed_bytes + RESERVE_BYTES)
+        is_low_on_memory = would_fit_uncrowded and used + room < fair_bytes
+        if is_low_on_memory:
+            self._low_below_bytes = min(fair_bytes, used + needed_bytes + RESERVE_BYTES)
         self._allowance_bytes = 0
-        return OutOfMemory(needed_bytes, room, limit, is_crowded)
+        return OutOfMemory(needed_bytes, room, limit, is_low_on_memory)
 
     def _make_room(self, needed_bytes: int) -> int:
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S

@@ -32,22 +32,22 @@ log = logging.getLogger(__name__)
 
 
 @dataclass
-class Inheritance:
+class Predecessor:
     """What a child is left by the one that it replaces."""
 
     page: mmap.mmap = field(default_factory=lambda: mmap.mmap(-1, 2**18))  # Shared, so it outlives a child.
     exit_code: int | None = None  # Negative for a signal. None for the first child of its name.
 
 
-_inheritance: Inheritance | None = None  # Set in each child.
+_predecessor: Predecessor | None = None  # Set in each child.
 
 
-def inheritance() -> Inheritance:
+def predecessor() -> Predecessor:
     """This process's. One that has no supervisor inherits nothing."""
-    return _inheritance or Inheritance()
+    return _predecessor or Predecessor()
 
 
-class Notice:
+class StopNotice:
     """Word from a supervisor that it will soon stop its children, and theirs that they are ready for it.
 
     It lies in shared memory, so a child that is started again sees it too.
@@ -80,7 +80,7 @@ class Notice:
 def supervise(
     children: Mapping[str, Callable[[], object]],
     until_stdin_closes: bool = False,
-    notice: Notice | None = None,
+    notice: StopNotice | None = None,
     log_paths: Collection[Path] = (),
     sigterm_reaches_all: bool = True,
 ) -> None:
@@ -93,7 +93,7 @@ def supervise(
     os.umask(files.PRIVATE_UMASK)
     # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
     on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
-    notice = notice or Notice((), 0.0)
+    notice = notice or StopNotice((), 0.0)
     signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
     for number in (signal.SIGTERM, signal.SIGUSR1):
         signal.signal(number, lambda *_: notice.give())
@@ -102,13 +102,13 @@ def supervise(
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     running: dict[str, BaseProcess] = {}
     started_s: dict[str, float] = {}
-    inheritances = {name: Inheritance() for name in children}
+    predecessors = {name: Predecessor() for name in children}
     try:
         while not notice.is_over():
             for name, child in children.items():
                 if name not in running and time.monotonic() - started_s.get(name, -1e9) >= RESTART_EVERY_S:
                     process = multiprocessing.get_context("fork").Process(
-                        target=_be, args=(child, os.getpid(), on_term, inheritances[name]), name=name
+                        target=_be, args=(child, os.getpid(), on_term, predecessors[name]), name=name
                     )
                     process.start()
                     running[name], started_s[name] = process, time.monotonic()
@@ -119,9 +119,9 @@ def supervise(
                 return
             for name in [name for name, process in running.items() if not process.is_alive()]:
                 code = running.pop(name).exitcode
-                if code == _BAD_INPUT and inheritances[name].exit_code is None:
+                if code == _BAD_INPUT and predecessors[name].exit_code is None:
                     raise BadInput(f"{name} could not start; its reason is logged above.")
-                inheritances[name].exit_code = code
+                predecessors[name].exit_code = code
                 log.warning("%s ended with code %s; starting it again", name, code)
     finally:
         for each in running.values():
@@ -169,9 +169,9 @@ def _log_as_json() -> None:
     logging.getLogger("bondchain").setLevel(logging.INFO)
 
 
-def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inherited: Inheritance) -> None:
-    global _inheritance
-    _inheritance = inherited
+def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inherited: Predecessor) -> None:
+    global _predecessor
+    _predecessor = inherited
     for number in (signal.SIGINT, signal.SIGUSR1):  # A terminal, or Slurm, sends these to the whole group.
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, on_term)

@@ -7,7 +7,7 @@ from hypothesis import assume, given, settings
 from hypothesis import strategies as st
 from qiskit import QuantumCircuit, qasm2, qasm3
 
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers import qiskit as qiskit_reader
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
 from bondchain.circuit.refusals import Refusal
@@ -64,7 +64,7 @@ def generate(rng, version):
 @given(st.integers(0, 2**32), st.sampled_from([2, 2, 3]))
 def test_plain_files_mean_what_they_mean_to_qiskit(seed, version):
     text = generate(random.Random(seed), version)
-    read_plain(text.encode(), version, Options())  # Raises if it is left to Qiskit.
+    read_plain(text.encode(), version, CompileOptions())  # Raises if it is left to Qiskit.
     try:
         circuit = qiskit_reader.load_qasm(text, version, set())
     except Refusal as error:
@@ -97,7 +97,9 @@ def test_delays_are_plain(language):
     circuit.delay(30, 0)
     assert not any(
         len(piece.rows)
-        for piece in read_plain(language.dumps(circuit).encode(), int(language.__name__[-1]), Options())[1]
+        for piece in read_plain(
+            language.dumps(circuit).encode(), int(language.__name__[-1]), CompileOptions()
+        )[1]
     )
 
 
@@ -115,14 +117,14 @@ def test_brakets_names_count_only_where_nothing_is_included():
 
 def test_physical_qubits_as_the_transpiler_writes_them():
     text = 'OPENQASM 3.0; include "stdgates.inc"; bit[1] c; x $1; cx $1, $3; c[0] = measure $3;'
-    assert read_plain(text.encode(), 3, Options())[0] == 4
+    assert read_plain(text.encode(), 3, CompileOptions())[0] == 4
     assert state_of(compiled(text))[0b0101] == 1
 
 
 @pytest.mark.parametrize("statement", ["rx(1/2) q[0];", "inv @ s q[0];", "x q[-1];", "x q[0:1];"])
 def test_what_differs_between_the_languages_is_left_to_qiskit(statement):
     with pytest.raises(NotPlain):
-        read_plain((QASM3 + statement).encode(), 3, Options())
+        read_plain((QASM3 + statement).encode(), 3, CompileOptions())
     text = f"{QASM3}h q[0]; {statement} cx q[0],q[1];"
     assert_same_state(compiled(text), qiskit_reader.load_qasm(text, 3, set()))
 

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from bondchain.circuit.options import Limits, Options
+from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.confinement import landlock_version
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
@@ -22,11 +22,14 @@ def upload(tmp_path):
 
 
 def test_a_confined_child_compiles_its_own_file_and_reads_no_other(upload):
-    limits, text = Limits(folder=bytes(upload)), QASM3 + "for int i in [0:3] { ctrl @ rx(i) q[0], q[1]; }"
+    limits, text = (
+        CompileLimits(folder=bytes(upload)),
+        QASM3 + "for int i in [0:3] { ctrl @ rx(i) q[0], q[1]; }",
+    )
     (upload / "own").write_text(text)
-    assert compile_file(upload / "own", upload / "out", Options(), limits) == compiled(text).header
+    assert compile_file(upload / "own", upload / "out", CompileOptions(), limits) == compiled(text).header
     with pytest.raises(BadInput, match="Permission denied"):
-        compile_file(upload.parent / "secret", upload / "out", Options(), limits)
+        compile_file(upload.parent / "secret", upload / "out", CompileOptions(), limits)
 
 
 @pytest.mark.parametrize(

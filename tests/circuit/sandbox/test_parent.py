@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from bondchain.circuit.options import Limits, Options
+from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
 from tests.circuit.programs import QASM2, QASM3, compiled
@@ -19,7 +19,7 @@ SLOW = QASM3 + "for int i in [0:90000000] { rx(i*0.1) q[0]; }"
 def compile_text(tmp_path):
     def run(text, name="job", **limits):
         (source := tmp_path / f"{name}.qasm").write_text(text)
-        return compile_file(source, tmp_path / f"{name}.out", Options(), Limits(**limits))
+        return compile_file(source, tmp_path / f"{name}.out", CompileOptions(), CompileLimits(**limits))
 
     return run
 
@@ -56,7 +56,7 @@ def test_refusals_and_disk_errors_keep_their_kind(compile_text, tmp_path):
     with pytest.raises(BadInput, match=r"job\.qasm:4: `reset`(.|\n)*To fix"):
         compile_text(QASM2 + "reset q;")
     with pytest.raises(FileNotFoundError):
-        compile_file(tmp_path / "job.qasm", tmp_path / "missing" / "out", Options())
+        compile_file(tmp_path / "job.qasm", tmp_path / "missing" / "out", CompileOptions())
 
 
 def test_a_slow_file_is_stopped_and_holds_up_nobody(compile_text, tmp_path):
@@ -93,7 +93,7 @@ def test_the_compiler_dies_with_its_caller_who_never_imports_qiskit(tmp_path):
     (tmp_path / "slow.qasm").write_text(SLOW)
     script = (
         "import sys; from bondchain.circuit.sandbox.parent import *; assert 'qiskit' not in sys.modules;"
-        "compile_file(Path('slow.qasm'), Path('out'), Options())"
+        "compile_file(Path('slow.qasm'), Path('out'), CompileOptions())"
     )
     with psutil.Popen([sys.executable, "-c", script], cwd=tmp_path, stdout=subprocess.DEVNULL) as caller:
         try:

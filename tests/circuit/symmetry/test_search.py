@@ -214,7 +214,7 @@ def test_a_circuit_with_no_symmetry_keeps_its_matrices():
     assert (header.symmetry.name, header.final_axes) == ("none", ())
 
 
-def test_frames_survive_the_check_of_a_program_and_forged_ones_do_not():
+def test_bases_survive_the_check_of_a_program_and_forged_ones_do_not():
     data = compiled_bytes(transverse_ising())
     assert compiled(data).header.final_axes and compiled_bytes(data) == data
 
@@ -224,7 +224,7 @@ def test_frames_survive_the_check_of_a_program_and_forged_ones_do_not():
     def turn_the_end(index, _):
         index["header"]["final_axes"][0] = [0.0, 1.0, 0.0]
 
-    assert "frames for site 0" in refusal(forged(data, stretch_an_axis))
+    assert "bases for site 0" in refusal(forged(data, stretch_an_axis))
     assert "does not match its header" in refusal(forged(data, turn_the_end))
 
 

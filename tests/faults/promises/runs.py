@@ -20,7 +20,7 @@ KERNEL_COUNTS = ("block_gates", "single_precision_gates", "warm_gates")  # And s
 # The ways of computing that only some circuits take, and how a result shows that it took them.
 ROUTES: dict[str, Callable[[Line], bool]] = {
     "by blocks": lambda result: result["counts"]["block_gates"] > 0,
-    "in turned frames": lambda result: result["counts"]["block_gates"] > 0 and bool(result["final_axes"]),
+    "in turned bases": lambda result: result["counts"]["block_gates"] > 0 and bool(result["final_axes"]),
     "in single precision": lambda result: result["counts"]["single_precision_gates"] > 0,
     "read in stretches": lambda result: result["readout_mismatch"] > 0,
     "up a ladder": lambda result: bool(result["rungs"]),

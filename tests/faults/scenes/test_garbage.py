@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from bondchain.config import keys
-from bondchain.protocol.messages import Chores, Convoy, Identity, Message, Orders, Report
+from bondchain.protocol.messages import FileOrders, Identity, Message, Orders, Report, SiteBatch
 from bondchain.protocol.placement.speeds import NO_TIMINGS
 from bondchain.runtime.net import copying, peers, stream
 from bondchain.runtime.net.encoding import FrameWriter
@@ -26,7 +26,7 @@ from tests.trusts import impostor
 COORDINATOR_PORT, API_PORT, STORE_PORTS = 7400, 7401, (7402, 7403, 7404)
 ZMTP_GREETING = b"\xff" + bytes(8) + b"\x7f\x03\x01"
 # If m1 obeyed this, it would drop the run, and ignore every real leader from then on.
-COUP = Orders((2**40, 1), "m1-0", "127.0.0.1:9", 1.0, (), Chores((2**40, 1), 0, (), ("r1",)))
+COUP = Orders((2**40, 1), "m1-0", "127.0.0.1:9", 1.0, (), FileOrders((2**40, 1), 0, (), ("r1",)))
 
 Address = tuple[str, int]
 
@@ -111,7 +111,7 @@ def claim_a_later_term(address: Address, cluster: Cluster) -> None:
 def nonsense(draw: random.Random) -> list[list[bytes]]:
     """What another version of the software might send."""
     site = {"index": 0, "tensor": [[1, 2, 1], b"", ["(,)f8", [1], None]]}
-    sites = {"type": Convoy.__name__, Convoy.__struct_fields__[0]: [{"site": site}]}
+    sites = {"type": SiteBatch.__name__, SiteBatch.__struct_fields__[0]: [{"site": site}]}
     bad_packet = {"type": "Envelope", "packet": {"parcel": sites}}
     heads = [
         b"",

@@ -123,7 +123,7 @@ def oom_kills(count):
     return count() + (played.stat().st_size if played.exists() else 0)
 
 
-@wrap("bondchain.protocol.node.gates", "Gates.next_task")
+@wrap("bondchain.protocol.node.gates", "GateQueue.next_task")
 def gate_task_is_made(next_task, gates, *args):
     if task := next_task(gates, *args):
         MAKERS[task] = gates
@@ -147,7 +147,7 @@ def gate(perform, task, disk):
 @wrap("bondchain.runtime.tasks", "perform")
 def harm(perform, task, disk):
     """Any task that runs gates; and the one that takes site 6 of jobs.HARMFUL_JOB through its 30th gate."""
-    if not (task.spot and task.spot.work == "gates"):
+    if not (task.place and task.place.work == "gates"):
         return perform(task, disk)
     reach("task")
     advanced = perform(task, disk)
@@ -167,18 +167,18 @@ def harm_is_seen(advance, loop, pace, spent, most_sites):
     return sites
 
 
-@wrap("bondchain.protocol.node.gates", "Gates.take")
+@wrap("bondchain.protocol.node.gates", "GateQueue.take")
 def harm_is_not_hidden(take, gates):
     """Nor does another thread take those sites out first."""
     return [] if gates._program.site_count == 13 and gates._threads_in_loop else take(gates)
 
 
-@wrap("bondchain.protocol.node.sites", "Segment.adopt")
-def migration(adopt, segment, plan):
+@wrap("bondchain.protocol.node.sites", "NodeSites.adopt")
+def migration(adopt, node_sites, plan):
     """The node has given up sites that rested with it, and they are not yet sent."""
-    before = len(list(segment.travellers()))
-    adopt(segment, plan)
-    if len(list(segment.travellers())) < before:
+    before = len(list(node_sites.tracked_sites()))
+    adopt(node_sites, plan)
+    if len(list(node_sites.tracked_sites())) < before:
         reach("migration")
 
 
@@ -239,12 +239,16 @@ def hold(advance_horizon, progress, *args, **kwargs):
         progress.horizon = max(before, min(progress.horizon, held["layer"]))
 
 
-@wrap("bondchain.protocol.run.health", "Watch.check")
-def excuse_the_hold(check, watch, plan, reports, progress, excused):
+@wrap("bondchain.protocol.run.health", "HealthCheck.check")
+def excuse_the_hold(check, health, plan, reports, progress, excused):
     held = setting("hold")
-    loaded = len(reports) == len(plan.members) and all(report.loaded for report in reports.values())
+    loaded = len(reports) == len(plan.participants) and all(report.loaded for report in reports.values())
     return check(
-        watch, plan, reports, progress, excused or bool(held and loaded and progress.slowest >= held["layer"])
+        health,
+        plan,
+        reports,
+        progress,
+        excused or bool(held and loaded and progress.slowest >= held["layer"]),
     )
 
 
@@ -284,7 +288,7 @@ def drawn_swings(propose, *args):
     return replace(move, layout=replace(move.layout, swings=swings))
 
 
-@wrap("bondchain.protocol.node.gates", "Gates._pace")
+@wrap("bondchain.protocol.node.gates", "GateQueue._pace")
 def drawn_tiles(pace_of, gates, may_wait):
     pace = pace_of(gates, may_wait)
     if setting("sizes") is not None:

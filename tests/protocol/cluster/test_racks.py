@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from bondchain.protocol.cluster.replication import Errands
-from bondchain.protocol.cluster.roster import Machine, Roster
+from bondchain.protocol.cluster.replication import Replicator
+from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.effects import Clock
 
 NAMES = [f"hq-{k:02}" for k in range(96)]
@@ -15,7 +15,7 @@ def pairs(roster: Roster, turn: int) -> list[tuple[str, str]]:
     """Each machine, and the one that gets the second copy of the shard that it wrote."""
     asked = list[str]()
 
-    class Noting(Errands):
+    class Noting(Replicator):
         def bring(self, name: str, machine: str, made_at: object = None) -> bool:
             asked.append(machine)
             return False
@@ -29,7 +29,7 @@ def pairs(roster: Roster, turn: int) -> list[tuple[str, str]]:
 
 @pytest.fixture
 def roster() -> Roster:
-    return Roster(Clock(), 10.0, 2, machines={name: Machine("/data", is_listed=True) for name in NAMES})
+    return Roster(Clock(), 10.0, 2, machines={name: KnownMachine("/data", is_listed=True) for name in NAMES})
 
 
 def test_with_no_racks_named_no_stretch_of_neighbours_holds_both_copies(roster: Roster) -> None:

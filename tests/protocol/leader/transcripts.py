@@ -30,7 +30,7 @@ import msgspec
 from bondchain.mps.site import read_sites
 from bondchain.protocol.files import content_of
 from bondchain.protocol.leader.commands import Declare
-from bondchain.protocol.run.health import Watch
+from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.progress import Progress
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import Process
@@ -69,7 +69,7 @@ class _Stage:
 
     def start(self, machines, coordinators=1, grace=3):
         self._wrap(Progress, "advance_horizon", self._hold_the_horizon)
-        self._wrap(Watch, "check", self._excuse_the_hold)
+        self._wrap(HealthCheck, "check", self._excuse_the_hold)
         self._wrap(Process, "_fetch", self._fetch_unless_blocked)
         self._wrap(Observer, "see_commit", self._tell_of_commit)
         shape = {"machine_count": machines, "coordinator_count": coordinators, "grace_s": grace, **QUICK}
@@ -148,9 +148,9 @@ class _Stage:
         advance_horizon(progress, *args, **kwargs)
         progress.horizon = max(before, min(progress.horizon, self._allowed_layer))
 
-    def _excuse_the_hold(self, check, watch, plan, reports, progress, excused):
+    def _excuse_the_hold(self, check, health, plan, reports, progress, excused):
         """Sites that wait for the script are no stall."""
-        return check(watch, plan, reports, progress, excused or progress.slowest >= self._allowed_layer)
+        return check(health, plan, reports, progress, excused or progress.slowest >= self._allowed_layer)
 
     def _fetch_unless_blocked(self, fetch, *arguments):
         if self._are_copies_blocked:
@@ -173,9 +173,9 @@ class _Stage:
                     self._say(f"the leader {self._in_words(event)}")
         run = self._cluster.run
         if run and run.plan:
-            for name in sorted(self._participants - run.plan.members.keys()):
+            for name in sorted(self._participants - run.plan.participants.keys()):
                 self._say(f"the leader lets {name} go")
-        self._participants = set(run.plan.members) if run and run.plan else set()
+        self._participants = set(run.plan.participants) if run and run.plan else set()
 
     def _in_words(self, event):
         match event:

@@ -1,16 +1,16 @@
-"""The scrub gets round to every file, and a keeper stops when its appointment ends."""
+"""The scrub gets round to every file, and a keeper stops when its epoch ends."""
 
 from io import BytesIO
 
 import pytest
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.effects import Host, Tick
-from bondchain.protocol.files import FetchError, Want
-from bondchain.protocol.messages import Chores, Identity, Orders
-from bondchain.protocol.node.file_keeper import SCRUB_EVERY_S, Keeper
+from bondchain.protocol.effects import NodeContext, Tick
+from bondchain.protocol.files import FetchError, Transfer
+from bondchain.protocol.messages import FileOrders, Identity, Orders
+from bondchain.protocol.node.file_keeper import SCRUB_EVERY_S, FileKeeper
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import Done, FetchFile, Job
+from bondchain.protocol.tasks import FetchFile, Task, TaskDone
 from bondchain.runtime.tasks import perform
 
 TICK_S = 0.2
@@ -34,19 +34,19 @@ class Shelf:
 
 
 def keep(shelf: Shelf, term: int, for_s: float) -> None:
-    node = Host("n0", 1)
-    clock, jobs = node.clock, node.effects
-    keeper = Keeper(node, Chores((term, 1), 0))
+    node = NodeContext("n0", 1)
+    clock, tasks = node.clock, node.effects
+    keeper = FileKeeper(node, FileOrders((term, 1), 0))
     for tick in range(round(for_s / TICK_S)):
         clock.advance(Tick(tick * TICK_S))
         keeper.work()
-        while jobs:
-            job = jobs.pop()
+        while tasks:
+            task = tasks.pop()
             try:
-                result = perform(job, shelf)
+                result = perform(task, shelf)
             except OSError as error:
                 result = error
-            keeper.finish(job, result)
+            keeper.finish(task, result)
 
 
 def test_thousands_of_small_files_are_all_read_within_one_period() -> None:
@@ -61,46 +61,52 @@ def test_every_file_is_read_though_no_leader_lasts_for_a_whole_pass() -> None:
     assert shelf.read == shelf.names
 
 
-@pytest.mark.parametrize("next_chores", [None, Chores((2, 1), 0)], ids=["dismissed", "appointed anew"])
-def test_what_an_earlier_appointment_wanted_is_not_fetched_again(next_chores: Chores | None) -> None:
+@pytest.mark.parametrize(
+    "next_file_orders", [None, FileOrders((2, 1), 0)], ids=["dismissed", "appointed anew"]
+)
+def test_what_an_earlier_keeper_epoch_wanted_is_not_fetched_again(
+    next_file_orders: FileOrders | None,
+) -> None:
     node = Node(Identity("n0", 1, "m0", "n0", "", 1, 2**30, ""), ["c0"])
-    fetches = list[Job]()
+    fetches = list[Task]()
 
-    def feed(event: Orders | Tick | Done) -> None:
-        for job in (effect for effect in node.handle(event) if isinstance(effect, Job)):
-            if isinstance(job, FetchFile):
-                fetches.append(job)
+    def feed(event: Orders | Tick | TaskDone) -> None:
+        for task in (effect for effect in node.handle(event) if isinstance(effect, Task)):
+            if isinstance(task, FetchFile):
+                fetches.append(task)
             else:
-                feed(Done(job, perform(job, Shelf(0, 0))))
+                feed(TaskDone(task, perform(task, Shelf(0, 0))))
 
-    wants = tuple(Want(f"r1/checkpoint-1/{k:032x}-64.npz", "there", "a dead machine") for k in range(8))
-    feed(Orders((1, 1), "n0", "c0", 0.1, (), Chores((1, 1), 0, wants)))
+    transfers = tuple(
+        Transfer(f"r1/checkpoint-1/{k:032x}-64.npz", "there", "a dead machine") for k in range(8)
+    )
+    feed(Orders((1, 1), "n0", "c0", 0.1, (), FileOrders((1, 1), 0, transfers)))
     under_way, fetches = fetches, []
-    feed(Orders((2, 1), "n0", "c1", 0.1, (), next_chores))
-    for second, job in enumerate(under_way):
+    feed(Orders((2, 1), "n0", "c1", 0.1, (), next_file_orders))
+    for second, task in enumerate(under_way):
         feed(Tick(second))
-        feed(Done(job, FetchError("no answer")))
+        feed(TaskDone(task, FetchError("no answer")))
     assert under_way and not fetches
 
 
 @pytest.mark.parametrize("timeout_s", [1.5, 2.0, 3.5, 5.5])
 def test_a_source_that_timed_out_is_not_asked_again_before_another(timeout_s: float) -> None:
     """The leader offers another source each second, which could fall into step with the time-outs."""
-    node = Host("n0", 1)
-    clock, jobs, asked = node.clock, node.effects, list[str | None]()
-    keeper = Keeper(node, Chores((1, 1), 0))
-    disk, hung = Shelf(0, 0), dict[int, Job]()
-    disk.obtain = lambda want: asked.append(want.address)
+    node = NodeContext("n0", 1)
+    clock, tasks, asked = node.clock, node.effects, list[str | None]()
+    keeper = FileKeeper(node, FileOrders((1, 1), 0))
+    disk, hung = Shelf(0, 0), dict[int, Task]()
+    disk.obtain = lambda transfer: asked.append(transfer.address)
     for tenth in range(100):
         clock.advance(Tick(tenth / 10))
         source = ("cut off", "sound")[tenth // 10 % 2]
-        keeper.follow(Chores((1, 1), 0, (Want(f"r1/input/{0:032x}-64.program", "there", source),)))
+        keeper.follow(FileOrders((1, 1), 0, (Transfer(f"r1/input/{0:032x}-64.program", "there", source),)))
         if tenth in hung:
             keeper.finish(hung[tenth], FetchError("timed out"))
-        while jobs:
-            result = perform(job := jobs.pop(), disk)
-            if isinstance(job, FetchFile) and asked[-1] == "cut off":
-                hung[tenth + round(10 * timeout_s)] = job
+        while tasks:
+            result = perform(task := tasks.pop(), disk)
+            if isinstance(task, FetchFile) and asked[-1] == "cut off":
+                hung[tenth + round(10 * timeout_s)] = task
             else:
-                keeper.finish(job, result)
+                keeper.finish(task, result)
     assert asked[:2] == ["cut off", "sound"]

@@ -4,24 +4,24 @@ from hypothesis import strategies as st
 
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.protocol.messages import Convoy, Traveller
+from bondchain.protocol.messages import SiteBatch, TrackedSite
 from bondchain.protocol.node.link import ASK_AFTER_S, SLOWEST_BYTES_PER_S, Link
 
 
-def parcel(index):
-    return Convoy([Traveller(zero_site(index))])
+def payload(index):
+    return SiteBatch([TrackedSite(zero_site(index))])
 
 
 def test_a_packet_that_arrives_twice_is_delivered_once():
     sender, receiver = Link(), Link()
-    first, second = sender.send(parcel(0), 0.0), sender.send(parcel(1), 0.0)
+    first, second = sender.send(payload(0), 0.0), sender.send(payload(1), 0.0)
     delivered = [receiver.receive(packet, 0.0)[0] for packet in (second, second, first, second, first)]
-    assert delivered == [second.parcel, None, first.parcel, None, None]
+    assert delivered == [second.payload, None, first.payload, None, None]
 
 
 def test_an_acknowledgement_settles_the_link_and_is_not_answered():
     sender, receiver = Link(), Link()
-    receiver.receive(sender.send(parcel(0), 0.0), 0.0)
+    receiver.receive(sender.send(payload(0), 0.0), 0.0)
     assert not sender.settled
     assert sender.receive(receiver.tick(0.0), 0.0) == (None, [])
     assert sender.settled
@@ -30,27 +30,27 @@ def test_an_acknowledgement_settles_the_link_and_is_not_answered():
 
 def test_only_what_was_overtaken_is_sent_again_and_only_once():
     sender, receiver = Link(), Link()
-    lost, arrives, _still_on_its_way = (sender.send(parcel(index), 0.0) for index in range(3))
+    lost, arrives, _still_on_its_way = (sender.send(payload(index), 0.0) for index in range(3))
     receiver.receive(arrives, 0.0)
     reply = receiver.tick(0.0)
-    assert [packet.parcel for packet in sender.receive(reply, 0.0)[1]] == [lost.parcel]
+    assert [packet.payload for packet in sender.receive(reply, 0.0)[1]] == [lost.payload]
     assert sender.receive(reply, 0.0)[1] == []
 
 
-def test_silence_brings_a_question_and_never_the_parcel_again():
+def test_silence_brings_a_question_and_never_the_payload_again():
     sender, receiver = Link(), Link()
-    lost = sender.send(parcel(0), 0.0)
+    lost = sender.send(payload(0), 0.0)
     assert sender.tick(ASK_AFTER_S / 2) is None
     question = sender.tick(ASK_AFTER_S)
-    assert question.parcel is None
+    assert question.payload is None
     receiver.receive(question, 1.0)
-    assert [packet.parcel for packet in sender.receive(receiver.tick(1.0), 1.0)[1]] == [lost.parcel]
+    assert [packet.payload for packet in sender.receive(receiver.tick(1.0), 1.0)[1]] == [lost.payload]
 
 
 def test_a_large_site_gets_time_before_its_link_is_called_silent():
     sender, tensor = Link(), np.zeros((500, 2, 500), complex)
     assert sender.unanswered_s(50.0) == 0
-    sender.send(Convoy([Traveller(Site(0, BlockTensor.from_dense(tensor), np.ones(500)))]), 50.0)
+    sender.send(SiteBatch([TrackedSite(Site(0, BlockTensor.from_dense(tensor), np.ones(500)))]), 50.0)
     due_s = 50.0 + tensor.nbytes / SLOWEST_BYTES_PER_S
     assert (sender.unanswered_s(due_s - 1), sender.unanswered_s(due_s + 3)) == (0, 3)
 
@@ -58,7 +58,7 @@ def test_a_large_site_gets_time_before_its_link_is_called_silent():
 @given(
     st.lists(st.tuples(st.sampled_from(["send", "tick", "deliver", "double", "lose"]), st.integers(0, 99)))
 )
-def test_every_parcel_arrives_exactly_once_whatever_the_network_does(moves):
+def test_every_payload_arrives_exactly_once_whatever_the_network_does(moves):
     ends, wire, sent, delivered = [Link(), Link()], [], ([], []), ([], [])
 
     def tick(end, now_s):
@@ -67,13 +67,13 @@ def test_every_parcel_arrives_exactly_once_whatever_the_network_does(moves):
 
     def deliver(end, packet, now_s):
         arrived, again = ends[end].receive(packet, now_s)
-        delivered[1 - end].extend([arrived.travellers[0].site.index] if arrived else [])
+        delivered[1 - end].extend([arrived.tracked_sites[0].site.index] if arrived else [])
         wire.extend((1 - end, each) for each in again)
 
     for now_s, (move, choice) in enumerate(moves):
         if move == "send":
             sent[choice % 2].append(now_s)
-            wire.append((1 - choice % 2, ends[choice % 2].send(parcel(now_s), now_s)))
+            wire.append((1 - choice % 2, ends[choice % 2].send(payload(now_s), now_s)))
         elif move == "tick":
             tick(choice % 2, now_s)
         elif wire:

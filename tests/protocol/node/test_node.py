@@ -157,7 +157,7 @@ def test_nothing_from_an_old_attempt_gets_into_the_new_one(tmp_path):
 
 def test_a_checkpoint_takes_each_site_once_wherever_it_is(tmp_path):
     script = """
-    commit cut=2 mark=1
+    commit cut=2 checkpoint=1
     tell n0
         => n0 starts layer 0 on sites 0,1
     tell n1
@@ -175,7 +175,7 @@ def test_a_checkpoint_takes_each_site_once_wherever_it_is(tmp_path):
     assert play(script, tmp_path) == script
 
 
-def test_a_site_that_is_past_the_mark_is_never_saved_under_it(tmp_path):
+def test_a_site_that_is_past_the_pending_checkpoint_is_never_saved_under_it(tmp_path):
     script = """
     commit cut=2
     tell n0
@@ -187,7 +187,7 @@ def test_a_site_that_is_past_the_mark_is_never_saved_under_it(tmp_path):
         => n1 sends site 2 at clock 1
     deliver n0
         => n0 starts layer 1 on sites 1,2
-    commit cut=2 mark=1
+    commit cut=2 checkpoint=1
     tell n0
     finish n0
         => n0 sends site 2 at clock 2

@@ -2,7 +2,7 @@
 
 import pytest
 
-from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
+from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
 from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.readout.reading import WINDOW_SITES, Reader, Request
@@ -24,7 +24,7 @@ def test_the_last_reading_of_a_long_chain_takes_few_tasks(monkeypatch, wanted):
 
 @pytest.mark.parametrize(("last_site", "is_batch"), [(31, True), (0, False)])
 def test_after_a_failed_reading_its_steps_run_one_at_a_time(last_site, is_batch):
-    spot = Spot("r1", "reading", 0, last_site, 40, 40)
-    strike = Strike(Failure("error", "inflicted", (spot,)), "n0", "m0")
-    assert spot.is_batch == is_batch
-    assert suspect_layers(Suspicion(strikes=(strike,))) == (40, 41)
+    place = ProgramPlace("r1", "reading", 0, last_site, 40, 40)
+    record = FailureRecord(Failure("error", "inflicted", (place,)), "n0", "m0")
+    assert place.is_batch == is_batch
+    assert suspect_layers(FailureHistory(failures=(record,))) == (40, 41)

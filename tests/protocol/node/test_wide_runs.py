@@ -6,11 +6,11 @@ import pytest
 from bondchain.mps.program import Program
 from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.ledger import Inputs, Member, Plan
+from bondchain.protocol.ledger import AttemptPlan, Inputs, Participant
 from bondchain.protocol.messages import Assignment, Identity, Orders
 from bondchain.protocol.node import gates, saving, share, sites
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import Done, LoadSites, Task
+from bondchain.protocol.tasks import ComputeTask, LoadSites, TaskDone
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.tasks import perform
@@ -28,20 +28,22 @@ def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monke
     program = disk.write("r1/work", ".program", lambda file: file.write(work.program_bytes))
     request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
     inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation)
-    layout, members = Layout((Range("n0", 0, SITES),)), {"n0": Member(1, "n0", 1, (0, SITES))}
-    assignment = Assignment("r1", 0, -1, 100.0, Plan(1, 1, 0, 0, -1, 1, layout, members, None), inputs)
+    layout, participants = Layout((Range("n0", 0, SITES),)), {"n0": Participant(1, "n0", 1, (0, SITES))}
+    assignment = Assignment(
+        "r1", 0, -1, 100.0, AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, None), inputs
+    )
     node = Node(Identity("n0", 1, "n0", "n0", "", 1, 2**30, ""), ["c0"])
     [load] = [
         e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is LoadSites
     ]
-    events = [Done(load, perform(load, disk)), *(Tick(0.3 * step) for step in range(20))]
+    events = [TaskDone(load, perform(load, disk)), *(Tick(0.3 * step) for step in range(20))]
 
     placed, reported, next_step = [], set(), Program.next_step
     monkeypatch.setattr(Program, "next_step", lambda *both: placed.append(both[1].index) or next_step(*both))
     for event in events:
         placed_before = len(placed)
         for effect in node.handle(event):
-            assert not isinstance(effect, Task)
+            assert not isinstance(effect, ComputeTask)
             if isinstance(effect, Send):
                 [run] = effect.message.runs
                 assert len(run.sites) <= FEW

@@ -1,6 +1,6 @@
 """Play a race between two nodes, one step at a time. The test is the leader, the network and the cores.
 
-    commit cut=2 [mark=LAYER] [attempt=2]    n0 owns the sites below the cut, and n1 the rest
+    commit cut=2 [checkpoint=LAYER] [attempt=2]    n0 owns the sites below the cut, and n1 the rest
     tell n0                                  it gets orders with the newest plan
     finish n0                                its gate ends
     deliver n0 [twice], lose n0              the packets that are on their way to it
@@ -14,10 +14,10 @@ from unittest.mock import patch
 from bondchain.mps.site import read_sites
 from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.ledger import Inputs, Mark, Member, Plan
-from bondchain.protocol.messages import Assignment, Envelope, Identity, Orders, travellers_in
+from bondchain.protocol.ledger import AttemptPlan, Inputs, Participant, PendingCheckpoint
+from bondchain.protocol.messages import Assignment, Envelope, Identity, Orders, sites_in
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import Done, Job, RunGate, WriteShard
+from bondchain.protocol.tasks import RunGate, Task, TaskDone, WriteShard
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.tasks import perform
@@ -53,15 +53,25 @@ class _Stage:
         self._wire, self._gates, self._missed = {"n0": [], "n1": []}, {}, set()
         self.lines = []
 
-    def commit(self, cut, mark=None, attempt=None):
+    def commit(self, cut, checkpoint=None, attempt=None):
         old = self._plan
         version, layout = old.version + 1 if old else 1, Layout((Range("n0", 0, cut), Range("n1", cut, 4)))
-        members = {
-            each.node: Member(1, each.node, version, (each.start, each.stop)) for each in layout.ranges
+        participants = {
+            each.node: Participant(1, each.node, version, (each.start, each.stop)) for each in layout.ranges
         }
         if old and not attempt:
-            attempt, members = old.attempt, old.members
-        self._plan = Plan(attempt or 1, version, 0, 0, -1, version, layout, members, mark and Mark(1, mark))
+            attempt, participants = old.attempt, old.participants
+        self._plan = AttemptPlan(
+            attempt or 1,
+            version,
+            0,
+            0,
+            -1,
+            version,
+            layout,
+            participants,
+            checkpoint and PendingCheckpoint(1, checkpoint),
+        )
 
     def tell(self, name):
         self._serial += 1
@@ -87,20 +97,20 @@ class _Stage:
     def _feed(self, name, event):
         for effect in self._nodes[name].handle(event):
             match effect:
-                case RunGate(left=left, right=right, spot=spot):
-                    self._gates[name] = Done(effect, advanced := perform(effect, self._disk))
+                case RunGate(left=left, right=right, place=place):
+                    self._gates[name] = TaskDone(effect, advanced := perform(effect, self._disk))
                     assert all(map(self._workload.has_bits_of, advanced.sites))
-                    self._say(name, f"starts layer {spot.first_layer} on sites {left.index},{right.index}")
-                case Job():
+                    self._say(name, f"starts layer {place.first_layer} on sites {left.index},{right.index}")
+                case Task():
                     result = perform(effect, self._disk)
                     if isinstance(effect, WriteShard):
                         with self._disk.open(result) as file:
                             self._say(name, f"saves {', '.join(map(_site, read_sites(file)))}")
-                    self._feed(name, Done(effect, result))
+                    self._feed(name, TaskDone(effect, result))
                 case Send(peer, Envelope(packet=packet) as envelope):
                     self._wire[peer].append(envelope)
-                    if travellers := travellers_in(packet.parcel):
-                        self._say(name, f"sends {', '.join(_site(each.site) for each in travellers)}")
+                    if tracked_sites := sites_in(packet.payload):
+                        self._say(name, f"sends {', '.join(_site(each.site) for each in tracked_sites)}")
                 case Send(_, report):
                     assert not any(own.failure for own in report.runs), report
                     if any(own.missed for own in report.runs) and name not in self._missed:

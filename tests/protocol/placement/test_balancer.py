@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.placement.balancer import Balancer, Chain, Worker
+from bondchain.protocol.placement.balancer import Balancer, ChainState, Worker
 from bondchain.protocol.placement.crossing import LinkSpeed
 from bondchain.protocol.placement.speeds import Stopwatch
 
@@ -23,11 +23,13 @@ def brickwork(site_count: int, depth: int, active: slice = slice(None)) -> Progr
     return Program(file)
 
 
-def chain(site_count: int, bond: int, layer: int = 20, hot: slice = slice(0), horizon: int = 400) -> Chain:
+def chain(
+    site_count: int, bond: int, layer: int = 20, hot: slice = slice(0), horizon: int = 400
+) -> ChainState:
     bonds = np.full(site_count + 1, bond)
     bonds[hot] *= 4
     bonds[[0, -1]] = 1
-    return Chain(np.full(site_count, layer), bonds, horizon)
+    return ChainState(np.full(site_count, layer), bonds, horizon)
 
 
 def crew(count: int, threads: int = 1, memory_bytes: int = 2**34) -> list[Worker]:
@@ -43,7 +45,9 @@ class Driver:
         self.layout: Layout | None = None
         self.stopwatches = [Stopwatch() for _ in workers]
 
-    def run(self, state: Chain, for_s: float = 2, speeds: Sequence[float] = (), noise: float = 0) -> dict:
+    def run(
+        self, state: ChainState, for_s: float = 2, speeds: Sequence[float] = (), noise: float = 0
+    ) -> dict:
         rng = np.random.default_rng(0)
         for _ in range(round(for_s / 0.05)):
             self.now_s += 0.05

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.protocol.placement.balancer import Worker
-from bondchain.protocol.placement.scheduler import TURN_S, Claim, Isolation, Scheduler
+from bondchain.protocol.placement.scheduler import TURN_S, Claim, Quarantine, Scheduler
 
 GIB = 2**30
 
@@ -234,22 +234,22 @@ def test_a_busy_queue_drains_with_no_idle_node_suspension_or_churn(node_count: i
 
 
 @pytest.mark.parametrize("threads", [1, 4])
-def test_an_isolated_run_shares_no_node(threads: int) -> None:
+def test_a_quarantined_run_shares_no_node(threads: int) -> None:
     lab = Lab(3, threads)
     for owner in "ann", "bob", "cy", "dee":
         lab.submit(owner, owner)
-    lab.submit("suspect", "mal", isolation=Isolation(avoided=frozenset({"n0"})))
+    lab.submit("suspect", "mal", quarantine=Quarantine(avoided=frozenset({"n0"})))
     grants = lab.tick()
     own = grants.pop("suspect")
     assert len(grants) == 4 and "n0" not in own and not any(own & nodes for nodes in grants.values())
     assert lab.tick(2 * TURN_S) == grants | {"suspect": own}
 
 
-def test_on_one_node_isolated_runs_and_the_others_take_turns() -> None:
+def test_on_one_node_quarantined_runs_and_the_others_take_turns() -> None:
     lab = Lab(1)
     lab.submit("usual", "ann")
     for run in "first", "second":
-        lab.submit(run, run, isolation=Isolation())
+        lab.submit(run, run, quarantine=Quarantine())
     turns = [list(lab.tick(TURN_S + 1)) for _ in range(3)]
     assert sorted(turns) == [["first"], ["second"], ["usual"]]
 
@@ -257,7 +257,7 @@ def test_on_one_node_isolated_runs_and_the_others_take_turns() -> None:
 def test_suspects_leave_a_node_for_a_newcomer() -> None:
     lab = Lab(2)
     for run in "first", "second":
-        lab.submit(run, run, isolation=Isolation())
+        lab.submit(run, run, quarantine=Quarantine())
     assert len(lab.tick()) == 2
     lab.submit("newcomer", "ann")
     assert "newcomer" in lab.tick()
@@ -266,7 +266,7 @@ def test_suspects_leave_a_node_for_a_newcomer() -> None:
 def test_a_run_that_needs_the_memory_of_every_node_gets_a_turn_with_all() -> None:
     lab = Lab(4)
     lab.submit("usual", "ann", 100)
-    lab.submit("large", "bob", isolation=Isolation(least_threads=4))
+    lab.submit("large", "bob", quarantine=Quarantine(least_threads=4))
     assert lab.tick() == {"large": {"n0", "n1", "n2", "n3"}}
     assert "usual" in lab.tick(TURN_S + 1)
 

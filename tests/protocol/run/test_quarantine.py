@@ -3,11 +3,11 @@
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.failures import Failure, Spot, Strike, Suspicion
+from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
 from bondchain.protocol.ledger import Draft, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.placement.speeds import NO_TIMINGS
-from bondchain.protocol.run.quarantine import Blame, Loss, Reach, suspect_layers
+from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, Loss, suspect_layers
 
 GIB = 2**30
 LARGE_STATE = Failure("too large", "out of memory", held_bytes=GIB, needed_bytes=1)
@@ -21,13 +21,17 @@ class Case:
             who = Identity(f"n{number}", 1, f"m{number}", "", "", 1, gibs * GIB, "usual")
             roster.hear(Report(who, 1, (0, 0), (), None, NO_TIMINGS, 0.0, False, 0, ""))
         spec = Spec("ada", "key", "name", Inputs("program", "request", Truncation(4)), 4, 4)
-        self._blame = Blame(roster)
+        self._failure_tracker = FailureTracker(roster)
         self._draft = Draft(Run("r1", spec, 0.0, "active", arithmetic="usual"), Saved(), 0.0)
 
     def fail(self, failure, *nodes):
         """The attempt has these nodes, and the first gives up. Returns what the run asks for next."""
-        self._blame.see_loss(self._draft, Loss(nodes[0], failure), Reach(0, 0), nodes)
-        return self._blame.isolation(self._draft.run) if self._draft.run.phase == "active" else "failed"
+        self._failure_tracker.see_loss(self._draft, Loss(nodes[0], failure), LayersReached(0, 0), nodes)
+        return (
+            self._failure_tracker.quarantine(self._draft.run)
+            if self._draft.run.phase == "active"
+            else "failed"
+        )
 
 
 def test_a_large_state_is_tried_alone_and_then_on_ever_more_nodes():
@@ -51,7 +55,7 @@ def test_bad_input_needs_no_second_try():
 
 def test_only_the_kernels_kills_can_fail_a_run():
     def after_kills(kind, count):
-        case, failure = Case(1, 1), Failure(kind, "died", (Spot("r1", "gates", 0, 1, 10, 10),))
+        case, failure = Case(1, 1), Failure(kind, "died", (ProgramPlace("r1", "gates", 0, 1, 10, 10),))
         return [case.fail(failure, f"n{number % 2}") for number in range(count)][-1]
 
     assert after_kills("oom kill", 4) != "failed" and after_kills("oom kill", 5) == "failed"
@@ -60,9 +64,9 @@ def test_only_the_kernels_kills_can_fail_a_run():
 
 def test_gates_are_run_one_at_a_time_only_after_a_failure_that_may_be_evidence():
     def after(*kinds):
-        spots = (Spot("r1", "gates", 0, 99, 10, 999),)
-        strikes = tuple(Strike(Failure(kind, "", spots), "n0", "m0") for kind in kinds)
-        return suspect_layers(Suspicion(strikes=strikes))
+        places = (ProgramPlace("r1", "gates", 0, 99, 10, 999),)
+        failures = tuple(FailureRecord(Failure(kind, "", places), "n0", "m0") for kind in kinds)
+        return suspect_layers(FailureHistory(failures=failures))
 
     assert after("killed", "killed") == (0, 0)
     assert after("crash") == after("oom kill") == after("crash", "killed") == (10, 1000)

@@ -5,41 +5,43 @@ from functools import partial
 import numpy as np
 import pytest
 
-from bondchain.protocol.files import FetchError, Want
+from bondchain.protocol.files import FetchError, Transfer
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net import copying
 from bondchain.runtime.net.copying import fetch_file, file_service
-from bondchain.runtime.net.stream import Listener, Stream
+from bondchain.runtime.net.stream import Stream, StreamListener
 from tests.trusts import trust_of
 
 HOST, TRUST = "127.0.0.1", trust_of("m0")
 DATA = np.random.default_rng(0).bytes(10_000_001)
 
 
-def serve(tmp_path) -> tuple[Want, Disk]:
+def serve(tmp_path) -> tuple[Transfer, Disk]:
     """A file that another machine has, and the disk of this one."""
-    listener, there = Listener(TRUST, HOST, HOST, 0), FileSystem(tmp_path / "there")
+    listener, there = StreamListener(TRUST, HOST, HOST, 0), FileSystem(tmp_path / "there")
     name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA))
     listener.start({copying.SERVICE: file_service(there)})
-    return Want(name, name, listener.address), Disk(FileSystem(tmp_path / "here"), partial(fetch_file, TRUST))
+    return Transfer(name, name, listener.address), Disk(
+        FileSystem(tmp_path / "here"), partial(fetch_file, TRUST)
+    )
 
 
 def test_files_are_copied_whole_and_only_from_the_folder(tmp_path):
-    want, here = serve(tmp_path)
-    here.obtain(want)
-    assert (tmp_path / "here" / want.name).read_bytes() == DATA
+    transfer, here = serve(tmp_path)
+    here.obtain(transfer)
+    assert (tmp_path / "here" / transfer.name).read_bytes() == DATA
     with pytest.raises(FetchError):
-        here.obtain(Want(want.name.replace("r1", "r2"), f"../here/{want.name}", want.address))
+        here.obtain(Transfer(transfer.name.replace("r1", "r2"), f"../here/{transfer.name}", transfer.address))
 
 
 @pytest.mark.parametrize("trust_per_check_s", [0, 1e9])
 def test_a_crowd_shares_one_check_and_damage_is_never_copied(tmp_path, monkeypatch, trust_per_check_s):
     monkeypatch.setattr(copying, "TRUST_PER_CHECK_S", trust_per_check_s)
-    want, here = serve(tmp_path)
-    assert b"".join(here.read(want)) == DATA
-    (source := tmp_path / "there" / want.name).write_bytes(DATA[::-1])
+    transfer, here = serve(tmp_path)
+    assert b"".join(here.read(transfer)) == DATA
+    (source := tmp_path / "there" / transfer.name).write_bytes(DATA[::-1])
     with pytest.raises(FetchError):
-        here.obtain(want)
+        here.obtain(transfer)
     assert not here.scan(())
     was_checked_again = not source.exists()
     assert was_checked_again == (trust_per_check_s == 0)
@@ -47,7 +49,7 @@ def test_a_crowd_shares_one_check_and_damage_is_never_copied(tmp_path, monkeypat
 
 def test_a_fetcher_that_is_paused_does_not_hold_a_thread_for_ever(tmp_path, monkeypatch):
     monkeypatch.setattr(copying, "SERVING_PATIENCE_S", 0.5)
-    listener, there, has_left = Listener(TRUST, HOST, HOST, 0), FileSystem(tmp_path), threading.Event()
+    listener, there, has_left = StreamListener(TRUST, HOST, HOST, 0), FileSystem(tmp_path), threading.Event()
     name = Disk(there).write("r1/input", ".program", lambda file: file.write(DATA * 5))
 
     def service(stream: Stream) -> None:

@@ -14,20 +14,20 @@ from msgspec.structs import replace
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.messages import (
-    Convoy,
     Envelope,
     Identity,
     Inventory,
     Orders,
     Packet,
-    Probe,
+    Ping,
     Report,
-    Traveller,
+    SiteBatch,
+    TrackedSite,
 )
 from bondchain.protocol.placement.speeds import NO_TIMINGS
 from bondchain.runtime.net.encoding import FrameWriter
 from bondchain.runtime.net.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
-from bondchain.runtime.net.stream import Listener, Stream, Trust, call, frame
+from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame
 from tests.trusts import trust_of
 
 HOST, SENDER, COORDINATOR = "127.0.0.1", trust_of("a"), trust_of("c", "coordinator")
@@ -35,19 +35,31 @@ ORDERS = Orders((1, 1), "b-0", "127.0.0.1:9", 1.0, (), None)
 ENDLESS_NAME = Inventory((1, 1), 1, (f"r{'9' * 5000}/input/x",), (), True, True)  # Too long for int().
 
 
-def envelope(stamp: int, bond: int) -> Envelope:
-    rng = np.random.default_rng(stamp)
+def envelope(sequence_number: int, bond: int) -> Envelope:
+    rng = np.random.default_rng(sequence_number)
     site = Site(
         3, BlockTensor.from_dense(rng.normal(size=(bond, 2, 2 * bond)).view(complex)), rng.random(bond)
     )
     return Envelope(
-        "r1", 1, 1, "a-0", 1, "b-0", 1, Packet(stamp, stamp, Convoy([Traveller(site)]), True, 0, (), 0)
+        "r1",
+        1,
+        1,
+        "a-0",
+        1,
+        "b-0",
+        1,
+        Packet(sequence_number, sequence_number, SiteBatch([TrackedSite(site)]), True, 0, (), 0),
     )
 
 
 def contents(message: Envelope) -> tuple:
-    site = message.packet.parcel.travellers[0].site
-    return message.packet.stamp, site.tensor.shape, site.tensor.data.tobytes(), site.schmidt.tobytes()
+    site = message.packet.payload.tracked_sites[0].site
+    return (
+        message.packet.sequence_number,
+        site.tensor.shape,
+        site.tensor.data.tobytes(),
+        site.schmidt.tobytes(),
+    )
 
 
 def report(node: str, machine: str, guest: bool = False) -> Report:
@@ -56,7 +68,7 @@ def report(node: str, machine: str, guest: bool = False) -> Report:
 
 
 def listen(service, trust: Trust | None = None, port: int = 0) -> str:
-    listener = Listener(trust or trust_of("b"), HOST, HOST, port)
+    listener = StreamListener(trust or trust_of("b"), HOST, HOST, port)
     listener.start({SERVICE: service})
     return listener.address
 
@@ -69,7 +81,10 @@ def test_a_peer_that_does_not_read_blocks_no_sender_and_later_gets_all_in_order(
         may_read.wait()
 
     address, peers = listen(partial(receive_messages, deliver)), Peers(SENDER)
-    sent = [envelope(stamp, bond) for stamp, bond in enumerate([2, 700, 1, 64, 65, 300, 700, 3])]
+    sent = [
+        envelope(sequence_number, bond)
+        for sequence_number, bond in enumerate([2, 700, 1, 64, 65, 300, 700, 3])
+    ]
     peers.post(address, sent[0]).flush()
     assert contents(arrived.get(timeout=60)) == contents(sent[0])
     for message in sent[1:]:  # Far more than the sockets hold.
@@ -115,7 +130,7 @@ def is_delivered(sender: Trust, pieces: list[memoryview], most_bytes: int = 2**3
     [
         ("c", "coordinator", ORDERS, True),
         ("a", "node", ORDERS, False),
-        ("a", "guest", Probe("127.0.0.1:9", 1), False),
+        ("a", "guest", Ping("127.0.0.1:9", 1), False),
         ("a", "guest", envelope(1, 2), True),
         ("x", "node", envelope(1, 2), False),
         ("a", "node", report("a-0", "a"), True),
@@ -155,7 +170,7 @@ def test_a_malformed_array_ends_only_its_stream(array, monkeypatch):
     monkeypatch.setattr(os, "_exit", crashes.append)
     message = msgspec.msgpack.decode(FrameWriter().pieces(envelope(1, 2))[0][8:])
     assert is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))])
-    site = message["packet"]["parcel"][Convoy.__struct_fields__[0]][0]["site"]
+    site = message["packet"]["payload"][SiteBatch.__struct_fields__[0]][0]["site"]
     site["schmidt" if isinstance(site, dict) else 2] = array
     assert not is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))]) and not crashes
 

@@ -11,12 +11,12 @@ from bondchain.runtime.net.slow_link import VARIABLE, slowed_if_wanted
 
 
 def test_packets_keep_their_order_and_never_come_early(monkeypatch):
-    parcel, link, arrivals = OldValues(0, (zero_site(0, ""),)), Link(), SimpleQueue()
-    monkeypatch.setenv(VARIABLE, f"{size_bytes(parcel) * 8e-9 / 0.01},40")  # 10 ms each, and 20 on the way.
+    payload, link, arrivals = OldValues(0, (zero_site(0, ""),)), Link(), SimpleQueue()
+    monkeypatch.setenv(VARIABLE, f"{size_bytes(payload) * 8e-9 / 0.01},40")  # 10 ms each, and 20 on the way.
     deliver = slowed_if_wanted(lambda message: arrivals.put((message.packet.number, time.monotonic())))
     began_s = time.monotonic()
     for _ in range(5):
-        deliver(Envelope("r1", 1, 1, "n0", 1, "n1", 1, link.send(parcel, 0.0)))
+        deliver(Envelope("r1", 1, 1, "n0", 1, "n1", 1, link.send(payload, 0.0)))
     for expected in range(1, 6):
         number, arrived_s = arrivals.get(timeout=60)
         assert number == expected and arrived_s - began_s > 0.0199 + 0.01 * number

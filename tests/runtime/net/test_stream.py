@@ -10,7 +10,7 @@ import pytest
 
 from bondchain.config import certificates
 from bondchain.runtime.net import stream
-from bondchain.runtime.net.stream import RECORD_BYTES, HandshakeError, Listener, Stream, Trust, call
+from bondchain.runtime.net.stream import RECORD_BYTES, HandshakeError, Stream, StreamListener, Trust, call
 from tests.trusts import impostor, trust_of
 
 HOST, BROKEN = "127.0.0.1", "the connection is closed, or its bytes were altered"
@@ -18,7 +18,7 @@ HOST, BROKEN = "127.0.0.1", "the connection is closed, or its bytes were altered
 
 def listen(trust: Trust | None = None) -> tuple[str, SimpleQueue]:
     """A listener that passes on each frame that it gets, and then why its stream ended."""
-    listener, heard = Listener(trust or trust_of("m0"), HOST, HOST, 0), SimpleQueue()
+    listener, heard = StreamListener(trust or trust_of("m0"), HOST, HOST, 0), SimpleQueue()
 
     def record(caller: Stream) -> None:
         try:
@@ -120,7 +120,7 @@ def test_another_authoritys_certificate_is_refused_both_ways():
 @pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
 def test_a_caller_with_no_certificate_earns_no_thread(version, monkeypatch):
     (address, _), served = listen(), threading.Event()
-    monkeypatch.setattr(stream._Doorman, "_serve", lambda *_: served.set())
+    monkeypatch.setattr(stream._Acceptor, "_serve", lambda *_: served.set())
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     tls.check_hostname, tls.verify_mode, tls.maximum_version = False, ssl.CERT_NONE, version
     with pytest.raises((ssl.SSLError, ConnectionError)), tls.wrap_socket(connect(address)) as link:
@@ -157,7 +157,7 @@ def test_revoking_ends_open_streams_and_bars_new_ones_both_ways():
 
 
 def test_strangers_hold_only_so_many_sockets_and_keep_nobody_out(monkeypatch):
-    monkeypatch.setattr(stream, "MOST_STRANGERS", 8)
+    monkeypatch.setattr(stream, "MOST_UNKNOWN_CALLERS", 8)
     monkeypatch.setattr(stream, "GREETING_S", 3600.0)
     address, heard = listen()
     with ExitStack() as stack:

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from bondchain.config.cluster import Config, Coordinator
+from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.store.cache import Standby
 from bondchain.runtime.store.store import Store, StoreError, open_store
@@ -23,7 +23,9 @@ Opener = Callable[..., Store]
 def config(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Config]:
     folder: Path = tmp_path_factory.mktemp("store")
     if request.param == "sqlite":
-        yield Config(coordinators=(Coordinator(name="c0", machine="m0", host="localhost", data_dir=folder),))
+        yield Config(
+            coordinators=(CoordinatorConfig(name="c0", machine="m0", host="localhost", data_dir=folder),)
+        )
     else:
         with running_cluster(folder) as cluster:
             yield cluster.config

@@ -14,7 +14,7 @@ from starlette.responses import Response
 from bondchain.config.keys import load_tls
 from bondchain.readout.request import Request
 from bondchain.service.http import limits
-from bondchain.service.http.connections import Listener
+from bondchain.service.http.connections import HttpListener
 from tests.faults.cluster import Cluster, loopback_hosts
 from tests.service.clusters import one_host, submission
 
@@ -42,7 +42,7 @@ def handshakes_in_order(tmp_path, callers: int, leavers: int) -> list[int]:
                 answered.append(number)
 
     async def serve_all(listening: socket.socket, links: list[socket.socket]) -> None:
-        serving = asyncio.create_task(Listener(settings).serve(listening))
+        serving = asyncio.create_task(HttpListener(settings).serve(listening))
         await asyncio.gather(*(listen_for_answer(number, link) for number, link in enumerate(links)))
         serving.cancel()
 

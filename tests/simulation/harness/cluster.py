@@ -42,7 +42,7 @@ class Machine:
     guest: bool
     rack: str = ""
     programs: dict = field(default_factory=dict)  # How to start each of its processes.
-    jobs: dict = field(default_factory=dict)  # The process of each job that waits for the disk.
+    tasks: dict = field(default_factory=dict)  # The process of each task that waits for the disk.
     outages: int = 0
     slowness: float = 1.0  # Its gates take so many times the CPU time,
     starvation: float = 1.0  # and get only one part in so many of a core.
@@ -91,11 +91,13 @@ class Cluster:
 
     def has_quorum(self, machine):
         """Can a coordinator on this machine use the store? A member stands beside each coordinator."""
-        members = [self.machine_of[name] for name in self.coordinator_names]
+        etcd_members = [self.machine_of[name] for name in self.coordinator_names]
         near = [
-            each for each in members if not each.outages and self.network.connects(machine.name, each.name)
+            each
+            for each in etcd_members
+            if not each.outages and self.network.connects(machine.name, each.name)
         ]
-        return not self.store.outages and 2 * len(near) > len(members)
+        return not self.store.outages and 2 * len(near) > len(etcd_members)
 
     def crash(self, process, down_s=0.5, cause="SIGKILL"):
         if process.alive:

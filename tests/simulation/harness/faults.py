@@ -108,11 +108,11 @@ class Faults:
                 self._cluster.crash(old)
 
     def troubled_task(self):
-        if busy := [process for process in self._cluster.living(NodeProcess) if process.core.parts]:
+        if busy := [process for process in self._cluster.living(NodeProcess) if process.core.run_shares]:
             self._world.pick(*busy).next_task = self._world.pick("hangs", "hangs", "spins", "fails", "fails")
 
     def task_raises(self):
-        if busy := [process for process in self._cluster.living(NodeProcess) if process.core.parts]:
+        if busy := [process for process in self._cluster.living(NodeProcess) if process.core.run_shares]:
             self._world.pick(*busy).next_task = "raises"
 
     def short_of_memory(self):

@@ -19,7 +19,7 @@ REASONS = {
     "is killed for its memory": "it kills its nodes",
     "crashes": "it kills its nodes",
     "raises": "it fails",
-    "makes the leader raise": "the leader cannot conduct it",
+    "makes the leader raise": "the leader cannot manage it",
     "outgrows the memory": "the bonds have outgrown the memory",
 }
 
@@ -39,19 +39,19 @@ class Poison:
 
     def is_met_by(self, task, result):
         if self.clock is None:
-            return task.spot.work == "reading" and task.spot.first_site <= self.site <= task.spot.last_site
-        advanced = result.sites if task.spot.work == "gates" else []
+            return task.place.work == "reading" and task.place.first_site <= self.site <= task.place.last_site
+        advanced = result.sites if task.place.work == "gates" else []
         return any(site.index == self.site and site.clock >= self.clock for site in advanced)
 
 
 def error_of(harm, node_bytes):
-    """What a job gives instead of its result."""
+    """What a task gives instead of its result."""
     if harm == "raises":
         return ArithmeticError("inflicted")
     if harm == "outgrows the memory":
-        return OutOfMemory(2 * node_bytes, node_bytes, node_bytes, is_crowded=False)
+        return OutOfMemory(2 * node_bytes, node_bytes, node_bytes, is_low_on_memory=False)
     assert harm == "finds no memory", harm
-    return OutOfMemory(1024, 0, node_bytes, is_crowded=True)
+    return OutOfMemory(1024, 0, node_bytes, is_low_on_memory=True)
 
 
 class Poisoner(Researcher):
@@ -71,12 +71,12 @@ class Poisoner(Researcher):
 
     def _outlast_kills(self):
         observer = self._cluster.observer
-        while (run := observer.ledger.runs[self.run]).suspicion.lost_attempts < KILLS_TO_OUTLAST:
+        while (run := observer.ledger.runs[self.run]).failure_history.lost_attempts < KILLS_TO_OUTLAST:
             require(run.phase != "done", "a harmful run fails", f"{run.id} is done")
             yield 3 * POLL_S
             if observer.ledger.runs[self.run].phase == "failed":  # Faults took all copies of an input.
                 yield from self._submit()
-        require(run.suspicion.is_isolated, "a harmful run is kept apart", run.id)
+        require(run.failure_history.is_quarantined, "a harmful run is kept apart", run.id)
         del observer.poisons[self._key]
         self._world.tally["harmful runs that outlasted their kills"] += 1
         yield from super()._await_result()

@@ -17,7 +17,7 @@ from bondchain.readout.steps import Purpose
 DRAWN_BY_ALL = {
     "SHORTEST_INTERVAL_S": [0.5, 2.0],
     "COMMIT_BYTES": [1],
-    "WANTS_PER_ORDER": [4],
+    "TRANSFERS_PER_ORDER": [4],
     "HISTORY_LENGTH": [20],
     "READING_BYTES_PER_CORE": [0],
     "TURN_S": [2.0, 5.0],
@@ -31,19 +31,19 @@ DRAWN = {
     # A node's sites.
     10: ("SITES_AT_ONCE", [2, 3]),  # No fewer, since the two sites of a wide gate leave the loop together.
     11: ("MOST_CALLED_BACK", [1, 2]),
-    12: ("CONVOY_BYTES", [1, 300]),
+    12: ("SITE_BATCH_BYTES", [1, 300]),
     13: ("NARROW_SITES", [0, 2]),
     14: ("PAGE_SITES", [1, 2, 3]),
     15: ("LEAST_SITES_TO_SWING", [1, 2]),
     16: ("CACHED_PAGES", [1, 3]),
     # A node's files.
     30: ("PAGE_FILES", [1, 2, 5]),
-    31: ("PARALLEL_CHORES", [1, 2]),
+    31: ("PARALLEL_TRANSFERS", [1, 2]),
     32: ("SCRUB_BATCH_FILES", [1, 2]),
     33: ("SCRUB_BATCH_BYTES", [1, 1000]),
     # Readings.
-    50: ("SHORT_LANE_SITES", [0, 2, 4]),
-    51: ("LONG_LANES_BYTES", [1, 500]),
+    50: ("SHORT_WALK_SITES", [0, 2, 4]),
+    51: ("LONG_WALKS_BYTES", [1, 500]),
     52: ("MOST_BOND_SQUARES", [1, 12, 40]),
     # The leader.
     70: ("OPENING_AT_ONCE", [1]),
@@ -64,16 +64,16 @@ FIXED = {
     "LONG_PAGE_STEPS": 4,
     "CENSUS_CELLS": 32,
     "SPEED_BANDS": 3,
-    "LANE_STRANDS": 2,
-    "LANE_AMPLITUDES": 2,
-    "MOST_SAMPLE_LANES": 2,
+    "OPEN_STRINGS_PER_WALK": 2,
+    "AMPLITUDES_PER_WALK": 2,
+    "MOST_SAMPLE_WALKS": 2,
 }
 
 # With these, even short chains are read in many stretches, and by blocks. They too decide bits.
 SHORT_STRETCHES = {
     "STRETCH_SITES": 2,
     "FEWEST_STRETCHES": 1,
-    "MOST_WAVES": 3,
+    "MOST_PASSES": 3,
     "LEAST_GUESSED_BOND": {Purpose.FINAL: 1, Purpose.SERIES: 2},
     "SMALLEST_SECTORS": 1,
 }

@@ -8,12 +8,12 @@ from random import Random
 from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Commit, Committed, Coordinator, Deposed, Elected
-from bondchain.protocol.leader.handover import POST_EVERY_S, Standings
+from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.placement.crossing import LinkSpeed
-from bondchain.protocol.tasks import DeleteFolder, Done, Job, Task
+from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from tests.simulation.harness.harm import DEATHS, KINDS_OF_DEATH, error_of
@@ -87,9 +87,9 @@ class Process:
                 self.burn(type(getattr(effect, "message", effect)).__name__)
             if isinstance(effect, Send):
                 self.cluster.network.send(self.machine.name, effect.address, effect.message)
-            elif isinstance(effect, Job) and not isinstance(effect, Task):
-                self.machine.jobs[effect] = self
-                self.after(self._disk_s(), self._do_job, effect)
+            elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):
+                self.machine.tasks[effect] = self
+                self.after(self._disk_s(), self._do_task, effect)
             elif not isinstance(effect, LogBug):
                 self._carry_out(effect)
 
@@ -100,29 +100,29 @@ class Process:
     def _disk_s(self):
         return self.cluster.shape.disk_s * self.machine.volume.slowness * self.world.between(0.2, 5)
 
-    def _do_job(self, job):
+    def _do_task(self, task):
         """It takes effect at one moment, and the state machine hears of it at a later one."""
         if self.machine.volume.lasting == "hung":
-            self.after(2.0, self._do_job, job)
-        elif self.machine.jobs.pop(job, None):
-            result = self._perform(job)
+            self.after(2.0, self._do_task, task)
+        elif self.machine.tasks.pop(task, None):
+            result = self._perform(task)
             timed_out = isinstance(result, OSError) and isinstance(result.__cause__, TimeoutError)
-            self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, Done(job, result))
+            self.after(FETCH_TIMEOUT_S if timed_out else self._disk_s(), self.feed, TaskDone(task, result))
 
     def _between_disk_steps(self):
-        """Other jobs on this machine may overtake the one that is under way."""
-        jobs = self.machine.jobs
-        while jobs and self.alive and self.world.chance(0.15):
-            job, owner = self.world.pick(*jobs.items())
+        """Other tasks on this machine may overtake the one that is under way."""
+        tasks = self.machine.tasks
+        while tasks and self.alive and self.world.chance(0.15):
+            task, owner = self.world.pick(*tasks.items())
             if owner.alive:
-                owner.act(owner._do_job, job)
+                owner.act(owner._do_task, task)
             else:
-                del jobs[job]
+                del tasks[task]
         self.burn("disk")
 
-    def _perform(self, job):
+    def _perform(self, task):
         try:
-            return perform(job, self.disk)
+            return perform(task, self.disk)
         except OSError as error:
             return error
 
@@ -162,18 +162,18 @@ class NodeProcess(Process):
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
         self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
-        self.jobs_under_way = {}  # The tasks that the flight recorder has a note of, as its keys.
+        self.tasks_under_way = {}  # The tasks that the flight recorder has a note of, as its keys.
         self._was_refused_memory, self._disk_was_quick_s = False, self.world.now_s
         self._task_cpu_s, self._computing, self._ticked_s = 0.0, 0, self.world.now_s
         self._link = draw_link(Random(incarnation))  # Its own chance, so that the seed's other draws stay.
 
     def death(self, cause):
         """What the supervisor would tell the next process."""
-        spots = tuple(job.spot for job in self.jobs_under_way)
-        return Death(self.core.identity.incarnation, cause, KINDS_OF_DEATH.get(cause, "crash"), spots)
+        places = tuple(task.place for task in self.tasks_under_way)
+        return Death(self.core.identity.incarnation, cause, KINDS_OF_DEATH.get(cause, "crash"), places)
 
     def _tick_s(self):
-        return self.cluster.shape.tick_s if self.core.parts else 0.45
+        return self.cluster.shape.tick_s if self.core.run_shares else 0.45
 
     def _tick(self):
         step_s, self._ticked_s = self.world.now_s - self._ticked_s, self.world.now_s
@@ -193,8 +193,8 @@ class NodeProcess(Process):
         )
 
     def _slow_sync_s(self):
-        """As SyncTimer would say, once a job has waited for the disk. A job takes about five syncs."""
-        is_waiting = any(owner is self for owner in self.machine.jobs.values())
+        """As SyncTimer would say, once a task has waited for the disk. A task takes about five syncs."""
+        is_waiting = any(owner is self for owner in self.machine.tasks.values())
         if not is_waiting or self.machine.volume.slowness == 1:
             self._disk_was_quick_s = self.world.now_s
         has_lasted = self.world.now_s - self._disk_was_quick_s >= SLOW_SPELL_S
@@ -204,16 +204,16 @@ class NodeProcess(Process):
         self.cluster.observer.see_node_step(self, effects)
 
     def _carry_out(self, effect):
-        if not isinstance(effect, Task):
+        if not isinstance(effect, ComputeTask):
             self.world.tally["nodes that quit over a hung task"] += 1
-            self.jobs_under_way.clear()
+            self.tasks_under_way.clear()
             self.cluster.crash(self, cause="exit code 1")
             raise Killed
         trouble, self.next_task = self.next_task, None
         self._computing += trouble != "hangs"
-        self.jobs_under_way[effect] = None
+        self.tasks_under_way[effect] = None
         if trouble in (None, "fails", "raises"):
-            typical_s = self.cluster.shape.gate_s if effect.spot.work == "gates" else READING_S
+            typical_s = self.cluster.shape.gate_s if effect.place.work == "gates" else READING_S
             took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
             self.after(took_s, self._finish_task, effect, took_s, trouble)
 
@@ -231,11 +231,11 @@ class NodeProcess(Process):
             result = error_of(harm, self.cluster.shape.memory_bytes)
             self._was_refused_memory |= harm == "finds no memory"
             self.cluster.observer.see_inflicted(result)
-        del self.jobs_under_way[task]
-        self.feed(Done(task, result, took_s))
+        del self.tasks_under_way[task]
+        self.feed(TaskDone(task, result, took_s))
 
     def _harm_from(self, task, result):
-        poison = self.cluster.observer.poison_of(task.spot.run)
+        poison = self.cluster.observer.poison_of(task.place.run)
         is_met = poison and not isinstance(result, Exception) and poison.is_met_by(task, result)
         return poison.harm if is_met else None
 
@@ -279,12 +279,10 @@ class CoordinatorProcess(Process):
 
     def _keep_lease(self):
         now_s = self.world.now_s
-        self._compare_standings()
+        self._compare_reachability()
         if self.core.reason_to_hand_over and len(self.cluster.coordinator_names) > 1:
-            is_outmatched = self.core.succession.is_outmatched
-            self.world.tally[
-                "leaders that handed over" if is_outmatched else "leaders that stepped aside"
-            ] += 1
+            is_beaten = self.core.handover.is_beaten
+            self.world.tally["leaders that handed over" if is_beaten else "leaders that stepped aside"] += 1
             self._resign()
             self._held = None
             self._aside_until_s = now_s + 2 * self._store.lease_s
@@ -300,14 +298,14 @@ class CoordinatorProcess(Process):
             self.feed(Deposed())
             self._call_store(self._begin_term(term))
 
-    def _compare_standings(self):
+    def _compare_reachability(self):
         if self.world.now_s >= self._post_s and len(self.cluster.coordinator_names) > 1:
             self._post_s = self.world.now_s + POST_EVERY_S / 2  # And the wait for the next tick.
             if self._store_answers():
                 others = self._store.exchange(
-                    self.name, self.core.succession.standing(self.machine.free_bytes)
+                    self.name, self.core.handover.reachability(self.machine.free_bytes)
                 )
-                self.after(self._store_s(), self.feed, Standings(others))
+                self.after(self._store_s(), self.feed, PostedReachability(others))
 
     def _store_answers(self):
         return self.cluster.has_quorum(self.machine) and not self.world.chance(self._store.flakiness)

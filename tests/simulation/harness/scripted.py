@@ -34,7 +34,7 @@ class Scene(Cluster):
 
     def status(self):
         core = self.leader().core
-        return run_status(self.run, self.saved, core.roster, core.term.conductors.get("r1"))
+        return run_status(self.run, self.saved, core.roster, core.term.controllers.get("r1"))
 
     def until(self, condition, within_s=120.0):
         deadline_s = self.world.now_s + within_s

@@ -11,7 +11,7 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from bondchain.mps.gate import advance, single_threaded
-from bondchain.mps.tiles import Pace, TileLoop
+from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.files import folder_of
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.ledger import Tuning, files_of
@@ -151,7 +151,7 @@ def substitutes(world, limits=None, moves_per_s=None):
             budget_s = 6e-4 * world.pick(0, 0, 0.01, 0.1)
             tiles_s = sorted(budget_s * apart.choice([0, 0.2, 0.5]) for _ in range(2))
             sites = super().advance(
-                Pace(budget_s, *tiles_s, apart.choice([0, math.inf]), 0), spent, most_sites
+                TilePace(budget_s, *tiles_s, apart.choice([0, math.inf]), 0), spent, most_sites
             )
             spent.cpu_s = spent.modelled_s
             for index in world.poisoned_sites:  # Harm strikes the task that runs a gate, so none may hide.

@@ -3,8 +3,8 @@
 from bondchain.protocol.effects import Quit, Send
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.coordinator import Ask, Commit, Committed, Deposed, Elected
-from bondchain.protocol.messages import Envelope, OldValues, Orders, Probe, Report, travellers_in
-from bondchain.protocol.tasks import Done, Job
+from bondchain.protocol.messages import Envelope, OldValues, Orders, Ping, Report, sites_in
+from bondchain.protocol.tasks import Task, TaskDone
 
 
 def describe(event, effects):
@@ -23,9 +23,13 @@ def _words(thing):
                 f"{each.run} horizon={each.horizon}" + (f" plan={each.plan.version}" if each.plan else "")
                 for each in thing.assignments
             ]
-            wants = [f"want {short(want.name)}" for want in thing.chores.wants] if thing.chores else []
-            return f"orders {thing.stamp} {'; '.join(runs + wants)}"
-        case Probe():
+            transfers = (
+                [f"want {short(transfer.name)}" for transfer in thing.file_orders.transfers]
+                if thing.file_orders
+                else []
+            )
+            return f"orders {thing.sequence_number} {'; '.join(runs + transfers)}"
+        case Ping():
             return f"probe from {thing.sender}"
         case Report():
             runs = [
@@ -36,12 +40,12 @@ def _words(thing):
             ]
             files = [f"{len(thing.inventory.added)} more files"] if thing.inventory else []
             return f"report of {thing.identity.name} echo={thing.echo} {'; '.join(runs + files)}"
-        case Done(job, Exception() as error):
-            return f"{type(job).__name__} failed: {error}"
-        case Done(job):
-            return f"{type(job).__name__} done"
-        case Job():
-            return f"start {type(thing).__name__} {thing.spot or thing.run}".strip()
+        case TaskDone(task, Exception() as error):
+            return f"{type(task).__name__} failed: {error}"
+        case TaskDone(task):
+            return f"{type(task).__name__} done"
+        case Task():
+            return f"start {type(thing).__name__} {thing.place or thing.run}".strip()
         case Elected() | Commit() | Committed():
             return f"{type(thing).__name__.lower()} term={thing.term}"
         case Ask():
@@ -52,14 +56,14 @@ def _words(thing):
 
 
 def _packet(packet):
-    parcel, acknowledged = packet.parcel, f"ack={packet.received}"
-    if parcel is None:
+    payload, acknowledged = packet.payload, f"ack={packet.received}"
+    if payload is None:
         return acknowledged
-    if isinstance(parcel, OldValues):
-        return f"#{packet.number} {len(parcel.sites)} old values at layer {parcel.layer} {acknowledged}"
-    if sites := [f"site={each.site.index} clock={each.site.clock}" for each in travellers_in(parcel)]:
+    if isinstance(payload, OldValues):
+        return f"#{packet.number} {len(payload.sites)} old values at layer {payload.layer} {acknowledged}"
+    if sites := [f"site={each.site.index} clock={each.site.clock}" for each in sites_in(payload)]:
         return f"#{packet.number} {' '.join(sites)} {acknowledged}"
-    return f"#{packet.number} {type(parcel.piece.payload).__name__} site={parcel.piece.site} {acknowledged}"
+    return f"#{packet.number} {type(payload.piece.body).__name__} site={payload.piece.site} {acknowledged}"
 
 
 def short(name):

@@ -6,7 +6,7 @@ A site leaves when its packet is first on the wire, and arrives when it turns up
 from collections import defaultdict
 
 from bondchain.protocol.effects import Send
-from bondchain.protocol.messages import Envelope, travellers_in
+from bondchain.protocol.messages import Envelope, sites_in
 from tests.simulation.harness.world import require
 
 
@@ -14,7 +14,9 @@ class _Attempt:
     def __init__(self, plan, workload, gate_index):
         self.workload = workload
         self.due_at = {  # Where each site that no node holds must turn up next.
-            index: name for name, member in plan.members.items() for index in range(*member.loads)
+            index: name
+            for name, participant in plan.participants.items()
+            for index in range(*participant.loads)
         }
         self.clocks = [workload.clock_at(index, gate_index) for index in range(workload.site_count)]
         self.holders = {}
@@ -40,9 +42,11 @@ class Census:
 
     def see_step(self, process, effects):
         before, now = self._held[process], {}
-        for run, part in process.core.parts.items():
-            if part.segment:
-                now[run, part.plan.attempt, part.joined] = [each.site for each in part.segment.travellers()]
+        for run, part in process.core.run_shares.items():
+            if part.node_sites:
+                now[run, part.plan.attempt, part.joined] = [
+                    each.site for each in part.node_sites.tracked_sites()
+                ]
         envelopes = [e.message for e in effects if type(e) is Send and type(e.message) is Envelope]
         if now == before and not envelopes:
             return
@@ -53,7 +57,7 @@ class Census:
         for run, attempt, joined in before.keys() - now.keys():
             plan = self._ledger.runs[run].plan if run in self._ledger.runs else None
             is_live = plan is not None and plan.attempt == attempt
-            has_failed = run in process.core.parts and process.core.parts[run].joined == joined
+            has_failed = run in process.core.run_shares and process.core.run_shares[run].joined == joined
             dropped = is_live and before[run, attempt, joined] and not has_failed
             require(not dropped, "one place", f"{process.name} dropped its sites of {run}")
 
@@ -63,8 +67,8 @@ class Census:
             link = name, envelope.sender_joined, envelope.receiver, envelope.receiver_joined
             if envelope.packet.number > attempt.numbers_seen[link]:
                 attempt.numbers_seen[link] = envelope.packet.number
-                for traveller in travellers_in(envelope.packet.parcel):
-                    leaving.append((traveller.site, link, envelope.packet.number))
+                for tracked in sites_in(envelope.packet.payload):
+                    leaving.append((tracked.site, link, envelope.packet.number))
         held, sites = {site.index: site for site in before}, resting + [site for site, *_ in leaving]
         indices = {site.index for site in sites}
         require(len(indices) == len(sites), "one place", f"{name} has doubled a site")

@@ -40,7 +40,7 @@ class Observer:
         self._ids = {}  # By key.
         self._plans, self._layouts = {}, {}  # All that were ever committed.
         self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
-        self._stamps = {}
+        self._sequence_numbers = {}
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
         self._waits = Waits(cluster)
 
@@ -55,8 +55,12 @@ class Observer:
         self._census.see_step(process, effects)
         for effect in effects:
             if type(effect) is Send and type(report := effect.message) is Report:
-                require(report.echo >= self._stamps.get(process, (0, 0)), "deposed leader", "it was obeyed")
-                self._stamps[process] = report.echo
+                require(
+                    report.echo >= self._sequence_numbers.get(process, (0, 0)),
+                    "deposed leader",
+                    "it was obeyed",
+                )
+                self._sequence_numbers[process] = report.echo
                 for own in report.runs:
                     if own.failure and own.failure.kind != "disk" and own.failure.text not in self._inflicted:
                         raise Breach("assertion", f"{process.name}: {own.failure.text}")
@@ -76,9 +80,13 @@ class Observer:
             if type(effect) is LogBug and classify(effect.error).text not in self._inflicted:
                 raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
             if type(effect) is Send and type(orders := effect.message) is Orders:
-                is_new = orders.stamp >= self._stamps.get(process, (0, 0))
-                require(is_new, "no needless rollback", f"nodes will ignore orders stamped {orders.stamp}")
-                self._stamps[process] = orders.stamp
+                is_new = orders.sequence_number >= self._sequence_numbers.get(process, (0, 0))
+                require(
+                    is_new,
+                    "no needless rollback",
+                    f"nodes will ignore orders numbered {orders.sequence_number}",
+                )
+                self._sequence_numbers[process] = orders.sequence_number
                 for each in orders.assignments:
                     known = each.plan is None or self._plans.get((each.run, each.plan.version)) == each.plan
                     require(known, "committed first", each)
@@ -113,7 +121,7 @@ class Observer:
                 if run.spec.ladder:
                     saved_before = self._check_rungs(before or run, run, saved_before)
                 self._check_saved(run, saved_before, ledger.saved[name], events[name])
-                self._check_mark(run, ledger.saved[name])
+                self._check_pending_checkpoint(run, ledger.saved[name])
                 if run.plan and (name, run.plan.version) not in self._plans:
                     self._check_plan(before, run)
                 require(
@@ -201,10 +209,10 @@ class Observer:
                 require(is_gone, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
                 require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
 
-    def _check_mark(self, run, saved):
-        if run.plan and (mark := run.plan.mark):
-            is_newer = all(manifest.layer < mark.layer for manifest in saved.manifests)
-            require(is_newer, "never backwards", f"{mark} is not beyond the newest manifest")
+    def _check_pending_checkpoint(self, run, saved):
+        if run.plan and (pending := run.plan.pending_checkpoint):
+            is_newer = all(manifest.layer < pending.layer for manifest in saved.manifests)
+            require(is_newer, "never backwards", f"{pending} is not beyond the newest manifest")
 
     def _check_copies(self, name, machines):
         """A fault may strike between the last report and the commit, and nobody could know."""
@@ -233,19 +241,23 @@ class Observer:
     def _check_plan(self, before, run):
         plan, workload, saved = run.plan, self._workload_of(run), self.ledger.saved[run.id]
         self._plans[run.id, plan.version] = plan
-        if plan.mark and plan.mark.from_retained and plan.mark.serial > before.mark:
+        if (
+            plan.pending_checkpoint
+            and plan.pending_checkpoint.from_retained
+            and plan.pending_checkpoint.serial > before.checkpoint_serial
+        ):
             self._world.tally["checkpoints named at a layer of retained values"] += 1
         owned = [site for part in plan.layout.ranges for site in range(part.start, part.stop)]
         require(owned == list(range(workload.site_count)), "one owner", plan.layout)
         require(self._layouts.setdefault((run.id, plan.epoch), plan.layout) == plan.layout, "one owner", plan)
-        kinds = {self._cluster.machine_of[name].arithmetic for name in plan.members}
+        kinds = {self._cluster.machine_of[name].arithmetic for name in plan.participants}
         require(kinds == {run.arithmetic}, "one arithmetic", kinds)
         if plan.attempt > before.attempt:
             layer, gate_index = max(((m.layer, m.gate_index) for m in saved.manifests), default=(0, 0))
             require(plan.start_layer == layer, "newest manifest", f"began at {plan.start_layer}, not {layer}")
             self._census.begin(run, workload, gate_index)
         else:
-            self._census.see_leave(run, before.plan.members.keys() - plan.members.keys())
+            self._census.see_leave(run, before.plan.participants.keys() - plan.participants.keys())
 
     def _is_gone(self, name, copies):
         return all(
@@ -258,10 +270,10 @@ class Observer:
         core, heard_s = process.core, self._heard_s[process]
         for name, run in core.term.ledger.runs.items():
             status = run_status(
-                run, core.term.ledger.saved[name], core.roster, core.term.conductors.get(name)
+                run, core.term.ledger.saved[name], core.roster, core.term.controllers.get(name)
             )
-            is_busy = core.term.committing is not None or name not in core.term.conductors
+            is_busy = core.term.committing is not None or name not in core.term.controllers
             limit_s = REPORT_PAUSE_WHEN_BUSY_S if is_busy else REPORT_PAUSE_WITHIN_S
-            for member in run.plan.members if status.state == "running" else ():
-                silent_s = core.clock.now_s - max(heard_s.get(member, 0), core.roster.led_since_s)
-                require(silent_s < limit_s, "pauses are reported", f"{name} without {member}")
+            for participant in run.plan.participants if status.state == "running" else ():
+                silent_s = core.clock.now_s - max(heard_s.get(participant, 0), core.roster.led_since_s)
+                require(silent_s < limit_s, "pauses are reported", f"{name} without {participant}")

@@ -27,7 +27,7 @@ from bondchain.circuit.operations import (
     shrink,
     weave,
 )
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
@@ -71,7 +71,7 @@ class _Register(NamedTuple):
     size: int
 
 
-class _Step(NamedTuple):
+class _BodyCall(NamedTuple):
     """One call in the body of a definition."""
 
     gate: Gate
@@ -80,8 +80,8 @@ class _Step(NamedTuple):
     qubits: list[int]
 
 
-def read_plain(text: bytes, version: int, options: Options) -> Parsed:
-    reader, pieces, row_count = _Reader(text, version, options), [NOTHING], 0
+def read_plain(text: bytes, version: int, options: CompileOptions) -> Parsed:
+    reader, pieces, row_count = _BulkReader(text, version, options), [NOTHING], 0
     for shapes, statements, numbers in loops.scan(text, BATCH):
         batch = reader.read(shapes, statements, numbers)
         pieces.append(shrink(batch, reader.qubit_count, options))
@@ -89,8 +89,8 @@ def read_plain(text: bytes, version: int, options: Options) -> Parsed:
     return reader.qubit_count, pieces, reader.wiring(), reader.standard_names
 
 
-class _Reader:
-    def __init__(self, text: bytes, version: int, options: Options) -> None:
+class _BulkReader:
+    def __init__(self, text: bytes, version: int, options: CompileOptions) -> None:
         self.qubit_count = 0
         self.standard_names: set[str] = set()
         self._text, self._version, self._options = text, version, options
@@ -218,7 +218,7 @@ class _Reader:
             if not len(qubits) == len(set(qubits)) == gate.qubit_count:
                 raise Unusual
             if gate is not BARRIER or self._options.reads_barriers:
-                steps.append(_Step(gate, angles, numbers[:1, : angles.number_count], qubits))
+                steps.append(_BodyCall(gate, angles, numbers[:1, : angles.number_count], qubits))
             numbers = numbers[:, angles.number_count :]
         size = sum(step.gate.size for step in steps) or 1
         if size > refusals.MAX_GROWTH + len(self._text):
@@ -325,7 +325,7 @@ def _broadcast(gate: Gate, angles: Array, operands: list[Array]) -> Operations:
     return Operations(placed.rows.reshape(count, width * placed.rows.shape[1], 3), placed.matrices)
 
 
-def _unfold(parameters: list[str], steps: list[_Step], angles: Array) -> Operations:
+def _unfold(parameters: list[str], steps: list[_BodyCall], angles: Array) -> Operations:
     count, values = len(angles), dict(zip(parameters, angles.T, strict=True))
     parts = [Operations(np.empty((count, 0, 3), np.int32), NO_MATRICES)]
     for step in steps:

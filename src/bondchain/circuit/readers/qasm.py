@@ -6,7 +6,7 @@ from pathlib import Path
 
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import Parsed
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
 from bondchain.circuit.refusals import Refusal, line_at
 
@@ -36,7 +36,7 @@ _NOT_UNITARY = {  # By version: what is a keyword in one may be a gate's name in
 }
 
 
-def read_qasm(text: bytes, folder: Path | None, options: Options) -> Parsed:
+def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Parsed:
     """Includes may come from `folder` and below."""
     as_written, text = text, _with_plain_lines(text)
     if _ONLY_BLANKS.fullmatch(text):
@@ -118,7 +118,7 @@ def _check_comment_ends(text: bytes) -> None:
             )
 
 
-def _read_with_qiskit(text: bytes, version: int, options: Options, file_size: int) -> Parsed:
+def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_size: int) -> Parsed:
     text = _without_comments(text)
     if match := _LONG_EXPRESSION.search(text):
         problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."

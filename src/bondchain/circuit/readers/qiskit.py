@@ -52,7 +52,7 @@ from bondchain.circuit.operations import (
     shrink,
     weave,
 )
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
@@ -149,17 +149,17 @@ def _guarded(call: Callable[[], Any], fix: str) -> Any:
         raise Refusal(problem.rstrip(".") + ".", fix, int(position[1]) if position else None) from None
 
 
-def legacy_gate(name: str, options: Options) -> Gate:
+def legacy_gate(name: str, options: CompileOptions) -> Gate:
     """One of the gates of qelib1.inc on three or more qubits."""
     (operation,) = (gate.constructor() for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name == name)
-    return _Gates(options).of(operation)
+    return _GateConverter(options).of(operation)
 
 
-def read_circuit(circuit: QuantumCircuit, options: Options, is_one_file: bool = False) -> Parsed:
+def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    gates = _Gates(options, is_one_file)
-    walk = _Walk(gates, circuit.num_qubits)
+    gates = _GateConverter(options, is_one_file)
+    walk = _CallCollector(gates, circuit.num_qubits)
     walk.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
     return circuit.num_qubits, walk.finish(), _wiring(circuit, walk.qubit_of_bit), gates.standard_names
 
@@ -173,10 +173,10 @@ def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int]) -> Wiring:
     return Wiring.of(qubit_of_bit, circuit.num_clbits, register_sizes, layout or ())
 
 
-class _Walk:
+class _CallCollector:
     """Gathers the calls of each gate, a batch at a time."""
 
-    def __init__(self, gates: "_Gates", qubit_count: int) -> None:
+    def __init__(self, gates: "_GateConverter", qubit_count: int) -> None:
         self.size = 0  # In standard gates.
         self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
         self._gates, self._qubit_count = gates, qubit_count
@@ -285,10 +285,10 @@ class _Walk:
             self.finish()
 
 
-class _Gates:
+class _GateConverter:
     """Turns Qiskit's operations into gates, each once."""
 
-    def __init__(self, options: Options, is_one_file: bool = False) -> None:
+    def __init__(self, options: CompileOptions, is_one_file: bool = False) -> None:
         self.options, self._is_one_file = options, is_one_file
         self.standard_names: set[str] = set()  # Of the gates that had a matrix of their own.
         # Qiskit calls a user's subclass of a standard gate standard too, though it may have another matrix.
@@ -332,7 +332,7 @@ class _Gates:
 
     def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
         qubit_count = circuit.num_qubits
-        walk = _Walk(self, qubit_count)
+        walk = _CallCollector(self, qubit_count)
         walk.add(circuit, range(qubit_count))
         if walk.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)

@@ -17,7 +17,7 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
-from bondchain.circuit.options import Limits, Options, partial_path
+from bondchain.circuit.options import CompileLimits, CompileOptions, partial_path
 from bondchain.errors import BadInput
 from bondchain.mps.basis import Axis
 from bondchain.mps.program import MAGIC, Header, is_program
@@ -39,13 +39,17 @@ class Reply(Struct):
 
 
 def compile_file(
-    path: Path, out: Path, options: Options, limits: Limits | None = None, readout: Request | None = None
+    path: Path,
+    out: Path,
+    options: CompileOptions,
+    limits: CompileLimits | None = None,
+    readout: Request | None = None,
 ) -> Header:
     """As compiler.compile_circuit. A crash of the compiler, or a limit that is reached, is a BadInput too.
 
     So is a `readout` that does not suit the circuit: finding that out can take seconds.
     """
-    limits, name = limits or Limits(), options.name or str(path)
+    limits, name = limits or CompileLimits(), options.name or str(path)
     arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout
     try:
         reply = _ask("compile", arguments, limits, _kind_of(path))
@@ -57,7 +61,7 @@ def compile_file(
     return msgspec.convert(_answer(reply, name, out, limits), Header)
 
 
-def check_state(paths: list[Path], header: Header, limits: Limits) -> list[tuple[int, ...]]:
+def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> list[tuple[int, ...]]:
     """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
     try:
         reply = _ask("rewrite_shards", ([path.absolute() for path in paths], header), limits)
@@ -66,7 +70,7 @@ def check_state(paths: list[Path], header: Header, limits: Limits) -> list[tuple
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
-def find_start_axes(circuit: Path, paths: list[Path], limits: Limits) -> tuple[Axis, ...]:
+def find_start_axes(circuit: Path, paths: list[Path], limits: CompileLimits) -> tuple[Axis, ...]:
     """As state.start_axes, but in a child. A circuit that is a program already has no use for them."""
     with suppress(TimeoutError):
         if paths and _kind_of(circuit) == CIRCUIT:
@@ -75,7 +79,7 @@ def find_start_axes(circuit: Path, paths: list[Path], limits: Limits) -> tuple[A
     return ()
 
 
-def _answer(reply: Reply, name: str, out: Path, limits: Limits) -> Any:
+def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
     if reply.answer is not None:
         return reply.answer
     if reply.refusal:
@@ -105,7 +109,7 @@ def _kind_of(path: Path) -> bytes:
     return CIRCUIT
 
 
-def _ask(task: str, arguments: tuple[object, ...], limits: Limits, kind: bytes = NO_QISKIT) -> Reply:
+def _ask(task: str, arguments: tuple[object, ...], limits: CompileLimits, kind: bytes = NO_QISKIT) -> Reply:
     """Have a child do one of worker.TASKS. It trusts us, and gets a pickle. We take only JSON from it."""
     with _helper.fork(kind) as child:
         child.settimeout(limits.time_s)

@@ -15,7 +15,7 @@ import msgspec
 import psutil
 
 from bondchain.circuit.compiler import compile_circuit
-from bondchain.circuit.options import Options
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, Reply
 from bondchain.errors import BadInput
@@ -27,7 +27,7 @@ from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
 
 
-def _compile(path: Path, out: Path, options: Options, readout: Request | None) -> Header:
+def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | None) -> Header:
     header = compile_circuit(path, out, options)
     if readout is not None:
         with out.open("rb") as file:

@@ -1,4 +1,4 @@
-"""Carry each qubit's axis through the gates, and write the gates from frame to frame (mps/basis.py).
+"""Carry each qubit's axis through the gates, and write the gates from basis to basis (mps/basis.py).
 
 A qubit in a pure state is symmetric about one axis only: its own. So each wire starts with that axis, which
 is Z unless the run starts from a saved state. With A and B the Pauli operators along the axes of its two
@@ -11,7 +11,7 @@ count implies a conserved parity about the same axes, and only adds more zeros. 
 an operator may also be the identity. A gate that conserves nothing *breaks* its wires. Those, and wires that
 carry the identity, stay in the user's basis.
 
-A change of frame is exact, whatever axes are chosen. A poor choice costs only time.
+A change of basis is exact, whatever axes are chosen. A poor choice costs only time.
 
 Each layer needs the axes of the one before, and NumPy takes half a millisecond for a layer however narrow it
 is. So the walk guesses the axes of many layers, checks them all at once, and goes on from the first mistake.
@@ -25,8 +25,8 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.circuit.library import times
-from bondchain.circuit.operations import NONE, Gates, adjoint, distinct, multiply
-from bondchain.mps.basis import USERS_AXIS, Frames, frame_matrices, lean
+from bondchain.circuit.operations import NONE, RoutedGates, adjoint, distinct, multiply
+from bondchain.mps.basis import USERS_AXIS, SiteBases, basis_matrices, lean
 from bondchain.mps.site import Array
 
 LARGEST_NOISE = 2e-10  # In an entry of a gate. Qiskit's synthesis now and then leaves 5e-11.
@@ -49,9 +49,9 @@ _PAIR_PLACES = np.nonzero(_PAULI_PAIRS)[1].reshape(16, 4)  # Each has four real 
 _PAIR_SIGNS = np.take_along_axis(_PAULI_PAIRS, _PAIR_PLACES, axis=1)
 
 
-class Framed(Struct, frozen=True):
-    gates: Gates  # From frame to frame.
-    frames: Frames
+class RebasedCircuit(Struct, frozen=True):
+    gates: RoutedGates  # From basis to basis.
+    bases: SiteBases
     is_alive: Array  # For each gate: it conserves the parity, and so does every gate before it on its wires.
     has_axes: Array  # For each gate: both of its wires have an axis after it.
 
@@ -60,10 +60,10 @@ class NotWorthIt(Exception):
     """The walk takes longer than blocks could save."""
 
 
-class Walk:
+class AxisTracer:
     """Finds the operator on every leg: the coefficients of 1, X, Y and Z, or zeros if the wire is broken."""
 
-    def __init__(self, gates: Gates, start_axes: Array, savings_s: Array, way: Way = WAYS[0]) -> None:
+    def __init__(self, gates: RoutedGates, start_axes: Array, savings_s: Array, way: Way = WAYS[0]) -> None:
         """`savings_s` is, for each bond, the most that blocks could save on one of its gates."""
         self._gates, self._start_axes = gates, start_axes
         self._operators = np.array([[0.0, 0, 0, 0], [1, 0, 0, 0]])  # With room for more at its end.
@@ -90,7 +90,7 @@ class Walk:
             for side in (LEFT, RIGHT)
         )
 
-    def framed(self) -> Framed:
+    def rebased(self) -> RebasedCircuit:
         gates, operators = self._gates, self._operators[: len(self._operator_numbers)]
         axes = operators[:, 1:].copy()
         axes[[BROKEN, IDENTITY]] = USERS_AXIS
@@ -99,13 +99,15 @@ class Walk:
         matrices = np.empty((len(kept), 4, 4), complex)
         for first in range(0, len(kept), BATCH):
             some = cases[kept[first : first + BATCH]]
-            before, after = (_pairs(frame_matrices, axes, some[:, at : at + 2]) for at in (1, 3))
+            before, after = (_pairs(basis_matrices, axes, some[:, at : at + 2]) for at in (1, 3))
             matrices[first : first + BATCH] = multiply(
                 adjoint(after), multiply(gates.matrices[some[:, 0]], before)
             )
-        turned = Gates(gates.bonds, which.astype(np.int32), matrices, gates.barriers)
+        turned = RoutedGates(gates.bonds, which.astype(np.int32), matrices, gates.barriers)
         lesser = np.minimum(self._after[:, LEFT], self._after[:, RIGHT])
-        return Framed(turned, Frames(self._start_axes, axes, self._after), lesser > BROKEN, lesser > IDENTITY)
+        return RebasedCircuit(
+            turned, SiteBases(self._start_axes, axes, self._after), lesser > BROKEN, lesser > IDENTITY
+        )
 
     def _walk(self, way: Way, savings_s: Array) -> None:
         gates, site_count = self._gates, len(self._start_axes)

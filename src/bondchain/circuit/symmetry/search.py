@@ -4,7 +4,7 @@ The kernel splits a gate into blocks wherever its matrix has exact zeros (mps/up
 seldom has them as it comes: rounding leaves 1e-16 where 0 was meant, the charge may lie along another axis
 than Z, and a transpiler turns each wire as it likes between two gates. So the compiler
 
-1. chooses a basis for each wire, its *frame* (axes.py),
+1. chooses a basis for each wire (axes.py),
 2. rewrites Pauli strings that conserve a count only together (strings.py),
 3. clears the noise from the matrices, and
 4. names the charges, for the result (charges.py).
@@ -20,12 +20,12 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.circuit.operations import Gates
-from bondchain.circuit.options import Options
+from bondchain.circuit.operations import RoutedGates
+from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.symmetry import strings
-from bondchain.circuit.symmetry.axes import BATCH, LARGEST_NOISE, WAYS, Framed, NotWorthIt, Walk
+from bondchain.circuit.symmetry.axes import BATCH, LARGEST_NOISE, WAYS, AxisTracer, NotWorthIt, RebasedCircuit
 from bondchain.circuit.symmetry.charges import conserves_count, conserves_parity, find_charges, patterns_of
-from bondchain.mps.basis import USERS_AXIS, Frames
+from bondchain.mps.basis import USERS_AXIS, SiteBases
 from bondchain.mps.charges import Symmetry, name_of
 from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.site import Array
@@ -35,7 +35,7 @@ from bondchain.mps.site import Array
 DROPPED_IN_ALL = 2e-9
 # Up to this norm a gate's cleared entries do not count: our own fusing of gates leaves as much in any entry.
 OWN_ROUNDING = 1e-15
-TRIAL_GATES_PER_SITE = 8  # Each guess at the frames is tried on so many of the circuit's first gates,
+TRIAL_GATES_PER_SITE = 8  # Each guess at the bases is tried on so many of the circuit's first gates,
 TRIAL_LAYERS = 32  # as far as they lie in so many layers.
 PREPARING_GATES_PER_SITE = 2  # So many gates may prepare a state in the user's basis.
 MOST_ENTRIES = 8  # A unitary matrix with no more falls apart into blocks.
@@ -45,10 +45,10 @@ _ALL_ENTRIES = 2**16 - 1  # The pattern of a dense matrix.
 
 
 class _Choice(Struct, frozen=True):
-    """Gates in some frames, and the zeros that they would have without their noise."""
+    """Gates in some bases, and the zeros that they would have without their noise."""
 
-    gates: Gates
-    frames: Frames | None
+    gates: RoutedGates
+    bases: SiteBases | None
     is_alive: Array  # This and the next are as in axes.Framed.
     has_axes: Array
     is_preparing: Array  # For each gate: it need not conserve the charge, since it makes the start state.
@@ -74,19 +74,19 @@ class _Choice(Struct, frozen=True):
 
 
 def expose_symmetry(
-    gates: Gates, site_count: int, is_transpiled: bool, options: Options
-) -> tuple[Gates, Frames | None, Symmetry]:
-    """The same circuit with exact zeros where it conserves a charge, and the frames it is now written in."""
+    gates: RoutedGates, site_count: int, is_transpiled: bool, options: CompileOptions
+) -> tuple[RoutedGates, SiteBases | None, Symmetry]:
+    """The same circuit with exact zeros where it conserves a charge, and the bases it is now written in."""
     if len(gates.numbers) == 0:
         return gates, None, Symmetry()
     # A saved state that does not suit the circuit is refused when it is loaded.
     start_axes = options.start_axes if len(options.start_axes) == site_count else ()
     unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
-    if unturned is None or start_axes or _may_gain_from_frames(unturned, site_count):
+    if unturned is None or start_axes or _may_gain_from_bases(unturned, site_count):
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
         savings_s = _savings_s(site_count, options.max_bond)
         with suppress(NotWorthIt):
-            if turned := _in_best_frames(gates, starts, savings_s, is_transpiled):
+            if turned := _in_best_bases(gates, starts, savings_s, is_transpiled):
                 choices.append(turned)
     if unturned and _is_symmetric(unturned, site_count):
         choices.append(unturned)
@@ -95,7 +95,7 @@ def expose_symmetry(
     return _without_noise(min(choices, key=_Choice.cost), site_count, is_transpiled)
 
 
-def _in_users_basis(gates: Gates, site_count: int) -> _Choice | None:
+def _in_users_basis(gates: RoutedGates, site_count: int) -> _Choice | None:
     """The gates as they stand, if all fall apart into blocks."""
     first_matrices = gates.matrices[gates.numbers[: TRIAL_GATES_PER_SITE * site_count]]
     if _ALL_ENTRIES in _find_noise(first_matrices)[0]:
@@ -117,7 +117,7 @@ def _is_symmetric(unturned: _Choice, site_count: int) -> bool:
     return bool(is_few and np.all(places < TRIAL_GATES_PER_SITE * site_count))
 
 
-def _may_gain_from_frames(unturned: _Choice, site_count: int) -> bool:
+def _may_gain_from_bases(unturned: _Choice, site_count: int) -> bool:
     """Not if all gates conserve parity already, or if those after the first only permute the basis states."""
     if not unturned.is_preparing.any():
         return False
@@ -132,43 +132,45 @@ def _savings_s(site_count: int, max_bond: int | None) -> Array:
     return np.asarray(gate_cost_s(bonds[:-2], bonds[2:]) - gate_cost_s(bonds[:-2], bonds[2:], 0.5))
 
 
-def _in_best_frames(gates: Gates, start_axes: Array, savings_s: Array, is_transpiled: bool) -> _Choice | None:
+def _in_best_bases(
+    gates: RoutedGates, start_axes: Array, savings_s: Array, is_transpiled: bool
+) -> _Choice | None:
     site_count = len(start_axes)
     trial = gates.first(TRIAL_GATES_PER_SITE * site_count)
     layers, _ = replace(trial, barriers=trial.barriers[:0]).layers(site_count)
     trial = trial.only(layers < TRIAL_LAYERS)
 
-    walk = Walk(trial, start_axes, savings_s)
-    tried = {WAYS[0]: _with_hops(walk.framed(), is_transpiled)}
+    walk = AxisTracer(trial, start_axes, savings_s)
+    tried = {WAYS[0]: _with_hops(walk.rebased(), is_transpiled)}
     for way in WAYS[1:] if walk.has_other_ways() else ():
-        tried[way] = _with_hops(Walk(trial, start_axes, savings_s, way).framed(), is_transpiled)
+        tried[way] = _with_hops(AxisTracer(trial, start_axes, savings_s, way).rebased(), is_transpiled)
     way = min(tried, key=lambda way: tried[way].cost())
     best = tried[way]
     if not best.lasts(len(np.unique(trial.bonds))):
         return None
     if len(trial.bonds) < len(gates.bonds):
-        best = _with_hops(Walk(gates, start_axes, savings_s, way).framed(), is_transpiled)
+        best = _with_hops(AxisTracer(gates, start_axes, savings_s, way).rebased(), is_transpiled)
     return best if best.lasts(site_count) else None
 
 
-def _with_hops(framed: Framed, is_transpiled: bool) -> _Choice:
-    choice = _as_choice(framed)
+def _with_hops(rebased: RebasedCircuit, is_transpiled: bool) -> _Choice:
+    choice = _as_choice(rebased)
     tolerance = LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
     if not strings.has_strings(choice.gates, choice.is_count()):
         return choice
     for _ in range(2):
-        if (rewritten := strings.rewrite_hops(framed, choice.is_count(), tolerance)) is None:
+        if (rewritten := strings.rewrite_hops(rebased, choice.is_count(), tolerance)) is None:
             break
-        framed, choice = rewritten, _as_choice(rewritten)
+        rebased, choice = rewritten, _as_choice(rewritten)
     return replace(choice, has_strings=True)
 
 
-def _as_choice(framed: Framed) -> _Choice:
-    patterns, noise = _find_noise(framed.gates.matrices)
-    is_fresh = framed.gates.fresh_sides(len(framed.frames.start_axes)).any(axis=1)
-    is_preparing = is_fresh & ~conserves_count(patterns)[framed.gates.numbers]
+def _as_choice(rebased: RebasedCircuit) -> _Choice:
+    patterns, noise = _find_noise(rebased.gates.matrices)
+    is_fresh = rebased.gates.fresh_sides(len(rebased.bases.start_axes)).any(axis=1)
+    is_preparing = is_fresh & ~conserves_count(patterns)[rebased.gates.numbers]
     return _Choice(
-        framed.gates, framed.frames, framed.is_alive, framed.has_axes, is_preparing, patterns, noise
+        rebased.gates, rebased.bases, rebased.is_alive, rebased.has_axes, is_preparing, patterns, noise
     )
 
 
@@ -187,7 +189,7 @@ def _find_noise(matrices: Array, largest: float = LARGEST_NOISE) -> tuple[Array,
 
 def _without_noise(
     choice: _Choice, site_count: int, is_transpiled: bool
-) -> tuple[Gates, Frames | None, Symmetry]:
+) -> tuple[RoutedGates, SiteBases | None, Symmetry]:
     gates, patterns, noise = choice.gates, choice.patterns, choice.noise[choice.gates.numbers]
     layers, _ = gates.layers(site_count)
     is_alive = choice.is_alive
@@ -220,9 +222,9 @@ def _without_noise(
         cleared=float(np.max(by_bond + np.roll(by_bond, 1))),
         has_strings=choice.has_strings,
     )
-    frames = choice.frames
-    is_turned = frames and (np.any(frames.axes != USERS_AXIS) or np.any(frames.start_axes != USERS_AXIS))
-    return gates, frames if is_turned else None, symmetry
+    bases = choice.bases
+    is_turned = bases and (np.any(bases.axes != USERS_AXIS) or np.any(bases.start_axes != USERS_AXIS))
+    return gates, bases if is_turned else None, symmetry
 
 
 def _first_gates(layers: Array, bonds: Array, is_chosen: Array) -> list[tuple[int, int]]:

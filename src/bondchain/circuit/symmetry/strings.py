@@ -16,10 +16,10 @@ from itertools import product
 import numpy as np
 
 from bondchain.circuit import library
-from bondchain.circuit.operations import NONE, Gates, adjoint, distinct, multiply
-from bondchain.circuit.symmetry.axes import BATCH, Framed
+from bondchain.circuit.operations import NONE, RoutedGates, adjoint, distinct, multiply
+from bondchain.circuit.symmetry.axes import BATCH, RebasedCircuit
 from bondchain.circuit.symmetry.charges import conserves_count, patterns_of
-from bondchain.mps.basis import Frames
+from bondchain.mps.basis import SiteBases
 from bondchain.mps.site import Array
 
 LENGTHS = 9, 7, 5  # Of windows. In the middle of a second-order step, three or four strings meet.
@@ -28,7 +28,7 @@ SMALLEST_ENTRY = 1e-8  # That counts against a new gate. It decides only what is
 _MIRROR = [0, 2, 1, 3]
 
 
-def has_strings(gates: Gates, is_count: Array) -> bool:
+def has_strings(gates: RoutedGates, is_count: Array) -> bool:
     """Are CX gates around a rotation, which conserve no count, a fair part of the circuit?"""
     trial = gates.first(TRIAL_GATES)
     openers = gates.matrices[trial.numbers[_windows(trial, is_count[:TRIAL_GATES], 3)[:, 0]]]
@@ -38,14 +38,14 @@ def has_strings(gates: Gates, is_count: Array) -> bool:
     return bool(np.sum(abs(purities - 1 / 2) < SMALLEST_ENTRY) > len(trial.bonds) / 20)
 
 
-def rewrite_hops(framed: Framed, is_count: Array, tolerance: float) -> Framed | None:
+def rewrite_hops(rebased: RebasedCircuit, is_count: Array, tolerance: float) -> RebasedCircuit | None:
     """The circuit with three gates for each window that is a hop, or None if there is none.
 
     Of two windows that share a gate, only the first is rewritten. A second call finds the other.
     """
-    gates = framed.gates
+    gates = rebased.gates
     numbers, matrices = gates.numbers.copy(), [gates.matrices]
-    is_kept, is_taken = np.ones(len(numbers), bool), ~framed.is_alive
+    is_kept, is_taken = np.ones(len(numbers), bool), ~rebased.is_alive
     for length in LENGTHS:
         windows = _windows(gates, is_count | is_taken, length)
         windows = windows[~is_taken[windows].any(axis=1)]
@@ -62,19 +62,19 @@ def rewrite_hops(framed: Framed, is_count: Array, tolerance: float) -> Framed | 
         is_alone = np.all(np.bincount(windows.ravel(), minlength=len(numbers))[windows] == 1, axis=1)
         windows, which = windows[is_alone], which[is_alone]
 
-        # The new gates take the places of the first and the last two, so that all wires end in their frames.
+        # The new gates take the places of the first and the last two, so that all wires end in their bases.
         places = windows[:, [0, -2, -1]]
         is_taken[windows], is_kept[windows[:, 1:-2]] = True, False
         numbers[places] = sum(map(len, matrices)) + 3 * which[:, None] + np.arange(3)
         matrices.append(np.where(is_hop[:, None, None, None], factors, 0).reshape(-1, 4, 4))
     if is_kept.all():
         return None
-    gates = Gates(gates.bonds, numbers, np.concatenate(matrices), gates.barriers).only(is_kept)
-    frames = Frames(framed.frames.start_axes, framed.frames.axes, framed.frames.after_gates[is_kept])
-    return Framed(gates, frames, framed.is_alive[is_kept], framed.has_axes[is_kept])
+    gates = RoutedGates(gates.bonds, numbers, np.concatenate(matrices), gates.barriers).only(is_kept)
+    bases = SiteBases(rebased.bases.start_axes, rebased.bases.axes, rebased.bases.after_gates[is_kept])
+    return RebasedCircuit(gates, bases, rebased.is_alive[is_kept], rebased.has_axes[is_kept])
 
 
-def _windows(gates: Gates, is_count: Array, length: int) -> Array:
+def _windows(gates: RoutedGates, is_count: Array, length: int) -> Array:
     """Each row lists gates that alternate between two bonds, with nothing else on their wires in between."""
     # For each gate and side, the next gate on that wire. The extra row says that nothing follows NONE.
     following = np.full((len(gates.bonds) + 1, 2), NONE, np.int32)
@@ -110,7 +110,7 @@ def _factor(windows: Array, tolerance: float) -> tuple[Array, Array]:
     """
     whole = _product(windows)
     whole[_weights(whole) <= tolerance**2] = 0
-    # A frame may point either way along its axis. The blocks of the hop are the smaller ones.
+    # A basis may point either way along its axis. The blocks of the hop are the smaller ones.
     is_flipped = _weights(whole[:, 0, 1]).sum(axis=(1, 2)) > _weights(whole[:, 0, 0]).sum(axis=(1, 2))
     blocks = np.where(is_flipped[:, None, None, None, None], whole[:, ::-1], whole)
 

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.files import Want, checkpoint_folder, folder_of, size_of
+from bondchain.protocol.files import Transfer, checkpoint_folder, folder_of, size_of
 from bondchain.protocol.ledger import Draft, Ledger, Manifest, files_of
-from bondchain.protocol.node.file_keeper import PARALLEL_CHORES
+from bondchain.protocol.node.file_keeper import PARALLEL_TRANSFERS
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 ANYWHERE = ""  # In place of a machine: for how long a file has been wanted at all.
@@ -24,23 +24,23 @@ SMALL_FILE_BYTES = 2**20  # One machine can serve such a file to all the others 
 REPAIRS_PER_RUN = 64  # At a time. A long series has thousands of files.
 
 
-class Errands:
+class Replicator:
     """Wants, worked out afresh in each pass. Only their ages carry over, to notice who never delivers."""
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self.disk_slack_s = 0.0  # How much longer than usual a copy may take, because writes are slow now.
-        self.wants: dict[tuple[str, str], Want] = {}
+        self.transfers: dict[tuple[str, str], Transfer] = {}
         self._since_s: dict[tuple[str, str], float] = {}
         self._backlog_s: dict[tuple[str, str], float] = {}
         self._tardy: dict[str, list[str]] = {}  # By file: the machines beside which another was asked for it.
 
     def begin(self) -> None:
-        wanted = self.wants.keys() | {(ANYWHERE, name) for _, name in self.wants}
+        wanted = self.transfers.keys() | {(ANYWHERE, name) for _, name in self.transfers}
         self._since_s = {key: since_s for key, since_s in self._since_s.items() if key in wanted}
         self._backlog_s = {key: backlog_s for key, backlog_s in self._backlog_s.items() if key in wanted}
         self._tardy = {name: machines for name, machines in self._tardy.items() if (ANYWHERE, name) in wanted}
-        self.wants = {}
+        self.transfers = {}
 
     def bring(self, name: str, machine: str, made_at: tuple[str, str] | None = None) -> bool:
         """See that a machine gets a file, and say if it has it. No inventory lists `made_at` yet."""
@@ -54,7 +54,7 @@ class Errands:
             source, origin = self._choose_source(name, machine, places)
             keeper = roster.machines[source].keeper
             assert keeper is not None
-            self.wants[machine, name] = Want(
+            self.transfers[machine, name] = Transfer(
                 name, origin, None if source == machine else keeper.files_address
             )
         return False
@@ -67,7 +67,7 @@ class Errands:
         needs_relay = can_relay and holders.isdisjoint((own, machine))
         if not (needs_relay and roster.links.are_workers_apart):
             self.bring(name, machine)
-            needs_relay &= (machine, name) in self.wants and self._is_late(machine, name, PROMPT_COPY_S)
+            needs_relay &= (machine, name) in self.transfers and self._is_late(machine, name, PROMPT_COPY_S)
         if needs_relay:
             self.bring(name, own)
 
@@ -101,8 +101,8 @@ class Errands:
         if made_at and (spares := [machine for machine in candidates if machine not in chosen]):
             self._ask_one_more(name, made_at, chosen, sorted(spares, key=drawbacks))
         for machine in candidates:
-            if (machine, name) in self.wants and self._is_late(machine, name, roster.grace_s):
-                self._pass_over(machine, is_own_file=self.wants[machine, name].address is None)
+            if (machine, name) in self.transfers and self._is_late(machine, name, roster.grace_s):
+                self._pass_over(machine, is_own_file=self.transfers[machine, name].address is None)
         return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
 
     def spread(self, name: str, machines: tuple[str, ...]) -> tuple[str, ...]:
@@ -147,7 +147,9 @@ class Errands:
         The leader's machine is the first choice, as it is known to reach the machine that made the file.
         """
         roster, own = self._roster, self._roster.own_machine
-        fetching = (machine for machine in chosen if machine != made_at[0] and (machine, name) in self.wants)
+        fetching = (
+            machine for machine in chosen if machine != made_at[0] and (machine, name) in self.transfers
+        )
         if tardy := [machine for machine in fetching if self._is_late(machine, name, PROMPT_COPY_S)]:
             self._tardy[name] = tardy
             has_time = own in spares and not roster.is_passed_over(own) and own not in roster.declared
@@ -183,21 +185,21 @@ class Errands:
         return now_s - self._since_s.setdefault((machine, name), now_s)
 
 
-def review(draft: Draft, roster: Roster, errands: Errands) -> None:
+def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
     """Make lost copies again, and own up to files of which no copy is left."""
-    errands.begin()
+    replicator.begin()
     repaired, lost = {}, set()
     everyone_has_spoken = roster.clock.now_s - roster.led_since_s > SILENT_AFTER_S and not any(
         map(roster.is_listing, roster.machines)
     )
     for name, machines in draft.saved.copies.items():
-        if len(errands.wants) >= REPAIRS_PER_RUN:
+        if len(replicator.transfers) >= REPAIRS_PER_RUN:
             break
         if sum(_keeps(roster, machine, name) for machine in machines) >= roster.copy_count:
-            if share_a_rack(roster, machines) and (spread := errands.spread(name, machines)) != machines:
+            if share_a_rack(roster, machines) and (spread := replicator.spread(name, machines)) != machines:
                 repaired[name] = spread
         elif roster.places(name):
-            copies = errands.secure(name, crc32(folder_of(name).encode()))
+            copies = replicator.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines):
                 repaired[name] = copies
         elif everyone_has_spoken and all(roster.has(machine, name) is False for machine in machines):
@@ -209,10 +211,12 @@ def review(draft: Draft, roster: Roster, errands: Errands) -> None:
         _give_up(draft, lost)
 
 
-def backlog_s(wants: Iterable[Want]) -> float:
+def backlog_s(transfers: Iterable[Transfer]) -> float:
     """How long a slow but sound machine may take over these copies."""
-    total_s = sum(SLOWEST_COPY_S + size_of(want.name) / SLOWEST_COPY_BYTES_PER_S for want in wants)
-    return total_s / PARALLEL_CHORES
+    total_s = sum(
+        SLOWEST_COPY_S + size_of(transfer.name) / SLOWEST_COPY_BYTES_PER_S for transfer in transfers
+    )
+    return total_s / PARALLEL_TRANSFERS
 
 
 def describe_copies(roster: Roster, name: str, machines: Iterable[str]) -> dict[str, object]:
@@ -234,7 +238,7 @@ def _stays(roster: Roster, machine: str) -> bool:
 
 def _keeps(roster: Roster, machine: str, name: str) -> bool:
     has = roster.has(machine, name)
-    if has is None:  # A keeper that has just started may need minutes to go through its disk.
+    if has is None:  # A file keeper that has just started may need minutes to go through its disk.
         has = roster.is_listing(machine) or roster.unlisted_s(machine) < roster.grace_s
     return has and _stays(roster, machine)
 
@@ -297,11 +301,13 @@ def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
                 dead.add(run_id)
         elif kind == "work" and run.phase in ("done", "cancelled"):
             dead.add(folder)
-        elif (serial := kind.removeprefix("checkpoint-")).isdecimal() and int(serial) <= run.mark:
+        elif (serial := kind.removeprefix("checkpoint-")).isdecimal() and int(
+            serial
+        ) <= run.checkpoint_serial:
             manifests = ledger.saved[run_id].manifests
             live = [manifest.serial for manifest in manifests]
-            if run.plan and run.plan.mark:
-                live.append(run.plan.mark.serial)
+            if run.plan and run.plan.pending_checkpoint:
+                live.append(run.plan.pending_checkpoint.serial)
             if any(folder == checkpoint_folder(run_id, each) for each in live):
                 continue  # Every machine asks this, so do not go through every shard.
             if folder not in map(folder_of, files_of(manifests)):

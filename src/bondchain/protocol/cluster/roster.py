@@ -7,13 +7,13 @@ from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.files import Listing, Want, run_of
+from bondchain.protocol.files import Listing, Transfer, run_of
 from bondchain.protocol.ledger import MachineState
-from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, Stamp
+from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, SequenceNumber
 from bondchain.protocol.placement.balancer import Worker
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
-DISK_TROUBLE_S = 30.0  # How long a machine is spared after its disk has failed.
+DISK_TROUBLE_S = 30.0  # How long a machine is excluded after its disk has failed.
 FORGET_AFTER_S = 24 * 3600.0
 FORGET_GUEST_AFTER_S = 60.0
 
@@ -41,13 +41,13 @@ class KnownNode:
 
 
 @dataclass(slots=True)
-class Machine:
+class KnownMachine:
     data_dir: str
     keeper: Identity | None = None
-    appointment: Stamp = (0, 0)
+    keeper_epoch: SequenceNumber = (0, 0)
     inventory_serial: int = 0
     files: Listing = field(default_factory=Listing)
-    is_listed: bool = False  # Its keeper answers, and vouches for `files`.
+    is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
     unswept_runs: dict[str, None] = field(default_factory=dict)  # Their folders here may have died.
@@ -65,15 +65,15 @@ class Roster:
     own_machine: str = ""  # This coordinator's.
     term: int = 0  # 0 on a follower.
     led_since_s: float = 0.0
-    has_rivals: bool = False  # There are other coordinators, which could lead.
+    has_candidates: bool = False  # There are other coordinators, which could lead.
     declared: dict[str, MachineState] = field(default_factory=dict)
     closing: bool = False  # The whole cluster is about to be stopped, so no node gets work.
     nodes: dict[str, KnownNode] = field(default_factory=dict)
-    machines: dict[str, Machine] = field(default_factory=dict)
+    machines: dict[str, KnownMachine] = field(default_factory=dict)
     files_version: int = 0  # Rises whenever what is known about files changes.
     highest_term: int = 0  # That any node has had orders from.
-    isolated: frozenset[str] = frozenset()  # The runs that may share no node with another.
-    runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the patrol takes them.
+    quarantined: frozenset[str] = frozenset()  # The runs that may share no node with another.
+    runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the scrubber takes them.
     _arithmetics: tuple[float, set[str]] = field(default_factory=lambda: (-1.0, set()))
     _serial: int = 0
 
@@ -81,7 +81,7 @@ class Roster:
         self.backoff = Backoff(self.clock)
         self.links = BrokenLinks(self.backoff, self.grace_s)
 
-    def next_stamp(self) -> Stamp:
+    def next_sequence_number(self) -> SequenceNumber:
         """Serials never start again: a leader that lost touch with the store may get the same term back."""
         self._serial += 1
         return self.term, self._serial
@@ -110,7 +110,7 @@ class Roster:
         identity, now_s = report.identity, self.clock.now_s
         if self.is_revoked(identity.machine):
             return
-        machine = self.machines.setdefault(identity.machine, Machine(identity.data_dir, listed_s=now_s))
+        machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
         node, runs = self.nodes.get(identity.name), {run.run: run for run in report.runs}
         if node is None or node.identity.incarnation != identity.incarnation:
             if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
@@ -126,12 +126,12 @@ class Roster:
         self._note_slowness(node, report)
         node.report, node.runs, machine.data_dir = report, runs, identity.data_dir
         machine.guest = identity.guest
-        if identity.rack or identity.threads:  # A coordinator's keeper does not know of `node --rack`.
+        if identity.rack or identity.threads:  # A coordinator's file keeper does not know of `node --rack`.
             machine.rack = identity.rack
         self.highest_term = max(self.highest_term, report.echo[0])
 
         inventory = report.inventory
-        if inventory and machine.keeper == identity and inventory.appointment == machine.appointment:
+        if inventory and machine.keeper == identity and inventory.keeper_epoch == machine.keeper_epoch:
             self._take_inventory(machine, inventory)
 
     def appoint_keepers(self) -> None:
@@ -146,7 +146,7 @@ class Roster:
             machine = self.machines[node.identity.machine]
             if machine.keeper is None and self.responsive(name):
                 machine.keeper, machine.inventory_serial = node.identity, 0
-                machine.appointment = self.next_stamp()
+                machine.keeper_epoch = self.next_sequence_number()
             elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
                 del self.nodes[name]
 
@@ -158,12 +158,13 @@ class Roster:
         """Has the node been silent for so long that its runs should go on without it?
 
         The silence may be our own: we may have been cut off just as the node came back from a short fault.
-        That shows only once the other nodes count as silent too, so a leader that has rivals waits for that
-        long beyond the grace period. By then it knows whether one of them reaches more (handover.py).
+        That shows only once the other nodes count as silent too, so a leader that has other candidates waits
+        for that long beyond the grace period. By then it knows whether one of them reaches more
+        (handover.py).
         """
         node = self.nodes.get(name)
         waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
-        return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_rivals else 0.0)
+        return waited_s > self.grace_s + (SILENT_AFTER_S if self.has_candidates else 0.0)
 
     def responsive(self, name: str) -> bool:
         return name in self.nodes and self.silence_s(name) < SILENT_AFTER_S
@@ -182,16 +183,16 @@ class Roster:
             node
             for node in able
             if not self.backoff.holds(node.identity.name, Why.STALLED)
-            and not (node.report.is_crowded or self.spared(node.identity.machine))
+            and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
         in_line = sorted(quick or trusted or able, key=lambda node: _place_in_line(node.identity))
         return [node.as_worker() for node in in_line]
 
     def may_join(self, run: str, node: str) -> bool:
-        """An isolated run and the others each wait until the other side has left the node."""
+        """A quarantined run and the others each wait until the other side has left the node."""
         others = self.nodes[node].runs.keys() - {run}
-        return not others if run in self.isolated else self.isolated.isdisjoint(others)
+        return not others if run in self.quarantined else self.quarantined.isdisjoint(others)
 
     def arithmetics(self) -> set[str]:
         """The fingerprints of the workers. It is asked for each waiting run, so it is kept for a tick."""
@@ -200,7 +201,7 @@ class Roster:
             self._arithmetics = self.clock.now_s, kinds
         return self._arithmetics[1]
 
-    def spared(self, machine: str) -> bool:
+    def is_excluded(self, machine: str) -> bool:
         """Is its disk in such trouble that it gets neither work nor copies?"""
         return self.backoff.holds(machine, Why.DISK_FAILED, Why.CANNOT_SAVE)
 
@@ -213,7 +214,7 @@ class Roster:
 
     def is_passed_over(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
-        return self.spared(machine) or self.is_slow(machine) or self.backoff.holds(machine, Why.LATE)
+        return self.is_excluded(machine) or self.is_slow(machine) or self.backoff.holds(machine, Why.LATE)
 
     def is_guest(self, machine: str) -> bool:
         return machine in self.machines and self.machines[machine].guest
@@ -229,7 +230,7 @@ class Roster:
     def listed_machines(self) -> list[str]:
         return sorted(filter(self.is_listed, self.machines))
 
-    def homes(self) -> list[str]:
+    def storage_machines(self) -> list[str]:
         """Those of them on which a copy counts."""
         return [name for name in self.listed_machines() if not self.is_guest(name)]
 
@@ -241,21 +242,25 @@ class Roster:
             if known.is_listed and known.files.has_content(name)
         )
 
-    def sources(self, name: str, holders: Collection[str]) -> list[Want]:
+    def sources(self, name: str, holders: Collection[str]) -> list[Transfer]:
         """Where a coordinator can read a file from: its own machine, in case it is there, and then others.
 
         The `holders` that the ledger names come last if they have not listed it. They are tried even if they
         are silent, since a node that is too busy to report may still serve files.
         """
         keepers = [(self.machines[machine].keeper, equal) for machine, equal in self.places(name)]
-        listed = [Want(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
+        listed = [Transfer(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
         unlisted = {machine for machine in holders if self.has(machine, name) is None}
         nodes = [node for node in self.nodes.values() if node.identity.machine in unlisted]
         nodes.sort(key=lambda node: -node.answered_s)
         addresses: dict[str, str] = {}
         for node in nodes:
             addresses.setdefault(node.identity.machine, node.identity.files_address)
-        return [Want(name, name, None), *listed, *(Want(name, name, each) for each in addresses.values())]
+        return [
+            Transfer(name, name, None),
+            *listed,
+            *(Transfer(name, name, each) for each in addresses.values()),
+        ]
 
     def has(self, machine: str, name: str) -> bool | None:
         """Whether the machine has this file; None if there is no telling."""
@@ -265,7 +270,7 @@ class Roster:
         return name in known.files or (False if known.is_complete else None)
 
     def is_listing(self, machine: str) -> bool:
-        """Does its keeper answer, and has it yet to say all that is on the disk?"""
+        """Does its file keeper answer, and has it yet to say all that is on the disk?"""
         known = self.machines.get(machine)
         if known is None or known.keeper is None:
             return False
@@ -288,7 +293,7 @@ class Roster:
         if is_slow_disk(report.slow_sync_s, (each.report.slow_sync_s for each in others())):
             self.backoff.add(machine, Why.SLOW_DISK, AVOID_SLOW_S, f"a sync takes {report.slow_sync_s:.1f} s")
 
-    def _take_inventory(self, machine: Machine, inventory: Inventory) -> None:
+    def _take_inventory(self, machine: KnownMachine, inventory: Inventory) -> None:
         if inventory.serial <= machine.inventory_serial:
             return
         for name in inventory.added:
@@ -301,7 +306,7 @@ class Roster:
         machine.is_listed, machine.is_complete = inventory.is_readable, inventory.is_complete
         self.files_version += 1
 
-    def _dismiss_keeper(self, machine: Machine) -> None:
+    def _dismiss_keeper(self, machine: KnownMachine) -> None:
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.unswept_runs, machine.dead_folders = Listing(), {}, {}
         self.files_version += 1

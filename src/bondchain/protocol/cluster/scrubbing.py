@@ -18,7 +18,7 @@ REPAIRS_AT_ONCE = 32  # Runs.
 REPAIR_TURN_S = 60.0  # After this, a repair that is stuck makes room for others until the next round.
 
 
-class Patrol:
+class Scrubber:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self._round: deque[str] = deque()

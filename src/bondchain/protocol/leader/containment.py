@@ -61,7 +61,7 @@ class Containment:
         del self._counts[run.id]
         draft.end(
             "failed",
-            f"the leader cannot conduct it: {error}.\n  To fix: this is a bug in bondchain. Please report "
+            f"the leader cannot manage it: {error}.\n  To fix: this is a bug in bondchain. Please report "
             "it, with the leader's log. Its checkpoints are kept: submitting it again resumes it.",
         )
 

@@ -5,14 +5,15 @@
     3. orders each node to match what is committed.
 
     Coordinator ── Roster                       nodes, machines and their files
-               ├── Succession                   whether another coordinator should lead
+               ├── Handover                     whether another coordinator should lead
                ├── Scheduler                    which nodes each run may use
-               ├── WaitingRuns                  those that have no nodes, and so no conductor
-               ├── custody, Patrol              two copies of all that is saved
+               ├── WaitingRuns                  those that have no nodes, and so no controller
+               ├── Replicator, Scrubber         two copies of all that is saved
                ├── Judge (one for each ladder that has nodes)
-               └── Conductor (one for each run that has nodes) ── Watch, Progress, Checkpoints, Balancer
+               └── RunController (one for each run that has nodes)
+                     └── HealthCheck, Progress, Checkpoints, Balancer
 
-A tick touches only the runs that are being confirmed, opened, conducted or repaired, and a few more.
+A tick touches only the runs that are being confirmed, opened, managed or repaired, and a few more.
 
 If a commit fails, nobody can say whether it happened. The leader resigns, and whoever leads next reads the
 store afresh, under a term that shuts the old commit out.
@@ -25,14 +26,14 @@ from functools import partial
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster import replication
-from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Errands
+from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.cluster.scrubbing import Patrol
+from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
-from bondchain.protocol.files import Want, content_of, size_of
+from bondchain.protocol.files import Transfer, content_of, size_of
 from bondchain.protocol.leader.commands import Command, NotLeader, Refused, Submit, carry_out, run_named_by
 from bondchain.protocol.leader.containment import Containment, check_readable
-from bondchain.protocol.leader.handover import Standings, Succession
+from bondchain.protocol.leader.handover import Handover, PostedReachability
 from bondchain.protocol.leader.jobs import Judge
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.queue import WaitingRuns, estimate_claim
@@ -51,9 +52,9 @@ from bondchain.protocol.ledger import (
 from bondchain.protocol.messages import Message, Report
 from bondchain.protocol.placement.balancer import Worker
 from bondchain.protocol.placement.scheduler import Scheduler
-from bondchain.protocol.run.controller import Conductor
+from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.timeline import decode_frames, encode_frames
-from bondchain.protocol.tasks import Done, Job, JudgeLadder, OpenProgram
+from bondchain.protocol.tasks import JudgeLadder, OpenProgram, Task, TaskDone
 from bondchain.readout.reading import reading_layers
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Climber
@@ -63,7 +64,7 @@ UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given 
 STAGING_LIMIT_S = 1800.0  # An upload that is never confirmed is forgotten after this.
 RETRY_OPEN_S = 0.5
 OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's machine.
-CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its conductor.
+CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its controller.
 WRONG_DATE_LASTS_S = 24 * 3600.0  # Nothing is dropped for its age until the date has said so for this long.
 COMMIT_BYTES = 2**20  # Beyond this, further runs wait for the next commit.
 
@@ -101,13 +102,13 @@ class Ask:
     answer: Callable[[str | Exception], None]  # With the run's id, or "" if there is none.
 
 
-Event = Message | Tick | Done | Elected | Deposed | Committed | Ask | Standings
-Effect = Send | Job | Commit | LogBug
+Event = Message | Tick | TaskDone | Elected | Deposed | Committed | Ask | PostedReachability
+Effect = Send | Task | Commit | LogBug
 
 
 @dataclass
 class Opening:
-    """A run that is to get a conductor, once its program is on the leader's machine and has been read."""
+    """A run that is to get a controller, once its program is on the leader's machine and has been read."""
 
     overdue_s: float  # From then on, no nodes are set aside for it.
     next_try_s: float = 0.0
@@ -121,9 +122,9 @@ class Term:
 
     number: int
     ledger: Ledger
-    timelines: dict[str, bytes]  # Of unfinished runs that have no conductor, by their keys in the store.
+    timelines: dict[str, bytes]  # Of unfinished runs that have no controller, by their keys in the store.
     dispatcher: Dispatcher
-    patrol: Patrol
+    scrubber: Scrubber
     containment: Containment
     scheduler: Scheduler = field(default_factory=Scheduler)
     unfinished: dict[str, None] = field(default_factory=dict)
@@ -131,10 +132,10 @@ class Term:
     staged: dict[str, tuple[str, float]] = field(default_factory=dict)  # Its folder, and since when.
     waiting: WaitingRuns = field(default_factory=WaitingRuns)
     opening: dict[str, Opening] = field(default_factory=dict)
-    conductors: dict[str, Conductor] = field(default_factory=dict)
+    controllers: dict[str, RunController] = field(default_factory=dict)
     judges: dict[str, Judge] = field(default_factory=dict)  # Of the ladders among them.
-    had_nodes_s: dict[str, float] = field(default_factory=dict)  # When each conductor last did.
-    errands: dict[str, Errands] = field(default_factory=dict)  # Only of the runs on the last agenda.
+    had_nodes_s: dict[str, float] = field(default_factory=dict)  # When each controller last did.
+    replicators: dict[str, Replicator] = field(default_factory=dict)  # Only of the runs on the last agenda.
     reviewed: dict[str, tuple[float, int]] = field(default_factory=dict)  # Likewise.
     old_since: dict[str, float] = field(default_factory=dict)
     asks: deque[Ask] = field(default_factory=deque)
@@ -143,17 +144,17 @@ class Term:
     committing: Changes | None = None
     answers: list[tuple[Ask, str | Exception]] = field(default_factory=list)
 
-    def wants(self) -> dict[str, list[Want]]:
+    def transfers(self) -> dict[str, list[Transfer]]:
         """By machine. What people and attempts wait for comes before repairs."""
         awaited = self.staged.keys() | self.opening.keys()
-        first = [each for run, each in self.errands.items() if run in awaited]
-        last = [each for run, each in self.errands.items() if run not in awaited]
-        wants = defaultdict(list)
-        judging = (each.errands for each in self.judges.values())
-        for errands in [*first, *(each.errands for each in self.conductors.values()), *judging, *last]:
-            for (machine, _), want in errands.wants.items():
-                wants[machine].append(want)
-        return wants
+        first = [each for run, each in self.replicators.items() if run in awaited]
+        last = [each for run, each in self.replicators.items() if run not in awaited]
+        transfers = defaultdict(list)
+        judging = (each.replicator for each in self.judges.values())
+        for replicator in [*first, *(each.replicator for each in self.controllers.values()), *judging, *last]:
+            for (machine, _), transfer in replicator.transfers.items():
+                transfers[machine].append(transfer)
+        return transfers
 
 
 class Coordinator:
@@ -162,7 +163,7 @@ class Coordinator:
         self.clock = Clock()
         self.roster = Roster(self.clock, grace_s, copy_count, machine)
         self.term: Term | None = None
-        self.succession = Succession(address, machine, self.roster)
+        self.handover = Handover(address, machine, self.roster)
         self._effects: list[Effect] = []
 
     @property
@@ -172,16 +173,16 @@ class Coordinator:
 
     @property
     def may_take_lease(self) -> bool:
-        return not self.succession.is_outmatched
+        return not self.handover.is_beaten
 
     @property
     def reason_to_hand_over(self) -> str:
         """Why another coordinator should lead in place of this one; empty if none should."""
         if self.term is None or self.is_behind:
             return ""
-        if self.succession.is_outmatched:
-            return self.succession.better_rival
-        return "the disk of this machine is out of order" if self.succession.is_unfit else ""
+        if self.handover.is_beaten:
+            return self.handover.better_candidate
+        return "the disk of this machine is out of order" if self.handover.is_unfit else ""
 
     def close(self) -> bool:
         """Suspend every run, as the whole cluster is about to be stopped. Say whether all are saved."""
@@ -195,18 +196,18 @@ class Coordinator:
         match event:
             case Report():
                 self.roster.hear(event)
-                self.succession.hear(event)
-            case Standings():
-                self.succession.compare(event)
+                self.handover.hear(event)
+            case PostedReachability():
+                self.handover.compare(event)
             case Tick():
                 self.clock.advance(event)
-                self._effects += self.succession.tick()
+                self._effects += self.handover.tick()
                 if term and not self.is_behind:
                     self._lead(term)
-            case Done(OpenProgram() as job, result) if term:
-                self._opened(term, job, result)
-            case Done(JudgeLadder() as job, result) if term and job.run in term.judges:
-                term.judges[job.run].finish(job, result)
+            case TaskDone(OpenProgram() as task, result) if term:
+                self._opened(term, task, result)
+            case TaskDone(JudgeLadder() as task, result) if term and task.run in term.judges:
+                term.judges[task.run].finish(task, result)
             case Elected():
                 self._step_down()
                 self._step_up(event)
@@ -225,7 +226,7 @@ class Coordinator:
         ledger, timelines = elected.ledger, elected.timelines
         containment = Containment(self.clock, self._emit)
         dispatcher = Dispatcher(self._address, self.roster, containment)
-        self.term = Term(elected.term, ledger, timelines, dispatcher, Patrol(self.roster), containment)
+        self.term = Term(elected.term, ledger, timelines, dispatcher, Scrubber(self.roster), containment)
         self.roster.begin_term(elected.term)
         self._index(self.term, [name for name, run in ledger.runs.items() if run.phase in UNFINISHED])
 
@@ -254,44 +255,44 @@ class Coordinator:
             run = ledger.runs.get(name)
             term.waiting.remove(name)
             if run is None or run.phase not in UNFINISHED:
-                for table in (term.unfinished, term.staged, term.opening, term.conductors, term.had_nodes_s):
+                for table in (term.unfinished, term.staged, term.opening, term.controllers, term.had_nodes_s):
                     table.pop(name, None)
                 term.timelines.pop(timeline_key(name), None)
                 term.old_since.pop(name, None)
                 term.judges.pop(name, None)
                 continue
-            conductor = term.conductors.get(name)
-            if conductor and (conductor.inputs, conductor.ladder) != (run.spec.inputs, run.spec.ladder):
+            controller = term.controllers.get(name)
+            if controller and (controller.inputs, controller.ladder) != (run.spec.inputs, run.spec.ladder):
                 self._close(term, name)
             term.unfinished[name] = None
             if run.phase == "staging":
                 term.staged.setdefault(name, ("", self.clock.now_s))
                 continue
             term.staged.pop(name, None)
-            if name not in term.conductors and not run.held:
+            if name not in term.controllers and not run.held:
                 with term.containment.guard(name):
                     term.waiting.put(estimate_claim(run, ledger.saved[name]))
-            if name not in term.conductors and run.plan:  # An attempt that an earlier leader began.
+            if name not in term.controllers and run.plan:  # An attempt that an earlier leader began.
                 self._begin_opening(term, run)
 
     def _lead(self, term: Term) -> None:
         ledger = term.ledger
         self.roster.appoint_keepers()
-        for name, conductor in term.conductors.items():
+        for name, controller in term.controllers.items():
             with term.containment.guard(name):
-                conductor.observe(ledger.runs[name], ledger.saved[name])
+                controller.observe(ledger.runs[name], ledger.saved[name])
         if term.committing is None:
             term.asks_go_first = not term.asks_go_first  # In turn, so that neither people nor runs starve.
             first, second = (self._obey, self._decide) if term.asks_go_first else (self._decide, self._obey)
             if changes := first(term) or second(term):
                 term.committing = changes
                 self._effects.append(Commit(term.number, changes))
-        wants = term.wants()
+        transfers = term.transfers()
         for name, machine in self.roster.machines.items():
-            machine.backlog_s = replication.backlog_s(wants.get(name, ()))
+            machine.backlog_s = replication.backlog_s(transfers.get(name, ()))
         broken = [name for name in term.containment.broken if name in ledger.runs]
-        runs = [ledger.runs[name] for name in dict.fromkeys([*term.conductors, *term.opening, *broken])]
-        self._effects += term.dispatcher.orders(ledger, runs, term.conductors, wants)
+        runs = [ledger.runs[name] for name in dict.fromkeys([*term.controllers, *term.opening, *broken])]
+        self._effects += term.dispatcher.orders(ledger, runs, term.controllers, transfers)
 
     def _obey(self, term: Term) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
@@ -347,18 +348,18 @@ class Coordinator:
 
     def _decide_about(self, term: Term, name: str, workers: list[Worker]) -> Changes:
         draft = Draft(term.ledger.runs[name], term.ledger.saved[name], self.clock.wall_s)
-        if draft.run.phase != "staging" and self.succession.better_rival:
+        if draft.run.phase != "staging" and self.handover.better_candidate:
             return {}  # The nodes that we miss may be well, and the next leader can adopt their attempts.
         if draft.run.phase != "staging":
             self._review(term, draft)
         elif not self._stage(term, draft):
             return erase(draft.run)
-        if draft.run.phase == "active" and name in term.conductors:
+        if draft.run.phase == "active" and name in term.controllers:
             if judge := term.judges.get(name):
                 judge = term.judges[name] = judge.or_successor()
-                judge.conduct(term.conductors[name], draft, workers)
+                judge.manage(term.controllers[name], draft, workers)
             else:
-                term.conductors[name].decide(draft, workers)
+                term.controllers[name].decide(draft, workers)
             self._close_if_idle(term, draft, has_nodes=bool(workers))
         elif draft.run.phase == "active" and name in term.opening:
             self._open(term, draft.run)
@@ -368,7 +369,7 @@ class Coordinator:
         """Forget what is in memory about runs that raised an exception. The commit queues them again."""
         for name in term.containment.broken:
             term.opening.pop(name, None)
-            if name in term.conductors:
+            if name in term.controllers:
                 self._close(term, name)
         return term.containment.settle(term.ledger)
 
@@ -376,15 +377,15 @@ class Coordinator:
         """Waiting runs that are granted nodes begin to be opened."""
         runs, workers = term.ledger.runs, self.roster.workers()
         claims = []
-        for name, conductor in term.conductors.items():
+        for name, controller in term.controllers.items():
             with term.containment.guard(name):
-                claims += [] if runs[name].held else [conductor.claim(runs[name])]
+                claims += [] if runs[name].held else [controller.claim(runs[name])]
         claims += term.waiting.heads(partial(self._could_start, term)) if workers else []
-        self.roster.isolated = frozenset(claim.run for claim in claims if claim.isolation)
+        self.roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
         kinds = {worker.name: self.roster.nodes[worker.name].identity.arithmetic for worker in workers}
         grants = term.scheduler.grant(self.clock.now_s, claims, workers, kinds)
         for name in grants:
-            if name not in term.conductors and len(term.opening) < OPENING_AT_ONCE:
+            if name not in term.controllers and len(term.opening) < OPENING_AT_ONCE:
                 self._begin_opening(term, runs[name])
         return grants
 
@@ -404,33 +405,33 @@ class Coordinator:
     def _agenda(self, term: Term) -> list[str]:
         """The runs to look at now: those that are under way, and a few of the others."""
         runs = term.ledger.runs
-        agenda = {name: None for name in [*term.staged, *term.opening, *term.conductors] if name in runs}
-        copying = (name for name, errands in term.errands.items() if errands.wants)
+        agenda = {name: None for name in [*term.staged, *term.opening, *term.controllers] if name in runs}
+        copying = (name for name, replicator in term.replicators.items() if replicator.transfers)
         repairing = [name for name in copying if name in runs and name not in agenda]
-        agenda |= dict.fromkeys(term.patrol.next_runs(term.ledger, repairing))
-        term.errands = {name: each for name, each in term.errands.items() if name in agenda}
+        agenda |= dict.fromkeys(term.scrubber.next_runs(term.ledger, repairing))
+        term.replicators = {name: each for name, each in term.replicators.items() if name in agenda}
         term.reviewed = {name: each for name, each in term.reviewed.items() if name in agenda}
         names = list(agenda)
         first = names.index(term.filled_commit) + 1 if term.filled_commit in agenda else 0
         return names[first:] + names[:first]
 
-    def _errands(self, term: Term, run: str) -> Errands:
-        if run not in term.errands:
-            term.errands[run] = Errands(self.roster)
-        return term.errands[run]
+    def _replicator(self, term: Term, run: str) -> Replicator:
+        if run not in term.replicators:
+            term.replicators[run] = Replicator(self.roster)
+        return term.replicators[run]
 
     def _stage(self, term: Term, draft: Draft) -> bool:
         """Confirm a run once its inputs are safe. False if its client has long since given up."""
-        run, errands = draft.run, self._errands(term, draft.run.id)
+        run, replicator = draft.run, self._replicator(term, draft.run.id)
         folder, since_s = term.staged[run.id]
         if self.clock.waited_s(since_s) > UPLOAD_LASTS_S + _copying_s(run.input_names):
             folder = ""  # Or machines would be taken for late, for not copying what is not there.
-        errands.begin()
+        replicator.begin()
         made_at = {
             name: (self._machine, f"{folder}/{content_of(name)}") if folder else None
             for name in run.input_names
         }
-        if copies := errands.secure_all(made_at, run.number):
+        if copies := replicator.secure_all(made_at, run.number):
             draft.save(copies)
             draft.update(phase="active")
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)
@@ -440,11 +441,13 @@ class Coordinator:
         """Look after the run's saved files, and bring its program here if it is being opened."""
         run, now_s = draft.run, self.clock.now_s
         at_s, version = term.reviewed.get(run.id, (-REVIEW_EVERY_S, 0))
-        errands = self._errands(term, run.id)
-        if now_s - at_s < REVIEW_EVERY_S and not (errands.wants and version != self.roster.files_version):
+        replicator = self._replicator(term, run.id)
+        if now_s - at_s < REVIEW_EVERY_S and not (
+            replicator.transfers and version != self.roster.files_version
+        ):
             return
         term.reviewed[run.id] = now_s, self.roster.files_version
-        replication.review(draft, self.roster, errands)
+        replication.review(draft, self.roster, replicator)
         is_old = run.ended_at is not None and draft.wall_s - run.ended_at > OLD_AFTER_S
         if not is_old or run.event - run.forgotten <= OLD_HISTORY_LENGTH:
             term.old_since.pop(run.id, None)
@@ -452,7 +455,7 @@ class Coordinator:
             draft.shorten_history(OLD_HISTORY_LENGTH)
         if run.id in term.opening:
             for name in run.program_and_request:
-                errands.bring(name, self._machine)
+                replicator.bring(name, self._machine)
 
     def _begin_opening(self, term: Term, run: Run) -> None:
         if run.id not in term.opening:
@@ -461,7 +464,7 @@ class Coordinator:
             term.reviewed.pop(run.id, None)
 
     def _open(self, term: Term, run: Run) -> None:
-        """Give the run a conductor, once its program is on this machine."""
+        """Give the run a controller, once its program is on this machine."""
         names, opening = run.program_and_request, term.opening[run.id]
         if self.clock.now_s < opening.next_try_s:
             return
@@ -474,9 +477,9 @@ class Coordinator:
         opening.reads.append(OpenProgram(names, run.spec.inputs.probes, run=run.id))
         self._emit(opening.reads[-1])
 
-    def _opened(self, term: Term, job: OpenProgram, result: tuple[Program, Request] | Exception) -> None:
-        name, opening = job.run, term.opening.get(job.run)
-        if opening is None or job not in opening.reads:
+    def _opened(self, term: Term, task: OpenProgram, result: tuple[Program, Request] | Exception) -> None:
+        name, opening = task.run, term.opening.get(task.run)
+        if opening is None or task not in opening.reads:
             return
         if isinstance(result, Exception):
             opening.next_try_s = self.clock.now_s + RETRY_OPEN_S
@@ -490,7 +493,7 @@ class Coordinator:
         run, saved = term.ledger.runs[name], term.ledger.saved[name]
         with term.containment.guard(name):
             readings = reading_layers(request, program.header)
-            term.conductors[name] = Conductor(run, saved, program, readings, frames, self.roster)
+            term.controllers[name] = RunController(run, saved, program, readings, frames, self.roster)
             if ladder := run.spec.ladder:
                 policy = partial(Climber, ladder, program.header, run.spec.inputs.truncation, request)
                 term.judges[name] = Judge(policy, self.roster, self._machine, self._emit)
@@ -499,23 +502,23 @@ class Coordinator:
         self._effects.append(effect)
 
     def _close_if_idle(self, term: Term, draft: Draft, has_nodes: bool) -> None:
-        """Send a run back to wait. It keeps its conductor's claim, which is better than an estimate."""
+        """Send a run back to wait. It keeps its controller's claim, which is better than an estimate."""
         run, now_s = draft.run, self.clock.now_s
         is_changing = run is not term.ledger.runs[run.id]
-        keeps_timers = run.suspicion.is_isolated and not run.held  # Those of its Blame.
+        keeps_timers = run.failure_history.is_quarantined and not run.held  # Those of its FailureTracker.
         if has_nodes or run.plan or is_changing or keeps_timers:
             term.had_nodes_s[run.id] = now_s
         elif now_s - term.had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
-            conductor = self._close(term, run.id)
+            controller = self._close(term, run.id)
             if not run.held:
-                term.waiting.put(conductor.claim(run))
+                term.waiting.put(controller.claim(run))
 
-    def _close(self, term: Term, name: str) -> Conductor:
-        conductor = term.conductors.pop(name)
+    def _close(self, term: Term, name: str) -> RunController:
+        controller = term.controllers.pop(name)
         term.had_nodes_s.pop(name, None)
         term.judges.pop(name, None)
-        term.timelines[timeline_key(name)] = encode_frames(conductor.timeline.frames)
-        return conductor
+        term.timelines[timeline_key(name)] = encode_frames(controller.timeline.frames)
+        return controller
 
 
 def _copying_s(names: Iterable[str]) -> float:

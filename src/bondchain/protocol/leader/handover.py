@@ -2,16 +2,16 @@
 
 The lease proves only that a leader reaches the store. A leader that hears nothing from the nodes cannot tell
 by itself whether they are down or it is cut off, so the coordinators compare. Each counts the nodes that
-answer it, and posts that *standing* in the store, which is the one place that a leader is sure to reach. One
-rule then serves leader and followers alike: a coordinator that another has outmatched for a while does not
-lead.
+answer it, and posts that count, its *reachability*, in the store, which is the one place that a leader is
+sure to reach. One rule then serves leader and followers alike: a coordinator that another has beaten for a
+while does not lead.
 
-The coordinator that reaches the most is never outmatched, so somebody can always lead. And each hand-over
+The coordinator that reaches the most is never beaten, so somebody can always lead. And each hand-over
 goes to one that reaches more, so leadership does not go round in circles while the network stays as it is.
 When the nodes are really down, all count the same and nothing changes.
 
 Submissions pass through the leader's disk. So among those that reach equally many, one whose disk is nearly
-full is outmatched by one that has several times its room. That order too has no circles. A slow disk counts
+full is beaten by one that has several times its room. That order too has no circles. A slow disk counts
 as having no room.
 """
 
@@ -24,15 +24,15 @@ from msgspec import Struct
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.effects import Send
-from bondchain.protocol.messages import Probe, Report
+from bondchain.protocol.messages import Ping, Report
 
-PROBE_EVERY_S = 0.4
+PING_EVERY_S = 0.4
 POST_EVERY_S = 0.4
 # A coordinator posts only the nodes that answered this lately, and judges itself by SILENT_AFTER_S. So by
 # the time that a leader misses a node that has died, the others no longer claim it.
 CLAIM_WITHIN_S = 1.5
-STALE_AFTER_S = 3.0  # A standing that has not been renewed for so long is of a coordinator that is gone.
-OUTMATCHED_FOR_S = 1.5  # Or half the grace period, if that is more and the rival reaches only a few more.
+STALE_AFTER_S = 3.0  # A post that has not been renewed for so long is of a coordinator that is gone.
+BEATEN_FOR_S = 1.5  # Or half the grace period, if that is more and the candidate reaches only a few more.
 # One post may be old, if the store is slow or its author has died. The third was surely made after the first
 # was read.
 POSTS_TO_CONVINCE = 3
@@ -41,59 +41,59 @@ ROOMIER_BY, LEAST_ROOM_BYTES = 4, 2**20  # Disks that have less than this are al
 UNFIT_FOR_S = 300.0  # One whose disk made it step aside challenges nobody for so long.
 
 
-class Standing(Struct, frozen=True):
+class Reachability(Struct, frozen=True):
     serial: int  # Changes with every post. Clocks are never compared.
     node_count: int
     free_bytes: int = 0
 
 
 @dataclass
-class Standings:
+class PostedReachability:
     """What the other coordinators last posted, by their names."""
 
-    posted: dict[str, Standing]
+    posted: dict[str, Reachability]
 
 
-class Succession:
+class Handover:
     def __init__(self, address: str, machine: str, roster: Roster) -> None:
         self._address, self._machine, self._roster, self._clock = address, machine, roster, roster.clock
-        self._rivals: dict[str, tuple[Standing, float]] = {}  # And when each was seen to be renewed.
-        self._echoes: dict[str, tuple[int, float]] = {}  # By node: the probe that it last echoed, and when.
-        self._post_serial = self._probe_serial = 0
+        self._candidates: dict[str, tuple[Reachability, float]] = {}  # And when each was seen to be renewed.
+        self._echoes: dict[str, tuple[int, float]] = {}  # By node: the ping that it last echoed, and when.
+        self._post_serial = self._ping_serial = 0
         self._free_bytes = AMPLE_ROOM_BYTES
-        self._probed_s = -math.inf
+        self._pinged_s = -math.inf
         self._disk_worked_s = self._held_own_s = 0.0
-        self._better_posts: Counter[str] = Counter()  # By rival, since we last held our own.
-        self.is_outmatched = False
-        self.better_rival = ""  # Who would lead better than we do at this moment, and why.
+        self._better_posts: Counter[str] = Counter()  # By candidate, since we last held our own.
+        self.is_beaten = False
+        self.better_candidate = ""  # Who would lead better than we do at this moment, and why.
 
     @property
     def is_unfit(self) -> bool:
         """The leader's disk, which submissions pass through, has long been failing, and another's works."""
         return self._clock.waited_s(self._disk_worked_s) > 2 * self._roster.grace_s
 
-    def standing(self, free_bytes: int) -> Standing:
+    def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
         roster, machine = self._roster, self._machine
         is_unfit = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
         would_serve = machine in roster.machines and not is_unfit
         free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
         self._post_serial, self._free_bytes = self._post_serial + 1, free_bytes
-        return Standing(
+        return Reachability(
             self._post_serial, self._count_nodes(CLAIM_WITHIN_S) if would_serve else 0, free_bytes
         )
 
-    def compare(self, standings: Standings) -> None:
-        self._roster.has_rivals |= bool(standings.posted)
-        for name, standing in standings.posted.items():
-            if name not in self._rivals:
-                self._rivals[name] = standing, -math.inf  # It may have been there for days.
-            elif standing != self._rivals[name][0]:
-                self._rivals[name] = standing, self._clock.now_s
-                self._better_posts[name] += self._is_better(standing, self._count_nodes(SILENT_AFTER_S))
+    def compare(self, posted_reachability: PostedReachability) -> None:
+        self._roster.has_candidates |= bool(posted_reachability.posted)
+        for name, reachability in posted_reachability.posted.items():
+            if name not in self._candidates:
+                self._candidates[name] = reachability, -math.inf  # It may have been there for days.
+            elif reachability != self._candidates[name][0]:
+                self._candidates[name] = reachability, self._clock.now_s
+                self._better_posts[name] += self._is_better(reachability, self._count_nodes(SILENT_AFTER_S))
 
     def hear(self, report: Report) -> None:
-        name, echo = report.identity.name, report.probes.get(self._address)
+        name, echo = report.identity.name, report.pings.get(self._address)
         if echo is not None and (name not in self._echoes or echo != self._echoes[name][0]):
             self._echoes[name] = echo, self._clock.now_s
 
@@ -105,34 +105,34 @@ class Succession:
         elif self.is_unfit:
             roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
         self._compare_reach()
-        return self._probe() if self._rivals and not roster.term else []
+        return self._ping() if self._candidates and not roster.term else []
 
-    def _is_better(self, rival: Standing, own_count: int) -> bool:
-        is_roomier = rival.free_bytes > ROOMIER_BY * max(self._free_bytes, LEAST_ROOM_BYTES)
-        is_needed_for_room = is_roomier and self._free_bytes < AMPLE_ROOM_BYTES and rival.node_count > 0
-        return rival.node_count > own_count or (rival.node_count == own_count and is_needed_for_room)
+    def _is_better(self, candidate: Reachability, own_count: int) -> bool:
+        is_roomier = candidate.free_bytes > ROOMIER_BY * max(self._free_bytes, LEAST_ROOM_BYTES)
+        is_needed_for_room = is_roomier and self._free_bytes < AMPLE_ROOM_BYTES and candidate.node_count > 0
+        return candidate.node_count > own_count or (candidate.node_count == own_count and is_needed_for_room)
 
     def _compare_reach(self) -> None:
         now_s, own = self._clock.now_s, self._count_nodes(SILENT_AFTER_S)
         better = [
-            (standing.node_count, name)
-            for name, (standing, renewed_s) in self._rivals.items()
-            if now_s - renewed_s < STALE_AFTER_S and self._is_better(standing, own)
+            (reachability.node_count, name)
+            for name, (reachability, renewed_s) in self._candidates.items()
+            if now_s - renewed_s < STALE_AFTER_S and self._is_better(reachability, own)
         ]
         if not better:
-            self.better_rival, self.is_outmatched, self._held_own_s = "", False, now_s
+            self.better_candidate, self.is_beaten, self._held_own_s = "", False, now_s
             self._better_posts.clear()
             return
         most, name = max(better)
-        self.better_rival = (
+        self.better_candidate = (
             f"{name} reaches {most} nodes, and this coordinator {own}"
             if most > own
             else f"{self._machine} has a slow or nearly full disk, and {name} a better one"
         )
         is_narrow_lead = own < most < 2 * own
-        patience_s = max(OUTMATCHED_FOR_S, self._roster.grace_s / 2 if is_narrow_lead else 0.0)
+        patience_s = max(BEATEN_FOR_S, self._roster.grace_s / 2 if is_narrow_lead else 0.0)
         is_convinced = max(self._better_posts.values(), default=0) >= POSTS_TO_CONVINCE
-        self.is_outmatched = is_convinced and now_s - self._held_own_s > patience_s
+        self.is_beaten = is_convinced and now_s - self._held_own_s > patience_s
 
     def _count_nodes(self, within_s: float) -> int:
         """Those that have shown that they hear us, as well as we hear them: by its orders, for a leader."""
@@ -141,13 +141,11 @@ class Succession:
             return sum(roster.silence_s(name) < within_s for name in roster.nodes)
         return sum(now_s - echoed_s < within_s for _, echoed_s in self._echoes.values())
 
-    def _probe(self) -> list[Send]:
+    def _ping(self) -> list[Send]:
         nodes, now_s = self._roster.nodes, self._clock.now_s
-        if now_s - self._probed_s < PROBE_EVERY_S:
+        if now_s - self._pinged_s < PING_EVERY_S:
             return []
-        self._probed_s, self._probe_serial = now_s, self._probe_serial + 1
+        self._pinged_s, self._ping_serial = now_s, self._ping_serial + 1
         heard = [name for name in nodes if self._roster.responsive(name)]
         self._echoes = {name: echo for name, echo in self._echoes.items() if name in nodes}
-        return [
-            Send(nodes[name].identity.address, Probe(self._address, self._probe_serial)) for name in heard
-        ]
+        return [Send(nodes[name].identity.address, Ping(self._address, self._ping_serial)) for name in heard]

@@ -2,7 +2,7 @@
 
 The run's inputs name the cap of the present rung, and `Saved.points` are that rung's. When the policy
 (results/ladder.py) asks for another cap, one commit ends the attempt, moves those points to `Saved.rungs`,
-and changes the cap. The run then gets a fresh conductor, and starts from the newest checkpoint that the old
+and changes the cap. The run then gets a fresh controller, and starts from the newest checkpoint that the old
 cap had not touched. The policy sees only points that are saved, so a new leader comes to the same decisions.
 """
 
@@ -12,15 +12,15 @@ from functools import cache
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.replication import Errands
+from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.failures import Suspicion
+from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import content_of, work_name
 from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
 from bondchain.protocol.placement.balancer import Worker
-from bondchain.protocol.run.controller import Conductor
-from bondchain.protocol.run.health import Trouble
-from bondchain.protocol.tasks import Job, JudgeLadder
+from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.health import Stall
+from bondchain.protocol.tasks import JudgeLadder, Task
 from bondchain.readout.point import Point
 from bondchain.results.ladder import Climb, Climber, climb_given_caps, is_shared, join_rungs
 from bondchain.results.result import Result
@@ -68,31 +68,31 @@ class Judge:
         policy: Callable[[], Climber],
         roster: Roster,
         machine: str,
-        emit: Callable[[Job], None],
+        emit: Callable[[Task], None],
         patience_s: float = 30.0,
     ) -> None:
         self._policy, self._patience_s, self._asked_s = policy, patience_s, 0.0
         self._climber = cache(policy)  # Making it parses the request, which is no work for the leader's loop.
         self._machine, self._emit, self._clock = machine, emit, roster.clock
-        self._roster, self.errands = roster, Errands(roster)
-        self._trouble: Trouble | None = None  # Why there can be no verdict now.
-        self._read: dict[str, Point] = {}  # By file. Only the job touches this and the climber.
+        self._roster, self.replicator = roster, Replicator(roster)
+        self._stall: Stall | None = None  # Why there can be no verdict now.
+        self._read: dict[str, Point] = {}  # By file. Only the task touches this and the climber.
         self._verdict: tuple[ByCap, Climb] | None = None  # And the points that it is about.
         self._asking: tuple[JudgeLadder, ByCap] | None = None
         self._not_before_s = 0.0
         self._error: Exception | None = None
 
     def or_successor(self) -> "Judge":
-        """A read may never return. Its job owns our memory, so a new judge begins afresh, more patiently."""
+        """A read may never return. Its task owns our memory, so a new judge begins afresh, more patiently."""
         if self._asking and self._clock.now_s - self._asked_s > self._patience_s:
             return Judge(self._policy, self._roster, self._machine, self._emit, 2 * self._patience_s)
         return self
 
-    def conduct(self, conductor: Conductor, draft: Draft, workers: list[Worker]) -> None:
-        """Go on to another rung, or else let the conductor see to this one."""
+    def manage(self, controller: RunController, draft: Draft, workers: list[Worker]) -> None:
+        """Go on to another rung, or else let the controller see to this one."""
         climb = self._latest_verdict(draft.run, draft.saved)
         if not (climb and _follow(draft, climb)):
-            conductor.decide(draft, workers, climb is not None and climb.next_cap is None, self._trouble)
+            controller.decide(draft, workers, climb is not None and climb.next_cap is None, self._stall)
 
     def _latest_verdict(self, run: Run, saved: Saved) -> Climb | None:
         """None until one is known that still holds."""
@@ -103,8 +103,8 @@ class Judge:
             return climb_given_caps(run.spec.ladder, whole)
         if self._error:
             raise self._error
-        self.errands.begin()
-        self._trouble = None
+        self.replicator.begin()
+        self._stall = None
         is_due = saved.is_read or self._clock.now_s >= self._not_before_s
         if is_due and not self._asking and (self._verdict is None or self._verdict[0] != points):
             self._ask(run, points)
@@ -118,17 +118,17 @@ class Judge:
     def _ask(self, run: Run, points: ByCap) -> None:
         files = {point.file for own in points.values() for point in own}
         copies = {file: work_name(run.id, content_of(file)) for file in sorted(files - self._read.keys())}
-        lacking = [copy for copy in copies.values() if not self.errands.bring(copy, self._machine)]
+        lacking = [copy for copy in copies.values() if not self.replicator.bring(copy, self._machine)]
         if any(not self._roster.places(copy) for copy in lacking):
-            self._trouble = Trouble("the next bond cap depends on readings whose machines are out of reach")
+            self._stall = Stall("the next bond cap depends on readings whose machines are out of reach")
         if not lacking:
             files_by_cap = {cap: [point.file for point in own] for cap, own in points.items()}
-            job = JudgeLadder(self._climber, files_by_cap, copies, self._read, run=run.id)
-            self._asking, self._asked_s = (job, points), self._clock.now_s
-            self._emit(job)
+            task = JudgeLadder(self._climber, files_by_cap, copies, self._read, run=run.id)
+            self._asking, self._asked_s = (task, points), self._clock.now_s
+            self._emit(task)
 
-    def finish(self, job: JudgeLadder, result: Climb | Exception) -> None:
-        if self._asking is None or self._asking[0] is not job:
+    def finish(self, task: JudgeLadder, result: Climb | Exception) -> None:
+        if self._asking is None or self._asking[0] is not task:
             return  # An earlier judge asked.
         (_, points), self._asking, now_s = self._asking, None, self._clock.now_s
         if isinstance(result, Exception):
@@ -171,7 +171,9 @@ def _change_rung(draft: Draft, cap: int) -> None:
         points, manifests = earlier.points, manifests if probes else ()
 
     inputs = replace(inputs, truncation=replace(inputs.truncation, max_bond=cap), probes=probes)
-    draft.update(spec=replace(run.spec, inputs=inputs), plan=None, reason="", suspicion=Suspicion())
+    draft.update(
+        spec=replace(run.spec, inputs=inputs), plan=None, reason="", failure_history=FailureHistory()
+    )
     draft.update(started_at=None, gates_done_at=None, computed_s=0.0)
     if earlier and points and points[-1].final:  # It keeps its times.
         gates_done_at = draft.wall_s - earlier.readout_s

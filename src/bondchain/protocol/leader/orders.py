@@ -9,30 +9,30 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.replication import dead_folders
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Send
-from bondchain.protocol.files import Want
+from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.ledger import Ledger, Run, starting_shards
-from bondchain.protocol.messages import Assignment, Chores, Orders
-from bondchain.protocol.run.controller import Conductor, reports_on, shards_for
+from bondchain.protocol.messages import Assignment, FileOrders, Orders
+from bondchain.protocol.run.controller import RunController, reports_on, shards_for
 
 HEARTBEAT_S = 0.4
 SHORTEST_REPORT_S = 0.08
 REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
-WANTS_PER_ORDER = 64
+TRANSFERS_PER_ORDER = 64
 SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
 
 
-def wants_to_send(wants: Sequence[Want], now_s: float) -> tuple[Want, ...]:
+def transfers_to_send(transfers: Sequence[Transfer], now_s: float) -> tuple[Transfer, ...]:
     """As many as fit in one order. The most urgent get half of the room, and the rest take turns of a second.
 
     Otherwise a few wants that can never be met, as of an upload that is gone, would starve all behind them.
     """
-    if len(wants) <= WANTS_PER_ORDER:
-        return tuple(wants)
-    half = WANTS_PER_ORDER // 2
-    turns = range(half, len(wants), half)
+    if len(transfers) <= TRANSFERS_PER_ORDER:
+        return tuple(transfers)
+    half = TRANSFERS_PER_ORDER // 2
+    turns = range(half, len(transfers), half)
     first = turns[int(now_s) % len(turns)]
-    return (*wants[:half], *wants[first : first + half])
+    return (*transfers[:half], *transfers[first : first + half])
 
 
 def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
@@ -57,40 +57,40 @@ class Dispatcher:
         self,
         ledger: Ledger,
         runs: Iterable[Run],
-        conductors: Mapping[str, Conductor],
-        wants: Mapping[str, list[Want]],
+        controllers: Mapping[str, RunController],
+        transfers: Mapping[str, list[Transfer]],
     ) -> list[Send]:
         roster, now_s = self._roster, self._roster.clock.now_s
         assignments: defaultdict[str, list[Assignment]] = defaultdict(list)
         for run in runs:
-            for name, assignment in self._assignments(ledger, run, conductors.get(run.id)):
+            for name, assignment in self._assignments(ledger, run, controllers.get(run.id)):
                 assignments[name].append(assignment)
         self._sweep(ledger)
 
-        stamp, revoked = roster.next_stamp(), ledger.cluster.revoked
+        sequence_number, revoked = roster.next_sequence_number(), ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
         sends, partners = [], _link_partners(roster)
         for name, node in roster.nodes.items():
-            identity, chores = node.identity, None
+            identity, file_orders = node.identity, None
             machine = roster.machines[identity.machine]
             if machine.keeper and machine.keeper.name == name:
-                wanted = wants_to_send(wants.get(identity.machine, ()), now_s)
-                dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), WANTS_PER_ORDER))
+                wanted = transfers_to_send(transfers.get(identity.machine, ()), now_s)
+                dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
                 scan_s = ledger.copy_counts[identity.machine] // SLOWEST_SCAN_FILES_PER_S
-                chores = Chores(machine.appointment, machine.inventory_serial, wanted, dead, scan_s)
+                file_orders = FileOrders(machine.keeper_epoch, machine.inventory_serial, wanted, dead, scan_s)
             own = tuple(assignments.get(name, ()))
             sent_s, sent = self._sent.get(name, (0.0, None))
-            content = identity.incarnation, own, chores, revoked
+            content = identity.incarnation, own, file_orders, revoked
             if content != sent or now_s - sent_s >= HEARTBEAT_S:
                 self._sent[name] = now_s, content
                 own_partners = partners.get(name, ())
                 orders = Orders(
-                    stamp,
+                    sequence_number,
                     name,
                     self._address,
                     report_every_s,
                     own,
-                    chores,
+                    file_orders,
                     revoked,
                     link_partners=own_partners,
                 )
@@ -108,29 +108,29 @@ class Dispatcher:
                     machine.dead_folders.pop(run, None)
 
     def _assignments(
-        self, ledger: Ledger, run: Run, conductor: Conductor | None
+        self, ledger: Ledger, run: Run, controller: RunController | None
     ) -> list[tuple[str, Assignment]]:
         with self._containment.guard(run.id):
-            return list(self._assign(ledger, run, conductor))
-        # Members that were told nothing would drop their sites, while the attempt still counts on them.
+            return list(self._assign(ledger, run, controller))
+        # Participants that were told nothing would drop their sites, while the attempt still counts on them.
         stand_still = Assignment(run.id, 0, -1, self._roster.grace_s)
-        return [(name, stand_still) for name in (run.plan.members if run.plan else ())]
+        return [(name, stand_still) for name in (run.plan.participants if run.plan else ())]
 
     def _assign(
-        self, ledger: Ledger, run: Run, conductor: Conductor | None
+        self, ledger: Ledger, run: Run, controller: RunController | None
     ) -> Iterable[tuple[str, Assignment]]:
         if (plan := run.plan) is None:
             return
         saved, reports = ledger.saved[run.id], reports_on(run, self._roster)
-        horizon = conductor.horizon(plan) if conductor else 0
-        patience_s = conductor.watch.patience_s if conductor else self._roster.grace_s
-        retention = conductor.run_ahead.retention if conductor else None
+        horizon = controller.horizon(plan) if controller else 0
+        patience_s = controller.health.patience_s if controller else self._roster.grace_s
+        retention = controller.run_ahead.retention if controller else None
         brief = Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
-        for name, member in plan.members.items():
-            if name in reports or not member.loads[1]:
+        for name, participant in plan.participants.items():
+            if name in reports or not participant.loads[1]:
                 yield name, brief if name in reports and reports[name].version == plan.version else with_plan
             elif (shards := starting_shards(run, saved, plan.start)) is not None:
-                yield name, replace(with_plan, shards=shards_for(member, shards))
+                yield name, replace(with_plan, shards=shards_for(participant, shards))
             else:
                 yield name, brief  # It has loaded long ago and not reported to us yet, or never can.

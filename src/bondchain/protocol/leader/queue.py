@@ -1,6 +1,6 @@
 """The runs that wait for nodes. Each costs the leader a few hundred bytes, and no work at a tick.
 
-Conducting a run takes its program and some megabytes of tables, so a run gets a conductor only once the
+Managing a run takes its program and some megabytes of tables, so a run gets a controller only once the
 scheduler has granted it nodes. Until then its claim is estimated from what the ledger says of it, and the
 scheduler is shown only the head of each owner's line, since it would not get to the rest.
 """
@@ -15,7 +15,7 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH
 from bondchain.protocol.placement.options import LEAST_WORK_S
-from bondchain.protocol.placement.scheduler import Claim, Isolation, queue_order
+from bondchain.protocol.placement.scheduler import Claim, Quarantine, queue_order
 from bondchain.protocol.run.controller import most_state_bytes
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
@@ -23,7 +23,7 @@ ROUND_TRIP_S = 1e-3  # Of a small site over a cut. Large ones spend far longer i
 
 
 def estimate_claim(run: Run, saved: Saved) -> Claim:
-    """What the run's conductor would claim, if the gates were spread evenly over the chain."""
+    """What the run's controller would claim, if the gates were spread evenly over the chain."""
     spec, bond_count = run.spec, max(1, run.spec.site_count - 1)
     max_bond = spec.inputs.truncation.max_bond
     doublings = min(spec.site_count // 2, 2 * math.ceil(spec.gate_count / bond_count), 32)
@@ -43,7 +43,7 @@ def estimate_claim(run: Run, saved: Saved) -> Claim:
         state_bytes_bound=most_state_bytes(spec.site_count, max_bond),
         nodes=tuple(run.plan.layout.by_node) if run.plan else (),
         work_left_s=spec.gate_count * gate_s,
-        isolation=Isolation() if run.suspicion.is_isolated else None,
+        quarantine=Quarantine() if run.failure_history.is_quarantined else None,
     )
 
 

@@ -12,10 +12,10 @@ from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.ledger import MachineState, Run, Saved
 from bondchain.protocol.placement.crossing import LinkSpeed
-from bondchain.protocol.run.controller import Conductor, reports_on
-from bondchain.protocol.run.health import Trouble, why_no_node_can_run
+from bondchain.protocol.run.controller import RunController, reports_on
+from bondchain.protocol.run.health import Stall, why_no_node_can_run
 from bondchain.protocol.run.progress import Phase, Progress, Stage
-from bondchain.protocol.run.quarantine import why_isolated
+from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.result import Frame
@@ -97,7 +97,7 @@ class CoordinatorStatus(Struct, frozen=True):
     url: str
     leading: bool
     processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
-    store: str = ""  # What that member is doing, or what it waits for.
+    store: str = ""  # What that participant is doing, or what it waits for.
 
 
 class MachineStatus(Struct, frozen=True):
@@ -113,24 +113,29 @@ class MachineStatus(Struct, frozen=True):
 
 
 def run_status(
-    run: Run, saved: Saved, roster: Roster, conductor: Conductor | None, stale: str = "", detail: bool = True
+    run: Run,
+    saved: Saved,
+    roster: Roster,
+    controller: RunController | None,
+    stale: str = "",
+    detail: bool = True,
 ) -> Status:
     """`stale` says why this is not the leader's word. Without `detail`, the long fields stay empty."""
     plan, newest = run.plan, next(iter(saved.manifests), None)
-    if conductor:
-        progress, trouble = conductor.progress, conductor.trouble
-        trouble = trouble or (conductor.watch.check_silence(plan) if plan else None)
+    if controller:
+        progress, stall = controller.progress, controller.stall
+        stall = stall or (controller.health.check_silence(plan) if plan else None)
     else:
-        progress, trouble = Progress(run.spec.site_count if plan else 2, 0, (), 0.0), None
+        progress, stall = Progress(run.spec.site_count if plan else 2, 0, (), 0.0), None
         progress.absorb(reports_on(run, roster))
-    silent = tuple(name for name in (plan.members if plan else ()) if not roster.responsive(name))
-    if not conductor and run.phase == "active" and not stale:
-        trouble = _why_not_begun(run, roster, silent)
-        if not plan:  # It waits, and the reason in the ledger is from when it last had a conductor.
-            run, trouble = replace(run, reason=""), why_no_node_can_run(run, roster) or trouble
-    state, reason = _state(run, roster, trouble, stale)
+    silent = tuple(name for name in (plan.participants if plan else ()) if not roster.responsive(name))
+    if not controller and run.phase == "active" and not stale:
+        stall = _why_not_begun(run, roster, silent)
+        if not plan:  # It waits, and the reason in the ledger is from when it last had a controller.
+            run, stall = replace(run, reason=""), why_no_node_can_run(run, roster) or stall
+    state, reason = _state(run, roster, stall, stale)
     stage = (
-        conductor.stage(run, saved) if conductor else Stage("compiling" if run.phase == "staging" else None)
+        controller.stage(run, saved) if controller else Stage("compiling" if run.phase == "staging" else None)
     )
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     return Status(
@@ -147,10 +152,10 @@ def run_status(
         gate_count=run.spec.gate_count,
         saved_gate_index=newest.gate_index if newest else None,
         saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
-        unsaved_s=conductor.unsaved_s(run, saved) if conductor else 0.0,
-        unreachable=trouble.unreachable if trouble else silent if stale else (),
+        unsaved_s=controller.unsaved_s(run, saved) if controller else 0.0,
+        unreachable=stall.unreachable if stall else silent if stale else (),
         processes=node_processes(roster) if detail else (),
-        warnings=(*_warnings(run, roster), *_saving_warnings(run, saved, roster, conductor))
+        warnings=(*_warnings(run, roster), *_saving_warnings(run, saved, roster, controller))
         if detail and run.phase == "active"
         else (),
         stale=bool(stale),
@@ -173,24 +178,24 @@ def run_status(
         restart_count=run.restart_count,
         ladder=run.spec.ladder,
         climb=run.climb,
-        nodes_reason=conductor.balancer.nodes_reason if conductor and plan else "",
+        nodes_reason=controller.balancer.nodes_reason if controller and plan else "",
         swings=tuple(cut.swing for cut in plan.layout.cuts) if plan and detail else (),
     )
 
 
-def _state(run: Run, roster: Roster, trouble: Trouble | None, stale: str) -> tuple[State, str]:
+def _state(run: Run, roster: Roster, stall: Stall | None, stale: str) -> tuple[State, str]:
     """And the reason for it."""
     if run.phase == "staging":
         return "queued", f"not confirmed until its circuit is on {roster.copy_count} machines"
     if run.phase != "active":
         return run.phase, run.reason
-    if stale or trouble or run.reason:
-        return "paused", stale or (trouble.reason if trouble else run.reason)
+    if stale or stall or run.reason:
+        return "paused", stale or (stall.reason if stall else run.reason)
     if run.plan:
         return "running", ""
     if run.held:
         return "paused", "suspended on request; `bondchain resume` lets it go on"
-    if run.suspicion.is_isolated:
+    if run.failure_history.is_quarantined:
         return "queued", "waiting for nodes of its own"
     return "queued", "suspended to make room" if run.attempt > run.earlier_attempts else "waiting for nodes"
 
@@ -222,12 +227,12 @@ def with_duties(
     machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str]
 ) -> list[MachineStatus]:
     """Add what the ledger still expects of each machine. One that is silent but holds copies is added too."""
-    members = {name for run in runs if run.plan for name in run.plan.members}
+    participants = {name for run in runs if run.plan for name in run.plan.participants}
     known = {each.name: each for each in machines}
     known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(copies.keys() - known)}
 
     def is_drained(machine: MachineStatus) -> bool:
-        is_idle = members.isdisjoint(node.name for node in machine.nodes)
+        is_idle = participants.isdisjoint(node.name for node in machine.nodes)
         return machine.state == "draining" and is_idle and not copies[machine.name]
 
     return [replace(each, copy_count=copies[name], drained=is_drained(each)) for name, each in known.items()]
@@ -275,23 +280,23 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
     ]
 
 
-def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Trouble | None:
-    """The leader conducts a run only once it has the program. Usually that takes no time worth telling of."""
+def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall | None:
+    """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
     may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
     if (may_be_at_hand and not silent) or roster.clock.now_s - roster.led_since_s < SILENT_AFTER_S:
         return None
-    return Trouble(
+    return Stall(
         "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "
         "those that are lost for good with `bondchain machine gone NAME`",
         silent,
     )
 
 
-def _saving_warnings(run: Run, saved: Saved, roster: Roster, conductor: Conductor | None) -> list[str]:
+def _saving_warnings(run: Run, saved: Saved, roster: Roster, controller: RunController | None) -> list[str]:
     warnings, bound_s = rack_warnings(saved, roster), run.spec.tuning.max_unsaved_s
-    if conductor and conductor.unsaved_s(run, saved) > bound_s:
-        warnings.append(f"more than {bound_s:g} s of work is not saved: {conductor.why_unsaved(run, saved)}")
+    if controller and controller.unsaved_s(run, saved) > bound_s:
+        warnings.append(f"more than {bound_s:g} s of work is not saved: {controller.why_unsaved(run, saved)}")
     return warnings
 
 
@@ -303,12 +308,12 @@ def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
     ]
     if roster.links.are_workers_apart:
         warnings.append("the workers cannot reach each other, so each run keeps to one machine if it fits")
-    if run.suspicion.is_isolated:
-        why = why_isolated(run.suspicion)
+    if run.failure_history.is_quarantined:
+        why = why_quarantined(run.failure_history)
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")
-    if crowded := [name for name, node in roster.nodes.items() if node.report.is_crowded]:
+    if low_on_memory := [name for name, node in roster.nodes.items() if node.report.is_low_on_memory]:
         warnings.append(
-            f"other programs have taken the memory of {', '.join(crowded)}, so work goes elsewhere"
+            f"other programs have taken the memory of {', '.join(low_on_memory)}, so work goes elsewhere"
         )
     identities = [node.identity for node in roster.nodes.values() if node.identity.threads]
     if unlike := sorted({who.machine for who in identities if run.arithmetic not in (None, who.arithmetic)}):
@@ -317,6 +322,6 @@ def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
             "Give all machines the same bondchain, NumPy and SciPy, and the same OPENBLAS_CORETYPE "
             "(Haswell suits any recent Intel or AMD)"
         )
-    if roster.term and len(roster.homes()) < roster.copy_count and roster.machines:
+    if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:
         warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
     return tuple(warnings)

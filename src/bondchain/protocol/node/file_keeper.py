@@ -11,19 +11,19 @@ from collections import OrderedDict
 from itertools import islice
 from typing import NamedTuple
 
-from bondchain.protocol.effects import Host
-from bondchain.protocol.files import PARTIAL, FetchError, Listing, Want, run_of, size_of
-from bondchain.protocol.messages import Chores, Inventory
-from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, Job, ScanFiles, Scanned
+from bondchain.protocol.effects import NodeContext
+from bondchain.protocol.files import PARTIAL, FetchError, Listing, Transfer, run_of, size_of
+from bondchain.protocol.messages import FileOrders, Inventory
+from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, ScanFiles, Scanned, Task
 
-PARALLEL_CHORES = 4
+PARALLEL_TRANSFERS = 4
 RETRY_S = 0.5
 # A source that failed is shunned for as long as it kept us waiting, up to this. By then the leader, which
 # takes the sources in turns of a second, has offered another.
-LONGEST_SHUN_S = 2.0
+LONGEST_SOURCE_BACKOFF_S = 2.0
 SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
 HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but not for this long.
-SLOW_SCAN_FACTOR = 4  # While the disk finishes other jobs it is only slow, and a scan gets this much longer.
+SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and a scan gets this much longer.
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
@@ -37,47 +37,47 @@ class _UnderWay(NamedTuple):
     rest_s: float  # After it has succeeded, until the next with its key.
 
 
-def _source(want: Want) -> str:
-    return f"{want.name} from {want.address}"
+def _source(transfer: Transfer) -> str:
+    return f"{transfer.name} from {transfer.address}"
 
 
-class Keeper:
-    def __init__(self, node: Host, chores: Chores) -> None:
-        self.chores, self._node, self._clock = chores, node, node.clock
+class FileKeeper:
+    def __init__(self, node: NodeContext, file_orders: FileOrders) -> None:
+        self.file_orders, self._node, self._clock = file_orders, node, node.clock
         self._files = Listing()
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
         self._serial = 0
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
         self._runs_to_list: list[str] = []  # The newest is last, and is listed first.
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
-        self._is_current = False  # It began under this appointment, so it saw all that other keepers did.
+        self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._scan_began_s = self._scan_overdue_s = 0.0
-        self._under_way: dict[Job, _UnderWay] = {}
+        self._under_way: dict[Task, _UnderWay] = {}
         self._not_before_s: dict[str, float] = {}
         self._changed: set[str] = set()  # Since the scan under way began, so it may be wrong about them.
         self._is_dismissed = False
 
     def dismiss(self) -> None:
-        """Start no more jobs. Otherwise each job that is still under way would start the next, for ever."""
+        """Start no more tasks. Otherwise each task that is still under way would start the next, for ever."""
         self._is_dismissed = True
 
-    def follow(self, chores: Chores) -> None:
-        is_appointed_anew = self._is_dismissed or chores.appointment != self.chores.appointment
-        self.chores, self._is_dismissed = chores, False
+    def follow(self, file_orders: FileOrders) -> None:
+        is_appointed_anew = self._is_dismissed or file_orders.keeper_epoch != self.file_orders.keeper_epoch
+        self.file_orders, self._is_dismissed = file_orders, False
         if is_appointed_anew:
             self._unheard, self._is_current = {}, False
             if self._serial:
                 self._list_afresh()
         else:
-            self._unheard = {name: n for name, n in self._unheard.items() if n > chores.inventory_seen}
+            self._unheard = {name: n for name, n in self._unheard.items() if n > file_orders.inventory_seen}
         self.work()
 
     def inventory(self) -> Inventory | None:
         """What has changed on the disk, if the leader has not heard it yet."""
-        if self._is_dismissed or self._serial == self.chores.inventory_seen:
+        if self._is_dismissed or self._serial == self.file_orders.inventory_seen:
             return None
         return Inventory(
-            self.chores.appointment,
+            self.file_orders.keeper_epoch,
             self._serial,
             added=tuple(name for name in self._unheard if name in self._checked_s),
             removed=tuple(name for name in self._unheard if name not in self._checked_s),
@@ -101,35 +101,39 @@ class Keeper:
             self._scan_failed(TimeoutError("the disk does not answer"))
         if not self._is_readable:
             return
-        for folder in self.chores.dead_folders:
+        for folder in self.file_orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
-        for want in self.chores.wants:
-            if want.name not in self._files and self._has_room_for(want.name) and self._may(_source(want)):
-                self._start(FetchFile(want), want.name, 0.0)
+        for transfer in self.file_orders.transfers:
+            if (
+                transfer.name not in self._files
+                and self._has_room_for(transfer.name)
+                and self._may(_source(transfer))
+            ):
+                self._start(FetchFile(transfer), transfer.name, 0.0)
         if self._may("scrub"):
             self._scrub()
 
-    def finish(self, job: Job, result: object) -> None:
-        key, began_s, rest_s = self._under_way.pop(job)
+    def finish(self, task: Task, result: object) -> None:
+        key, began_s, rest_s = self._under_way.pop(task)
         now_s, has_failed = self._clock.now_s, isinstance(result, Exception)
         if not has_failed:
             latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
             self._scan_overdue_s = max(self._scan_overdue_s, min(now_s + HUNG_AFTER_S, latest_s))
-        match job, result:
-            case ScanFiles(appointment=appointment), Scanned() as scanned:
-                self._take_scan(scanned, appointment)
+        match task, result:
+            case ScanFiles(keeper_epoch=keeper_epoch), Scanned() as scanned:
+                self._take_scan(scanned, keeper_epoch)
             case ScanFiles(), Exception() as error:
                 self._scan_failed(error)
             case CheckFiles(), Exception():  # Damaged files are gone, which the leader should soon hear.
                 self._not_before_s["scan"] = min(self._not_before_s.get("scan", 0.0), began_s + SCAN_EVERY_S)
-            case FetchFile(want), FetchError():
-                self._not_before_s[_source(want)] = now_s + min(now_s - began_s, LONGEST_SHUN_S)
+            case FetchFile(transfer), FetchError():
+                self._not_before_s[_source(transfer)] = now_s + min(now_s - began_s, LONGEST_SOURCE_BACKOFF_S)
             case _, Exception() as error:
                 self._node.note_disk_error(error)
-            case FetchFile(want), _:
-                self._add(want.name, now_s)
-                self._note_change(want.name)
+            case FetchFile(transfer), _:
+                self._add(transfer.name, now_s)
+                self._note_change(transfer.name)
                 self._announce()
             case DeleteFolder(folder), _:
                 for name in sorted(self._files.of_run(run_of(folder))):
@@ -147,11 +151,11 @@ class Keeper:
 
     def _has_room_for(self, key: str) -> bool:
         """The scan and the scrub take no room, or on a slow disk they would hold up half of the copies."""
-        return len(self._busy_keys() - {"scan", "scrub"}) < PARALLEL_CHORES and self._may(key)
+        return len(self._busy_keys() - {"scan", "scrub"}) < PARALLEL_TRANSFERS and self._may(key)
 
-    def _start(self, job: Job, key: str, rest_s: float) -> None:
-        self._under_way[job] = _UnderWay(key, self._clock.now_s, rest_s)
-        self._node.emit(job)
+    def _start(self, task: Task, key: str, rest_s: float) -> None:
+        self._under_way[task] = _UnderWay(key, self._clock.now_s, rest_s)
+        self._node.emit(task)
 
     def _announce(self) -> None:
         """Issue a new inventory."""
@@ -187,14 +191,14 @@ class Keeper:
     def _scan(self) -> None:
         known, self._changed = frozenset(self._checked_s), set()
         self._scan_began_s = self._clock.now_s
-        self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self.chores.scan_allowance_s
-        self._start(ScanFiles(known, self.chores.appointment), "scan", SCAN_EVERY_S + len(known) / 1000)
+        self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self.file_orders.scan_allowance_s
+        self._start(ScanFiles(known, self.file_orders.keeper_epoch), "scan", SCAN_EVERY_S + len(known) / 1000)
 
-    def _take_scan(self, scanned: Scanned, appointment: tuple[int, int]) -> None:
+    def _take_scan(self, scanned: Scanned, keeper_epoch: tuple[int, int]) -> None:
         new = [name for name in scanned.new if name not in self._changed]
         gone = [name for name in scanned.gone if name not in self._changed]
         was_vouched_for = self._is_readable and self._is_current
-        self._is_readable, self._is_current = True, appointment == self.chores.appointment
+        self._is_readable, self._is_current = True, keeper_epoch == self.file_orders.keeper_epoch
         for name in gone:
             self._remove(name)
         if scanned.first_listing and not self._changed:

@@ -18,12 +18,12 @@ from bondchain.mps.cost import pair_cost_s, workspace_bytes
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.mps.tiles import LAST_RANK, Pace, TileLoop
-from bondchain.protocol.effects import Host
-from bondchain.protocol.failures import Spot
+from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
+from bondchain.protocol.effects import NodeContext
+from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Cut, Layout
-from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Traveller
+from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.tasks import Advanced, RunGate, RunTiles
 
 SITES_AT_ONCE = 1024  # In one event. Each may need a page of the program, which takes up to 0.1 ms.
@@ -38,16 +38,18 @@ THREADS_PER_GATE = 4  # For each gate that is ready or under way, as one gate so
 TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back, and how many in one tick.
 
 
-class Gates:
-    def __init__(self, node: Host, run: str, plan: Plan, program: Program, truncation: Truncation) -> None:
+class GateQueue:
+    def __init__(
+        self, node: NodeContext, run: str, plan: AttemptPlan, program: Program, truncation: Truncation
+    ) -> None:
         self._name, self._threads = node.name, node.threads
         self._run, self._program, self._truncation = run, program, truncation
         self._suspect_layers = range(*plan.suspect_layers)
         self._loop = TileLoop(program, truncation, node.threads)
         # By index, and each site in one of the three.
-        self._in_loop: dict[int, Traveller] = {}
-        self._in_pairs: dict[int, Traveller] = {}  # Both sites of a gate that waits for a task of its own.
-        self._in_tasks: dict[int, Traveller] = {}
+        self._in_loop: dict[int, TrackedSite] = {}
+        self._in_pairs: dict[int, TrackedSite] = {}  # Both sites of a gate that waits for a task of its own.
+        self._in_tasks: dict[int, TrackedSite] = {}
         self._pairs: list[tuple[int, int, int]] = []  # A heap of clocks, ranks and bonds.
         self._threads_in_loop = 0
         self._is_loop_moving = False  # The last thread that came out of it had run a gate.
@@ -57,9 +59,9 @@ class Gates:
         self._next_called_back = 0
         self._follow(plan.layout)
 
-    def __iter__(self) -> Iterator[Traveller]:
-        for travellers in self._in_loop, self._in_pairs, self._in_tasks:
-            yield from travellers.values()
+    def __iter__(self) -> Iterator[TrackedSite]:
+        for tracked_sites in self._in_loop, self._in_pairs, self._in_tasks:
+            yield from tracked_sites.values()
 
     def __len__(self) -> int:
         return len(self._in_loop) + len(self._in_pairs) + len(self._in_tasks)
@@ -87,10 +89,10 @@ class Gates:
             return NEVER
         return suspect.start if layer < suspect.start else suspect.stop
 
-    def add(self, travellers: list[Traveller], next_stops: dict[int, int]) -> None:
+    def add(self, tracked_sites: list[TrackedSite], next_stops: dict[int, int]) -> None:
         """Take sites whose next gates run here. For the layer of each, `next_stops` has that of its stop."""
-        others = {traveller.site.index: traveller for traveller in travellers}
-        alone = {index for index, traveller in others.items() if self._needs_own_task(traveller)}
+        others = {tracked.site.index: tracked for tracked in tracked_sites}
+        alone = {index for index, tracked in others.items() if self._needs_own_task(tracked)}
         for bond in sorted({others[index].bond for index in alone}):
             left, right = others.get(bond), others.get(bond + 1)
             if left and right and (left.layer, left.bond) == (right.layer, right.bond):
@@ -100,21 +102,21 @@ class Gates:
             return
         if not self._in_loop:
             self._lowest_layer, self._highest_stop = NEVER, 0
-        stops = {traveller.layer: next_stops[traveller.layer] for traveller in others.values()}
+        stops = {tracked.layer: next_stops[tracked.layer] for tracked in others.values()}
         self._lowest_layer = min(self._lowest_layer, *stops)
         self._highest_stop = max(self._highest_stop, *stops.values())
         bonds = [max(each.site.tensor.shape) for index, each in others.items() if index not in alone]
         # Leave room for the bonds to double before their sites have to come out.
         self._widest = max(self._widest, min(2 * max([16, *bonds]), WIDEST_IN_TILES))
         self._in_loop |= others
-        for index, traveller in others.items():
-            self._put(traveller, stops[traveller.layer], 0 if index in alone else self._widest)
+        for index, tracked in others.items():
+            self._put(tracked, stops[tracked.layer], 0 if index in alone else self._widest)
 
-    def take(self) -> list[Traveller]:
+    def take(self) -> list[TrackedSite]:
         """The sites that have come out of the loop, and that no task has taken."""
         return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
 
-    def adopt(self, layout: Layout) -> list[Traveller]:
+    def adopt(self, layout: Layout) -> list[TrackedSite]:
         """Give up all sites, since their stops may be wrong now. Those that are not returned come later."""
         self._loop.call_back(self._sites)
         self._follow(layout)
@@ -127,7 +129,7 @@ class Gates:
         sites = self._sites
         if self._next_called_back not in sites:
             self._next_called_back = sites.start
-            self._lowest_layer = min((traveller.layer for traveller in self._in_loop.values()), default=NEVER)
+            self._lowest_layer = min((tracked.layer for tracked in self._in_loop.values()), default=NEVER)
         start = self._next_called_back
         self._next_called_back += min(len(sites) // TICKS_PER_ROUND + 1, MOST_CALLED_BACK)
         self._loop.call_back(range(start, self._next_called_back))
@@ -143,7 +145,7 @@ class Gates:
             return self._pair_task(heapq.heappop(self._pairs)[-1])
         return self._loop_task(may_wait) if self.ready_count else None
 
-    def finish(self, task: RunTiles | RunGate, advanced: Advanced) -> list[Traveller]:
+    def finish(self, task: RunTiles | RunGate, advanced: Advanced) -> list[TrackedSite]:
         """Give up the sites that a task has brought back."""
         sites, spent = advanced
         if isinstance(task, RunGate):
@@ -167,33 +169,33 @@ class Gates:
             at: d for d in distances for cut in self._cuts for at in (cut.home - 1 - d, cut.home + d)
         }
 
-    def _needs_own_task(self, traveller: Traveller) -> bool:
-        return max(traveller.site.tensor.shape) > WIDEST_IN_TILES or traveller.layer in self._suspect_layers
+    def _needs_own_task(self, tracked: TrackedSite) -> bool:
+        return max(tracked.site.tensor.shape) > WIDEST_IN_TILES or tracked.layer in self._suspect_layers
 
     def _rank(self, index: int) -> int:
         """The distance to a cut. A neighbour may be waiting for the gates that are near one."""
         return self._ranks.get(index, LAST_RANK)
 
-    def _put(self, traveller: Traveller, stop: int, widest: int) -> None:
-        site, layer = traveller.site, traveller.layer
+    def _put(self, tracked: TrackedSite, stop: int, widest: int) -> None:
+        site, layer = tracked.site, tracked.layer
         index = site.index
         left_stop = right_stop = stop
         if index not in self._inner_sites:
             # A site has one gate in a layer, so its other bond matters only from the next layer on.
             left_stop, right_stop = (
-                min(stop, self._layout.runs_until(self._name, bond, layer + (bond != traveller.bond)))
+                min(stop, self._layout.runs_until(self._name, bond, layer + (bond != tracked.bond)))
                 for bond in (index - 1, index)
             )
         self._loop.put(site, left_stop, right_stop, widest, self._rank(index))
 
-    def _pace(self, may_wait: bool) -> Pace:
+    def _pace(self, may_wait: bool) -> TilePace:
         """A neighbour gets a site only after its tile and the gathering, so both are short at a cut."""
         if not self._cuts:
-            return Pace(STAY_S, SHORTEST_TILE_S, LONGEST_TILE_S, LONGEST_GATHER_S, STAY_S * may_wait)
+            return TilePace(STAY_S, SHORTEST_TILE_S, LONGEST_TILE_S, LONGEST_GATHER_S, STAY_S * may_wait)
         layer_s = self._gate_s * len(self._sites) / 2 / self._threads
         swing_s = layer_s * min(cut.swing for cut in self._cuts)
         gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
-        return Pace(STAY_S, SHORTEST_TILE_S, gather_s / 2, gather_s, STAY_S * may_wait)
+        return TilePace(STAY_S, SHORTEST_TILE_S, gather_s / 2, gather_s, STAY_S * may_wait)
 
     def _loop_task(self, may_wait: bool) -> RunTiles:
         self._threads_in_loop += 1
@@ -204,7 +206,7 @@ class Gates:
             self._pace(may_wait),
             SITES_AT_ONCE,
             run=self._run,
-            spot=Spot(self._run, "gates", self._sites.start, self._sites.stop - 1, *layers),
+            place=ProgramPlace(self._run, "gates", self._sites.start, self._sites.stop - 1, *layers),
             memory_bytes=workspace_bytes(widest, widest, self._truncation.cutoff),
             cost_s=STAY_S,
         )
@@ -224,7 +226,7 @@ class Gates:
             self._truncation,
             self._threads,
             run=self._run,
-            spot=Spot(self._run, "gates", bond, bond + 1, layer, layer),
+            place=ProgramPlace(self._run, "gates", bond, bond + 1, layer, layer),
             memory_bytes=workspace_bytes(
                 left.tensor.shape[0], right.tensor.shape[2], self._truncation.cutoff
             ),
@@ -232,9 +234,9 @@ class Gates:
         )
 
 
-def _take_from(held: dict[int, Traveller], sites: list[Site]) -> list[Traveller]:
+def _take_from(held: dict[int, TrackedSite], sites: list[Site]) -> list[TrackedSite]:
     """Remove these sites from where they were held, and give them their new values."""
-    travellers = [held.pop(site.index) for site in sites]
-    for traveller, site in zip(travellers, sites, strict=True):
-        traveller.site = site
-    return travellers
+    tracked_sites = [held.pop(site.index) for site in sites]
+    for tracked, site in zip(tracked_sites, sites, strict=True):
+        tracked.site = site
+    return tracked_sites

@@ -1,15 +1,15 @@
-"""One end of a link that delivers each parcel exactly once, over a network that promises nothing.
+"""One end of a link that delivers each payload exactly once, over a network that promises nothing.
 
-A parcel is sent again only on evidence: the peer has seen a later transmission, but not this one. A timer
+A payload is sent again only on evidence: the peer has seen a later transmission, but not this one. A timer
 could not tell a lost site from half a gigabyte on its way. When the peer is quiet, an empty packet asks for
 that evidence. A link needs no bound of its own: a site is in at most one link, and only once.
 """
 
 from dataclasses import dataclass
 
-from bondchain.protocol.effects import Host, Send
-from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Carried, Envelope, OldValues, Packet, Parcel
+from bondchain.protocol.effects import NodeContext, Send
+from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage
 
 ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small packet.
 SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called silent.
@@ -17,8 +17,8 @@ SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called s
 
 @dataclass(slots=True)
 class _Unacknowledged:
-    parcel: Parcel
-    stamp: int = 0
+    payload: Payload
+    sequence_number: int = 0
 
 
 class Link:
@@ -28,7 +28,7 @@ class Link:
         self.sent_at_last_move = 0
         self._unacknowledged: dict[int, _Unacknowledged] = {}
         self._also_received: set[int] = set()
-        self._stamp = self._echo = 0
+        self._sequence_number = self._echo = 0
         self._owes_reply = False
         self._answered_s = self._asked_s = 0.0
 
@@ -37,19 +37,19 @@ class Link:
         return not self._unacknowledged
 
     def has_delivered(self, count: int) -> bool:
-        """Has the peer acknowledged the first so many parcels?"""
+        """Has the peer acknowledged the first so many payloads?"""
         return all(number > count for number in self._unacknowledged)
 
-    def send(self, parcel: Parcel, now_s: float) -> Packet:
+    def send(self, payload: Payload, now_s: float) -> Packet:
         if self.settled:
             self._answered_s = now_s
         self.sent += 1
-        self._unacknowledged[self.sent] = _Unacknowledged(parcel)
+        self._unacknowledged[self.sent] = _Unacknowledged(payload)
         return self._transmit(self.sent)
 
-    def receive(self, packet: Packet, now_s: float) -> tuple[Parcel | None, list[Packet]]:
-        """Return the packet's parcel if it is new, and the packets that must be sent again."""
-        self._echo = max(self._echo, packet.stamp)
+    def receive(self, packet: Packet, now_s: float) -> tuple[Payload | None, list[Packet]]:
+        """Return the packet's payload if it is new, and the packets that must be sent again."""
+        self._echo = max(self._echo, packet.sequence_number)
         self._owes_reply |= packet.wants_reply
         is_new = packet.number > self.received and packet.number not in self._also_received
         if is_new:
@@ -63,9 +63,9 @@ class Link:
             if number <= packet.received or number in packet.also_received:
                 del self._unacknowledged[number]
                 self._answered_s = now_s
-            elif waiting.stamp < packet.echo:
+            elif waiting.sequence_number < packet.echo:
                 again.append(self._transmit(number))
-        return (packet.parcel if is_new else None), again
+        return (packet.payload if is_new else None), again
 
     def tick(self, now_s: float) -> Packet | None:
         ask = not self.settled and now_s - max(self._answered_s, self._asked_s) >= ASK_AFTER_S
@@ -77,28 +77,28 @@ class Link:
         """For how long the peer has acknowledged nothing, beyond the time that the bytes may need."""
         if self.settled or now_s - self._answered_s < ASK_AFTER_S:
             return 0.0
-        size = sum(size_bytes(waiting.parcel) for waiting in self._unacknowledged.values())
+        size = sum(size_bytes(waiting.payload) for waiting in self._unacknowledged.values())
         return max(0.0, now_s - self._answered_s - size / SLOWEST_BYTES_PER_S)
 
     def _transmit(self, number: int) -> Packet:
         waiting = self._unacknowledged[number]
-        packet = self._packet(number, waiting.parcel, True)
-        waiting.stamp = packet.stamp
+        packet = self._packet(number, waiting.payload, True)
+        waiting.sequence_number = packet.sequence_number
         return packet
 
-    def _packet(self, number: int, parcel: Parcel | None, wants_reply: bool) -> Packet:
-        self._stamp += 1
+    def _packet(self, number: int, payload: Payload | None, wants_reply: bool) -> Packet:
+        self._sequence_number += 1
         self._owes_reply = False
         also = tuple(self._also_received)
-        return Packet(self._stamp, number, parcel, wants_reply, self.received, also, self._echo)
+        return Packet(self._sequence_number, number, payload, wants_reply, self.received, also, self._echo)
 
 
 class Links:
-    """A node's links to the other members of one attempt."""
+    """A node's links to the other participants of one attempt."""
 
-    def __init__(self, node: Host, run: str, plan: Plan) -> None:
+    def __init__(self, node: NodeContext, run: str, plan: AttemptPlan) -> None:
         self._node, self._run, self._plan = node, run, plan
-        self._joined = plan.members[node.name].joined
+        self._joined = plan.participants[node.name].joined
         self.by_peer: dict[str, Link] = {}
 
     @property
@@ -116,10 +116,13 @@ class Links:
         now_s = self._node.clock.now_s
         return {peer: wait_s for peer, link in self.by_peer.items() if (wait_s := link.unanswered_s(now_s))}
 
-    def adopt(self, plan: Plan) -> None:
+    def adopt(self, plan: AttemptPlan) -> None:
         """A peer that has left loses its link. If it has joined again, it begins with a new one."""
         for peer in list(self.by_peer):
-            if peer not in plan.members or plan.members[peer].joined != self._plan.members[peer].joined:
+            if (
+                peer not in plan.participants
+                or plan.participants[peer].joined != self._plan.participants[peer].joined
+            ):
                 del self.by_peer[peer]
         self._plan = plan
 
@@ -128,21 +131,21 @@ class Links:
         for link in self.by_peer.values():
             link.sent_at_last_move = link.sent
 
-    def send(self, peer: str, parcel: Parcel) -> None:
-        self._post(peer, self._link_to(peer).send(parcel, self._node.clock.now_s))
+    def send(self, peer: str, payload: Payload) -> None:
+        self._post(peer, self._link_to(peer).send(payload, self._node.clock.now_s))
 
-    def open(self, envelope: Envelope) -> Parcel | None:
-        """The envelope's parcel, if it has one that is new and meant for us."""
-        sender = self._plan.members.get(envelope.sender)
+    def open(self, envelope: Envelope) -> Payload | None:
+        """The envelope's payload, if it has one that is new and meant for us."""
+        sender = self._plan.participants.get(envelope.sender)
         meant_for = envelope.attempt, envelope.receiver, envelope.receiver_joined
         if meant_for != (self._plan.attempt, self._node.name, self._joined):
             return None  # From before a restart: that history no longer exists.
         if sender is None or sender.joined != envelope.sender_joined:
-            return None  # It left only after we had acknowledged all its parcels.
-        parcel, again = self._link_to(envelope.sender).receive(envelope.packet, self._node.clock.now_s)
+            return None  # It left only after we had acknowledged all its payloads.
+        payload, again = self._link_to(envelope.sender).receive(envelope.packet, self._node.clock.now_s)
         for packet in again:
             self._post(envelope.sender, packet)
-        return parcel
+        return payload
 
     def tick(self) -> None:
         for peer, link in self.by_peer.items():
@@ -155,16 +158,23 @@ class Links:
         return self.by_peer[peer]
 
     def _post(self, peer: str, packet: Packet) -> None:
-        plan, member = self._plan, self._plan.members[peer]
+        plan, participant = self._plan, self._plan.participants[peer]
         envelope = Envelope(
-            self._run, plan.attempt, plan.version, self._node.name, self._joined, peer, member.joined, packet
+            self._run,
+            plan.attempt,
+            plan.version,
+            self._node.name,
+            self._joined,
+            peer,
+            participant.joined,
+            packet,
         )
-        self._node.emit(Send(member.address, envelope))
+        self._node.emit(Send(participant.address, envelope))
 
 
-def size_bytes(parcel: Parcel) -> int:
-    if isinstance(parcel, OldValues):
-        return sum(site.tensor.nbytes for site in parcel.sites)
-    if isinstance(parcel, Carried):
-        return parcel.piece.nbytes
-    return sum(traveller.site.tensor.nbytes for traveller in parcel.travellers)
+def size_bytes(payload: Payload) -> int:
+    if isinstance(payload, OldValues):
+        return sum(site.tensor.nbytes for site in payload.sites)
+    if isinstance(payload, PieceMessage):
+        return payload.piece.nbytes
+    return sum(tracked.site.tensor.nbytes for tracked in payload.tracked_sites)

@@ -1,10 +1,10 @@
 """One node's decisions: which orders to follow, which task gets a free thread, and what to report.
 
-    Node ── Keeper                    the machine's files, if this node is appointed to look after them
-        └── Part (one for each run)   loading, following the plan, and reporting
-              ├── Links               to the other members
-              └── Segment             sites, and where they stop and go
-                    └── Gates, Readings, Saver, Points
+    Node ── FileKeeper                the machine's files, if this node is appointed to look after them
+        └── RunShare (one for each run)  loading, following the plan, and reporting
+              ├── Links               to the other participants
+              └── NodeSites           sites, and where they stop and go
+                    └── GateQueue, Readings, Saver, Points
 
 A node remembers nothing across a restart: it comes back as a new incarnation, which no plan names.
 """
@@ -14,13 +14,22 @@ from collections.abc import Callable, Sequence
 
 from bondchain.errors import OutOfMemory
 from bondchain.protocol.cluster.slowness import CoreShare
-from bondchain.protocol.effects import Host, LogBug, NodeEffect, Quit, Send, Tick
+from bondchain.protocol.effects import LogBug, NodeContext, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
-from bondchain.protocol.messages import Assignment, Envelope, Identity, Message, Orders, Probe, Report, Stamp
-from bondchain.protocol.node.file_keeper import Keeper
-from bondchain.protocol.node.share import Part
+from bondchain.protocol.messages import (
+    Assignment,
+    Envelope,
+    Identity,
+    Message,
+    Orders,
+    Ping,
+    Report,
+    SequenceNumber,
+)
+from bondchain.protocol.node.file_keeper import FileKeeper
+from bondchain.protocol.node.share import RunShare
 from bondchain.protocol.placement.speeds import Stopwatch
-from bondchain.protocol.tasks import Advanced, Done, Job, LoadSites, Task
+from bondchain.protocol.tasks import Advanced, ComputeTask, LoadSites, Task, TaskDone
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.
@@ -32,15 +41,15 @@ class Node:
         self, identity: Identity, coordinators: Sequence[str], last_death: Death | None = None
     ) -> None:
         self.identity, self._coordinators, self._last_death = identity, coordinators, last_death
-        self._context = Host(identity.name, identity.threads)
+        self._context = NodeContext(identity.name, identity.threads)
         self._clock = self._context.clock
-        self.parts: dict[str, Part] = {}
-        self._keeper: Keeper | None = None
+        self.run_shares: dict[str, RunShare] = {}
+        self._keeper: FileKeeper | None = None
         self._orders: Orders | None = None
-        self._probes: dict[str, int] = {}
+        self._pings: dict[str, int] = {}
         self._early: deque[tuple[float, Envelope]] = deque()  # With the time at which each arrived.
-        self._owners: dict[Job, Part] = {}  # Of all jobs under way, but the keeper's.
-        self._running: dict[Task, float] = {}  # Those of them that have a thread, and since when.
+        self._owners: dict[Task, RunShare] = {}  # Of all tasks under way, but the file keeper's.
+        self._running: dict[ComputeTask, float] = {}  # Those of them that have a thread, and since when.
         self._turn = 0
         self._stopwatch, self._core_share = Stopwatch(), CoreShare()
         self._last_tick = Tick(0.0, memory_bytes=identity.memory_bytes)
@@ -62,88 +71,91 @@ class Node:
         """Ask to be relieved, and say whether stopping now would lose no work."""
         if self._leaving_since_s is None:
             self._leaving_since_s, self._context.has_news = self._clock.now_s, True
-        return not self.parts and self._clock.now_s - self._leaving_since_s >= LINGER_S
+        return not self.run_shares and self._clock.now_s - self._leaving_since_s >= LINGER_S
 
     def waiting(self) -> tuple[int, str]:
         """How many threads have no task, and what they wait for. Only traces ask."""
         free = self.identity.threads - len(self._running)
         if self._running:
             return free, "own tasks"
-        reasons = [part.segment.waiting_for if part.segment else "loading" for part in self.parts.values()]
+        reasons = [
+            share.node_sites.waiting_for if share.node_sites else "loading"
+            for share in self.run_shares.values()
+        ]
         return free, min(reasons, default="no run")
 
-    def handle(self, event: Message | Done | Tick) -> list[NodeEffect]:
+    def handle(self, event: Message | TaskDone | Tick) -> list[NodeEffect]:
         match event:
-            case Done():
+            case TaskDone():
                 self._finish(event)
             case Envelope():
                 self._open(event, self._clock.now_s)
             case Orders() if event.receiver == self.identity.name:
                 self._follow(event)
-            case Probe():
-                self._probes[event.sender] = event.serial
+            case Ping():
+                self._pings[event.sender] = event.serial
             case Tick():
                 self._tick(event)
         self._start_tasks()
         for effect in self._context.effects:
-            if isinstance(effect, Job) and effect.run:
-                self._owners[effect] = self.parts[effect.run]
+            if isinstance(effect, Task) and effect.run:
+                self._owners[effect] = self.run_shares[effect.run]
         if self._context.has_news:
             self._report()
         effects, self._context.effects = self._context.effects, []
         return effects
 
-    def _guarded(self, part: Part, action: Callable[..., None], *arguments: object) -> None:
+    def _guarded(self, share: RunShare, action: Callable[..., None], *arguments: object) -> None:
         """Trouble in one run, such as a program that rots on the disk, is no reason to fail the others."""
         try:
             action(*arguments)
         except Exception as error:
-            self._contain(part, error)
+            self._contain(share, error)
 
-    def _contain(self, part: Part, error: Exception) -> None:
-        part.fail(error)
+    def _contain(self, share: RunShare, error: Exception) -> None:
+        share.fail(error)
         if not isinstance(error, OSError | MemoryError):
-            self._context.emit(LogBug(part.run, error))
+            self._context.emit(LogBug(share.run, error))
 
-    def _finish(self, done: Done) -> None:
-        job, result = done.job, done.result
-        if not job.run:
+    def _finish(self, done: TaskDone) -> None:
+        task, result = done.task, done.result
+        if not task.run:
             assert self._keeper is not None
-            self._keeper.finish(job, result)
+            self._keeper.finish(task, result)
             return
-        part = self._owners.pop(job)
-        if isinstance(job, Task):
-            del self._running[job]
-        if self.parts.get(job.run) is not part or part.failure:
+        share = self._owners.pop(task)
+        if isinstance(task, ComputeTask):
+            del self._running[task]
+        if self.run_shares.get(task.run) is not share or share.failure:
             return  # Its attempt is over.
-        if isinstance(result, OutOfMemory) and self._make_room(part, result):
-            self._start(job)
+        if isinstance(result, OutOfMemory) and self._make_room(share, result):
+            self._start(task)
             return
-        self._guarded(part, part.finish, job, result)
-        if isinstance(job, LoadSites):
+        self._guarded(share, share.finish, task, result)
+        if isinstance(task, LoadSites):
             self._open_early()
         elif isinstance(result, Advanced) and (spent := result.spent).gate_count:
             wall_s = done.took_s - spent.waited_s
             cpu_s = min(spent.cpu_s, wall_s * self.identity.threads)
             self._stopwatch.add(spent.modelled_s / spent.gate_count, spent.modelled_s, wall_s, cpu_s)
 
-    def _make_room(self, part: Part, refusal: OutOfMemory) -> bool:
+    def _make_room(self, share: RunShare, refusal: OutOfMemory) -> bool:
         """When memory runs out, the run that uses most gives way. False if that is this one."""
-        largest = max(self.parts.values(), key=Part.held_bytes)
-        if largest.held_bytes() <= part.held_bytes() + refusal.needed_bytes:
+        largest = max(self.run_shares.values(), key=RunShare.held_bytes)
+        if largest.held_bytes() <= share.held_bytes() + refusal.needed_bytes:
             return False
         largest.fail(refusal)
         return True
 
-    def _start(self, job: Job) -> None:
-        if isinstance(job, Task):
-            self._running[job] = self._clock.now_s
-        self._context.emit(job)
+    def _start(self, task: Task) -> None:
+        if isinstance(task, ComputeTask):
+            self._running[task] = self._clock.now_s
+        self._context.emit(task)
 
     def _open(self, envelope: Envelope, arrived_s: float) -> None:
-        part = self.parts.get(envelope.run)
-        if part is not None and part.can_open(envelope):
-            self._guarded(part, part.open, envelope)
+        share = self.run_shares.get(envelope.run)
+        if share is not None and share.can_open(envelope):
+            self._guarded(share, share.open, envelope)
         else:
             self._early.append((arrived_s, envelope))
 
@@ -154,35 +166,35 @@ class Node:
                 self._open(envelope, arrived_s)
 
     def _follow(self, orders: Orders) -> None:
-        if orders.stamp <= self._stamp:
+        if orders.sequence_number <= self._sequence_number:
             return  # Overtaken, or from a leader that has been deposed.
-        self._context.has_news |= orders.stamp[0] != self._stamp[0]
+        self._context.has_news |= orders.sequence_number[0] != self._sequence_number[0]
         self._orders = orders
-        parts = {assignment.run: self._part_for(assignment) for assignment in orders.assignments}
-        for run, old in self.parts.items():
-            if parts.get(run) is not old:
+        run_shares = {assignment.run: self._share_for(assignment) for assignment in orders.assignments}
+        for run, old in self.run_shares.items():
+            if run_shares.get(run) is not old:
                 old.close()
-        self.parts = {run: part for run, part in parts.items() if part is not None}
+        self.run_shares = {run: share for run, share in run_shares.items() if share is not None}
         for assignment in orders.assignments:
-            if part := self.parts.get(assignment.run):
-                self._guarded(part, part.follow, assignment)
+            if share := self.run_shares.get(assignment.run):
+                self._guarded(share, share.follow, assignment)
         self._open_early()
-        if orders.chores:
-            self._keeper = self._keeper or Keeper(self._context, orders.chores)
-            self._keeper.follow(orders.chores)
+        if orders.file_orders:
+            self._keeper = self._keeper or FileKeeper(self._context, orders.file_orders)
+            self._keeper.follow(orders.file_orders)
         elif self._keeper:
             self._keeper.dismiss()  # It keeps what it knows, as it may soon be appointed again.
 
-    def _part_for(self, assignment: Assignment) -> Part | None:
-        part, plan, name = self.parts.get(assignment.run), assignment.plan, self.identity.name
+    def _share_for(self, assignment: Assignment) -> RunShare | None:
+        share, plan, name = self.run_shares.get(assignment.run), assignment.plan, self.identity.name
         if plan is None:
-            return part
-        member = plan.members.get(name)
-        if member is None or member.incarnation != self.identity.incarnation:
+            return share
+        participant = plan.participants.get(name)
+        if participant is None or participant.incarnation != self.identity.incarnation:
             return None
-        if part is not None and part.joined == member.joined:
-            return part
-        return Part(self._context, assignment)
+        if share is not None and share.joined == participant.joined:
+            return share
+        return RunShare(self._context, assignment)
 
     def _tick(self, tick: Tick) -> None:
         before_s, used_cpu_s = self._clock.now_s, tick.task_cpu_s - self._last_tick.task_cpu_s
@@ -192,47 +204,47 @@ class Node:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         if used_cpu_s > 0:
             self._computed_at_s = now_s
-        for part in self.parts.values():
-            self._guarded(part, part.tick)
+        for share in self.run_shares.values():
+            self._guarded(share, share.tick)
         if self._keeper:
             self._keeper.work()
         self._open_early()
-        if any(self.parts.get(part.run) is not part for part in self._stuck()):
+        if any(self.run_shares.get(share.run) is not share for share in self._stuck()):
             self._context.emit(Quit())
-        every_s = self._orders.report_every_s if self._orders and self.parts else TELL_ALL_EVERY_S
+        every_s = self._orders.report_every_s if self._orders and self.run_shares else TELL_ALL_EVERY_S
         if now_s - self._told_leader_s >= every_s or now_s - self._told_all_s >= TELL_ALL_EVERY_S:
             self._context.has_news = True
 
-    def _stuck(self) -> list[Part]:
-        """The parts whose task is far overdue. A task that is using its core gets ten times as long."""
+    def _stuck(self) -> list[RunShare]:
+        """The shares whose task is far overdue. A task that is using its core gets ten times as long."""
         waited_s, stuck = self._clock.waited_s, []
         for task, since_s in self._running.items():
-            part = self._owners[task]
-            limit_s = part.assignment.patience_s + 100 * task.cost_s
+            share = self._owners[task]
+            limit_s = share.assignment.patience_s + 100 * task.cost_s
             idle_s = waited_s(max(since_s, self._computed_at_s))
             if idle_s > limit_s or waited_s(since_s) > 10 * limit_s:
-                stuck.append(part)
+                stuck.append(share)
         return stuck
 
     def _start_tasks(self) -> None:
         """Give free threads to the runs in turn. The cores that get no task help those that have one."""
         threads = self.identity.threads
-        may_wait = threads > 1 and len(self.parts) == 1  # Or a thread would be kept from another run.
+        may_wait = threads > 1 and len(self.run_shares) == 1  # Or a thread would be kept from another run.
         while len(self._running) < threads:
-            ready = [(part, part.segment) for part in self.parts.values() if part.segment]
-            ready = [(part, segment) for part, segment in ready if segment.ready_count]
+            ready = [(share, share.node_sites) for share in self.run_shares.values() if share.node_sites]
+            ready = [(share, node_sites) for share, node_sites in ready if node_sites.ready_count]
             if not ready:
                 return
             self._turn += 1
-            part, segment = ready[self._turn % len(ready)]
+            share, node_sites = ready[self._turn % len(ready)]
             try:
-                if task := segment.next_task(may_wait):
+                if task := node_sites.next_task(may_wait):
                     self._start(task)
             except Exception as error:
-                self._contain(part, error)
-        for part in self.parts.values():
-            if part.segment:
-                part.segment.call_back_threads()
+                self._contain(share, error)
+        for share in self.run_shares.values():
+            if share.node_sites:
+                share.node_sites.call_back_threads()
 
     def _report(self) -> None:
         now_s = self._clock.now_s
@@ -241,8 +253,8 @@ class Node:
         report = Report(
             self.identity,
             self._report_serial,
-            self._stamp,
-            tuple(part.report() for part in self.parts.values()),
+            self._sequence_number,
+            tuple(share.report() for share in self.run_shares.values()),
             self._keeper.inventory() if self._keeper else None,
             self._stopwatch.timings,
             self._stopwatch.busy_s,
@@ -251,10 +263,10 @@ class Node:
             self._context.disk_error,
             self._leaving_since_s is not None,
             memory_bytes=self._last_tick.memory_bytes,
-            is_crowded=self._last_tick.is_crowded,
+            is_low_on_memory=self._last_tick.is_low_on_memory,
             last_death=self._last_death,
             is_keeper=self._keeper is not None,
-            probes=dict(self._probes),
+            pings=dict(self._pings),
             term_proof=self._orders.term_proof if self._orders else b"",
             core_share=self._core_share.recent(now_s),
             slow_sync_s=self._last_tick.slow_sync_s,
@@ -267,5 +279,5 @@ class Node:
             self._context.emit(Send(self._orders.leader, report))
 
     @property
-    def _stamp(self) -> Stamp:
-        return self._orders.stamp if self._orders else (0, 0)
+    def _sequence_number(self) -> SequenceNumber:
+        return self._orders.sequence_number if self._orders else (0, 0)

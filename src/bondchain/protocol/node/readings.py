@@ -1,4 +1,4 @@
-"""The readings of one attempt on one node: their steps as tasks, and their pieces as parcels.
+"""The readings of one attempt on one node: their steps as tasks, and their pieces as payloads.
 
 A piece goes to the owner of its site. readout/board.py decides all the rest, as it does for the reference.
 """
@@ -7,15 +7,15 @@ import math
 from bisect import bisect_right
 
 from bondchain.mps.program import Program
-from bondchain.protocol.effects import Host
-from bondchain.protocol.failures import Spot
+from bondchain.protocol.effects import NodeContext
+from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.layout import NEVER, Layout
-from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Carried, Traveller
+from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.tasks import RunReadingStep
 from bondchain.readout import reading
-from bondchain.readout.board import Board
+from bondchain.readout.board import StepQueue
 from bondchain.readout.steps import Piece, Purpose, Step
 
 READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpreter.
@@ -23,12 +23,18 @@ READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpr
 
 class Readings:
     def __init__(
-        self, node: Host, links: Links, run: str, plan: Plan, program: Program, reader: reading.Reader
+        self,
+        node: NodeContext,
+        links: Links,
+        run: str,
+        plan: AttemptPlan,
+        program: Program,
+        reader: reading.Reader,
     ) -> None:
         self._node, self._links, self._run, self._program, self._reader = node, links, run, program, reader
         self._layers = [layer for layer in reader.layers if layer > plan.read_after]  # Still to be read.
         self._suspect_layers = range(*plan.suspect_layers)
-        self._layout, self.board = plan.layout, Board(reader, range(0))
+        self._layout, self.step_queue = plan.layout, StepQueue(reader, range(0))
         self._running_tasks = 0
         self.done_share = 0.0  # Of the last reading.
 
@@ -44,28 +50,29 @@ class Readings:
 
     def adopt(self, layout: Layout) -> None:
         self._layout = layout
-        self.board.adopt(layout.by_node.get(self._node.name, range(0)))
+        self.step_queue.adopt(layout.by_node.get(self._node.name, range(0)))
         self._send_off()
 
-    def offer(self, traveller: Traveller, horizon: int) -> None:
+    def offer(self, tracked: TrackedSite, horizon: int) -> None:
         """Give the site's present value to each reading that it stands at, whichever node owns the site."""
-        site = traveller.site
-        while traveller.read_count < len(self._layers):
-            layer = self._layers[traveller.read_count]
-            if layer > traveller.layer or layer > horizon:
+        site = tracked.site
+        while tracked.read_count < len(self._layers):
+            layer = self._layers[tracked.read_count]
+            if layer > tracked.layer or layer > horizon:
                 break
-            traveller.read_count += 1
+            tracked.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-            self.board.add(self._reader.begin(layer, site))
+            self.step_queue.add(self._reader.begin(layer, site))
             self._send_off()
 
     def receive(self, piece: Piece) -> None:
-        self.board.add([piece])
+        self.step_queue.add([piece])
         self._send_off()
 
     def next_task(self) -> RunReadingStep:
-        layer = self.board.next_layer
-        step = self.board.take(one_site_only=layer in self._suspect_layers)  # So that a failure names it.
+        layer = self.step_queue.next_layer
+        # So that a failure names it.
+        step = self.step_queue.take(one_site_only=layer in self._suspect_layers)
         self._send_off()
         self._running_tasks += 1
         reading, first_site = self._reader.readings[step.piece.purpose], step.piece.site
@@ -76,20 +83,20 @@ class Readings:
             step,
             self._node.threads,
             run=self._run,
-            spot=Spot(self._run, "reading", lowest, highest, layer, layer),
+            place=ProgramPlace(self._run, "reading", lowest, highest, layer, layer),
             memory_bytes=reading.workspace_bytes(step),
             cost_s=reading.cost_s(step),
         )
 
-    def finish(self, step: Step, done: reading.Done) -> None:
+    def finish(self, step: Step, done: reading.StepDone) -> None:
         self._running_tasks -= 1
-        self.board.finish(step, done)
+        self.step_queue.finish(step, done)
         self._send_off()
         if step.piece.purpose == Purpose.FINAL:
             self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done.outcome)
 
     def _send_off(self) -> None:
-        if leaving := self.board.leaving:
-            self.board.leaving = []
+        if leaving := self.step_queue.leaving:
+            self.step_queue.leaving = []
             for piece in leaving:
-                self._links.send(self._layout.owner(piece.site), Carried(piece))
+                self._links.send(self._layout.owner(piece.site), PieceMessage(piece))

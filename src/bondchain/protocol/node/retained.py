@@ -18,7 +18,7 @@ run_ahead.py has the leader's side.
 from collections.abc import Iterator
 
 from bondchain.mps.site import Site
-from bondchain.protocol.messages import Retention, Traveller
+from bondchain.protocol.messages import Retention, TrackedSite
 
 
 class RetainedSites:
@@ -40,15 +40,15 @@ class RetainedSites:
         every = self.rule.every_layers
         return (layer // every + 1) * every if every else None
 
-    def newly_reached(self, traveller: Traveller, horizon: int) -> range:
+    def newly_reached(self, tracked: TrackedSite, horizon: int) -> range:
         """The layers at which this site's present value is due. Each is given once for each site."""
         if not (every := self.rule.every_layers):
             return range(0)
-        last = min(traveller.layer, horizon) // every * every
-        if last <= traveller.retained_through:
+        last = min(tracked.layer, horizon) // every * every
+        if last <= tracked.retained_through:
             return range(0)
-        lowest = max(traveller.retained_through + 1, traveller.site.layer, self.rule.from_layer)
-        traveller.retained_through = last
+        lowest = max(tracked.retained_through + 1, tracked.site.layer, self.rule.from_layer)
+        tracked.retained_through = last
         return range(lowest + -lowest % every, last + 1, every)
 
     def add(self, layer: int, site: Site) -> None:

@@ -7,11 +7,11 @@ from itertools import groupby
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, same_from_cap
-from bondchain.protocol.effects import Host
+from bondchain.protocol.effects import NodeContext
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
-from bondchain.protocol.ledger import Mark, Plan, SavedPoint, Shard
-from bondchain.protocol.messages import OldValues, Traveller
+from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, SavedPoint, Shard
+from bondchain.protocol.messages import OldValues, TrackedSite
 from bondchain.protocol.node.gates import SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
@@ -28,8 +28,8 @@ REWRITE_BYTES_PER_S = 1e6
 class Snapshot:
     """The sites that reached one checkpoint's layer on this node. Sites are immutable, so nothing waits."""
 
-    def __init__(self, node: Host, run: str, mark: Mark) -> None:
-        self._node, self._run, self.mark = node, run, mark
+    def __init__(self, node: NodeContext, run: str, checkpoint: PendingCheckpoint) -> None:
+        self._node, self._run, self.checkpoint = node, run, checkpoint
         self.shards: list[Shard] = []
         self.missed = False  # The checkpoint cannot be completed.
         self.write_s = 0.0
@@ -39,7 +39,7 @@ class Snapshot:
         self._writing_since_s: dict[WriteShard, float] = {}
 
     def takes_retained(self, layer: int) -> bool:
-        return self.mark.from_retained and self.mark.layer == layer
+        return self.checkpoint.from_retained and self.checkpoint.layer == layer
 
     def add(self, site: Site) -> None:
         if self.missed:
@@ -57,9 +57,11 @@ class Snapshot:
             self.missed, self._gathered = True, []
             self._node.has_news = True
 
-    def tick(self, travellers: Iterable[Traveller]) -> None:
+    def tick(self, tracked_sites: Iterable[TrackedSite]) -> None:
         if self._gathered:
-            more_are_coming = any(traveller.mark < self.mark.serial for traveller in travellers)
+            more_are_coming = any(
+                tracked.checkpoint_serial < self.checkpoint.serial for tracked in tracked_sites
+            )
             if not more_are_coming or self._node.clock.now_s - self._gathering_since_s > GATHER_S:
                 self._write()
 
@@ -76,7 +78,7 @@ class Snapshot:
 
     def _write(self) -> None:
         write = WriteShard(
-            self.mark.serial, sorted(self._gathered, key=lambda site: site.index), run=self._run
+            self.checkpoint.serial, sorted(self._gathered, key=lambda site: site.index), run=self._run
         )
         self._gathered, self._gathered_bytes = [], 0
         self._writing_since_s[write] = self._node.clock.now_s
@@ -86,7 +88,9 @@ class Snapshot:
 class Saver:
     """Keeps the values of sites that the pending checkpoint needs, or that a later one may need."""
 
-    def __init__(self, node: Host, links: Links, run: str, plan: Plan, program: Program) -> None:
+    def __init__(
+        self, node: NodeContext, links: Links, run: str, plan: AttemptPlan, program: Program
+    ) -> None:
         self._node, self._links, self._run, self._program = node, links, run, program
         self._layout = plan.layout
         self.snapshot: Snapshot | None = None
@@ -101,36 +105,40 @@ class Saver:
     def next_stop(self, layer: int) -> int:
         """The next layer above this one at which values are kept."""
         stop = self.retained.next_layer(layer) or NEVER
-        if self.snapshot and self.snapshot.mark.layer > layer:
-            return min(stop, self.snapshot.mark.layer)
+        if self.snapshot and self.snapshot.checkpoint.layer > layer:
+            return min(stop, self.snapshot.checkpoint.layer)
         return stop
 
-    def adopt(self, plan: Plan) -> None:
+    def adopt(self, plan: AttemptPlan) -> None:
         self._layout = plan.layout
-        if plan.mark is None:
+        if plan.pending_checkpoint is None:
             self.snapshot = None
-        elif self.snapshot is None or self.snapshot.mark != plan.mark:
-            self.snapshot = Snapshot(self._node, self._run, plan.mark)
-            if plan.mark.from_retained:
-                self.retain(plan.mark.layer, self.retained.take(plan.mark.layer))
+        elif self.snapshot is None or self.snapshot.checkpoint != plan.pending_checkpoint:
+            self.snapshot = Snapshot(self._node, self._run, plan.pending_checkpoint)
+            if plan.pending_checkpoint.from_retained:
+                self.retain(plan.pending_checkpoint.layer, self.retained.take(plan.pending_checkpoint.layer))
 
     def hand_on_if_leaving(self) -> None:
         if self._node.name not in self._layout.by_node:
             for layer, sites in self.retained.take_all():
                 self.retain(layer, sites)
 
-    def offer(self, traveller: Traveller, horizon: int) -> None:
+    def offer(self, tracked: TrackedSite, horizon: int) -> None:
         """Keep the site's present value, if it stands at the checkpoint's layer or at a retained one."""
-        site, snapshot = traveller.site, self.snapshot
-        if snapshot and traveller.mark < snapshot.mark.serial and traveller.layer >= snapshot.mark.layer:
-            traveller.mark = snapshot.mark.serial
-            if snapshot.mark.from_retained and traveller.retained_through >= snapshot.mark.layer:
+        site, snapshot = tracked.site, self.snapshot
+        if (
+            snapshot
+            and tracked.checkpoint_serial < snapshot.checkpoint.serial
+            and tracked.layer >= snapshot.checkpoint.layer
+        ):
+            tracked.checkpoint_serial = snapshot.checkpoint.serial
+            if snapshot.checkpoint.from_retained and tracked.retained_through >= snapshot.checkpoint.layer:
                 pass  # The node that retains its value gives that.
-            elif site.layer > snapshot.mark.layer:
+            elif site.layer > snapshot.checkpoint.layer:
                 snapshot.miss()
             else:
                 self._add_to(snapshot, site)
-        for layer in self.retained.newly_reached(traveller, horizon):
+        for layer in self.retained.newly_reached(tracked, horizon):
             if not (snapshot and snapshot.takes_retained(layer)):  # Or it has just been given.
                 self.retain(layer, [site])
 
@@ -150,12 +158,12 @@ class Saver:
             for owner, own in groupby(in_order, lambda site: self._layout.owner(site.index)):
                 self._links.send(owner, OldValues(layer, tuple(own)))
 
-    def tick(self, travellers: Iterable[Traveller]) -> None:
+    def tick(self, tracked_sites: Iterable[TrackedSite]) -> None:
         if self.backlog:
             old = self.backlog.popleft()
             self.retain(old.layer, old.sites)
         if self.snapshot:
-            self.snapshot.tick(travellers)
+            self.snapshot.tick(tracked_sites)
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
         """An error is reported even if its checkpoint has been dropped meanwhile."""
@@ -167,7 +175,7 @@ class Saver:
             self.snapshot.finish(write, result)
 
     def _add_to(self, snapshot: Snapshot, site: Site) -> None:
-        layer = snapshot.mark.layer
+        layer = snapshot.checkpoint.layer
         assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
         snapshot.add(site)
 
@@ -178,7 +186,7 @@ class Points:
     They stay in memory, and are written again now and then: until it is copied, a file may rot unseen.
     """
 
-    def __init__(self, node: Host, run: str) -> None:
+    def __init__(self, node: NodeContext, run: str) -> None:
         self._node, self._run = node, run
         self._points: dict[int, Point] = {}  # All three are by layer.
         self._written: dict[int, SavedPoint] = {}

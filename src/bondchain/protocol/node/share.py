@@ -1,4 +1,4 @@
-"""A node's part in one attempt of one run: it loads the node's sites, follows the plan, and reports."""
+"""A node's share of one attempt of one run: it loads the node's sites, follows the plan, and reports."""
 
 import math
 from collections.abc import Sequence
@@ -9,13 +9,13 @@ import numpy as np
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.site import Array
-from bondchain.protocol.effects import Host
-from bondchain.protocol.failures import Failure, Spot, classify
+from bondchain.protocol.effects import NodeContext
+from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
-from bondchain.protocol.messages import Assignment, Envelope, RunReport, Traveller
+from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
 from bondchain.protocol.node.link import Links
-from bondchain.protocol.node.sites import Segment
-from bondchain.protocol.tasks import Job, Loaded, LoadSites
+from bondchain.protocol.node.sites import NodeSites
+from bondchain.protocol.tasks import Loaded, LoadSites, Task
 
 RETRY_LOAD_S = 0.04  # The files are on their way.
 NARROW_SITES = 256
@@ -23,15 +23,15 @@ PAGE_SITES = 2048
 PAGE_EVERY_S = 0.25  # So a wide run takes a few percent of a core.
 
 
-class Part:
-    def __init__(self, node: Host, assignment: Assignment) -> None:
+class RunShare:
+    def __init__(self, node: NodeContext, assignment: Assignment) -> None:
         assert assignment.plan is not None and assignment.inputs is not None
         self._node, self.assignment = node, assignment
         self.run, self.plan = assignment.run, assignment.plan
         self._inputs, self._shards = assignment.inputs, assignment.shards
-        self.joined = self.plan.members[node.name].joined
+        self.joined = self.plan.participants[node.name].joined
         self.links = Links(node, self.run, self.plan)
-        self.segment: Segment | None = None  # Until the sites are loaded, and again after a failure.
+        self.node_sites: NodeSites | None = None  # Until the sites are loaded, and again after a failure.
         self._site_table = SiteTable()
         self.failure: Failure | None = None
         self._load_at_s: float | None = 0.0  # None while the sites are being loaded, and ever after.
@@ -42,57 +42,57 @@ class Part:
             is_move = plan.epoch > self.plan.epoch
             self.plan = plan
             self.links.adopt(plan)
-            if self.segment:
-                self.segment.adopt(plan)
+            if self.node_sites:
+                self.node_sites.adopt(plan)
             if is_move:
                 self.links.note_move()
-        if self.segment:
-            self.segment.follow(assignment)
+        if self.node_sites:
+            self.node_sites.follow(assignment)
         self._try_to_load()
 
     def can_open(self, envelope: Envelope) -> bool:
         """False if the sender knows more than we do, or our sites are not loaded yet."""
-        return self.segment is not None and envelope.version <= self.plan.version
+        return self.node_sites is not None and envelope.version <= self.plan.version
 
     def open(self, envelope: Envelope) -> None:
-        assert self.segment is not None
-        if parcel := self.links.open(envelope):
-            self.segment.receive(parcel)
+        assert self.node_sites is not None
+        if payload := self.links.open(envelope):
+            self.node_sites.receive(payload)
 
     def tick(self) -> None:
         self._try_to_load()
-        if self.segment:
-            self.segment.tick()
+        if self.node_sites:
+            self.node_sites.tick()
             self.links.tick()
 
-    def finish(self, job: Job, result: object) -> None:
-        match job, result:
-            case LoadSites(), OSError():  # A file is missing or damaged, and the keeper will bring it.
+    def finish(self, task: Task, result: object) -> None:
+        match task, result:
+            case LoadSites(), OSError():  # A file is missing or damaged, and the file keeper will bring it.
                 self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
-            case _, Exception() as error if job.spot:
-                self.fail(error, job.spot)
+            case _, Exception() as error if task.place:
+                self.fail(error, task.place)
             case LoadSites(), Loaded() as loaded:
                 self._begin(loaded)
-            case _ if self.segment:
-                self.segment.finish(job, result)
+            case _ if self.node_sites:
+                self.node_sites.finish(task, result)
 
     def held_bytes(self) -> int:
-        return self.segment.held_bytes() if self.segment else 0
+        return self.node_sites.held_bytes() if self.node_sites else 0
 
-    def fail(self, error: Exception, spot: Spot | None = None) -> None:
+    def fail(self, error: Exception, place: ProgramPlace | None = None) -> None:
         """Give up the attempt, and let go of its sites. The leader will start another, or end the run."""
-        self.failure = self.failure or classify(error, spot, self.held_bytes())
-        self._load_at_s, self.segment, self._site_table = None, None, SiteTable()
+        self.failure = self.failure or classify(error, place, self.held_bytes())
+        self._load_at_s, self.node_sites, self._site_table = None, None, SiteTable()
         self._node.has_news = True
 
     def close(self) -> None:
-        """Let go of the sites now. A job that is still under way could keep them beyond the next load."""
-        self.segment, self._site_table = None, SiteTable()
+        """Let go of the sites now. A task that is still under way could keep them beyond the next load."""
+        self.node_sites, self._site_table = None, SiteTable()
         self.links.by_peer.clear()
 
     def report(self) -> RunReport:
-        segment = self.segment
-        columns = self._site_table.columns(segment, self._node.clock.now_s) if segment else NO_SITES
+        node_sites = self.node_sites
+        columns = self._site_table.columns(node_sites, self._node.clock.now_s) if node_sites else NO_SITES
         report = RunReport(
             self.run,
             self.plan.attempt,
@@ -103,16 +103,19 @@ class Part:
             settled_epoch=self.plan.epoch if self.links.has_move_arrived else 0,
             failure=self.failure,
         )
-        if segment is None:
+        if node_sites is None:
             return report
-        report.loaded, report.horizon = True, segment.horizon
-        report.finished_tasks, report.busy = segment.finished_tasks, segment.is_busy
-        report.empty = segment.is_empty and self.links.are_settled
-        report.reading_done = segment.readings.done_share
-        report.points, report.is_writing_point = segment.points.written, segment.points.is_writing
-        report.retained, report.failed_write = segment.saver.retained.counts(), segment.saver.failed_write
-        if snapshot := segment.saver.snapshot:
-            report.mark, report.shards = snapshot.mark.serial, tuple(snapshot.shards)
+        report.loaded, report.horizon = True, node_sites.horizon
+        report.finished_tasks, report.busy = node_sites.finished_tasks, node_sites.is_busy
+        report.empty = node_sites.is_empty and self.links.are_settled
+        report.reading_done = node_sites.readings.done_share
+        report.points, report.is_writing_point = node_sites.points.written, node_sites.points.is_writing
+        report.retained, report.failed_write = (
+            node_sites.saver.retained.counts(),
+            node_sites.saver.failed_write,
+        )
+        if snapshot := node_sites.saver.snapshot:
+            report.checkpoint_serial, report.shards = snapshot.checkpoint.serial, tuple(snapshot.shards)
             report.given_count, report.missed = snapshot.given_count, snapshot.missed
             report.write_s = snapshot.write_s
         return report
@@ -121,23 +124,25 @@ class Part:
         if self._load_at_s is None or self._node.clock.now_s < self._load_at_s:
             return
         self._load_at_s = None
-        wanted, layer = range(*self.plan.members[self._node.name].loads), self.plan.start_layer
+        wanted, layer = range(*self.plan.participants[self._node.name].loads), self.plan.start_layer
         size_bytes = 0
         for shard in self._shards:
             size_bytes += (
                 size_of(shard.file) * sum(site in wanted for site in shard.sites) // len(shard.sites)
             )
-        spot = Spot(self.run, "load", 0, self.plan.layout.ranges[-1].stop - 1, layer, layer)
+        place = ProgramPlace(self.run, "load", 0, self.plan.layout.ranges[-1].stop - 1, layer, layer)
         self._node.emit(
             LoadSites(
-                self._inputs, self._shards, wanted, layer, run=self.run, spot=spot, memory_bytes=size_bytes
+                self._inputs, self._shards, wanted, layer, run=self.run, place=place, memory_bytes=size_bytes
             )
         )
 
     def _begin(self, loaded: Loaded) -> None:
-        self.segment = Segment(self._node, self.links, self.run, self.plan, self._inputs.truncation, loaded)
-        self.segment.follow(self.assignment)
-        self.segment.take_loaded(loaded.sites, self.plan.start_layer)
+        self.node_sites = NodeSites(
+            self._node, self.links, self.run, self.plan, self._inputs.truncation, loaded
+        )
+        self.node_sites.follow(self.assignment)
+        self.node_sites.take_loaded(loaded.sites, self.plan.start_layer)
         self._node.has_news = True
 
 
@@ -151,11 +156,11 @@ class Columns(NamedTuple):
     precision_costs: Array
 
 
-def describe(travellers: Sequence[Traveller]) -> Columns:
-    sites = [traveller.site for traveller in travellers]
+def describe(tracked_sites: Sequence[TrackedSite]) -> Columns:
+    sites = [tracked.site for tracked in tracked_sites]
     rows = [
-        (site.index, site.clock, site.layer, traveller.layer, site.tensor.shape[0])
-        for site, traveller in zip(sites, travellers, strict=True)
+        (site.index, site.clock, site.layer, tracked.layer, site.tensor.shape[0])
+        for site, tracked in zip(sites, tracked_sites, strict=True)
     ]
     return Columns(
         np.array(rows, np.int64).reshape(-1, 5),
@@ -179,17 +184,17 @@ class SiteTable:
 
     def __init__(self) -> None:
         self._page = NO_SITES
-        self._undescribed: list[Traveller] = []  # The rest of this round of pages.
+        self._undescribed: list[TrackedSite] = []  # The rest of this round of pages.
         self._due_s, self._finished_tasks = -math.inf, 0
 
-    def columns(self, segment: Segment, now_s: float) -> Columns:
-        if segment.site_count <= NARROW_SITES:
+    def columns(self, node_sites: NodeSites, now_s: float) -> Columns:
+        if node_sites.site_count <= NARROW_SITES:
             self._undescribed = []
-            return describe(list(segment.travellers()))
+            return describe(list(node_sites.tracked_sites()))
         # It may have run into the horizon, which the leader will not raise before it knows.
-        has_just_stopped = not segment.gates and segment.finished_tasks != self._finished_tasks
+        has_just_stopped = not node_sites.gates and node_sites.finished_tasks != self._finished_tasks
         if now_s >= self._due_s or has_just_stopped:
-            waiting = self._undescribed or list(segment.travellers())
+            waiting = self._undescribed or list(node_sites.tracked_sites())
             self._page, self._undescribed = describe(waiting[:PAGE_SITES]), waiting[PAGE_SITES:]
-            self._due_s, self._finished_tasks = now_s + PAGE_EVERY_S, segment.finished_tasks
+            self._due_s, self._finished_tasks = now_s + PAGE_EVERY_S, node_sites.finished_tasks
         return self._page

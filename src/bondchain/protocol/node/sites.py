@@ -1,6 +1,6 @@
 """The sites of one attempt that are on one node: where each must stop, and where it goes afterwards.
 
-One rule does all the work: *a site goes to the node that runs its next gate*. It is the boundary exchange,
+One rule does all the work: *a site goes to the node that runs its next gate*. It is the exchange at a cut,
 and when the layout has changed, it is the migration. A site is at all times in one place: waiting for a gate
 (gates.py), parked at the horizon, or in a link. Pieces of a reading go to the owner of their site.
 
@@ -15,15 +15,15 @@ from typing import Any
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import Site
-from bondchain.protocol.effects import Host
-from bondchain.protocol.ledger import Plan
-from bondchain.protocol.messages import Assignment, Carried, Convoy, OldValues, Parcel, Traveller
-from bondchain.protocol.node.gates import SITES_AT_ONCE, Gates
+from bondchain.protocol.effects import NodeContext
+from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.messages import Assignment, OldValues, Payload, PieceMessage, SiteBatch, TrackedSite
+from bondchain.protocol.node.gates import SITES_AT_ONCE, GateQueue
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.readings import Readings
 from bondchain.protocol.node.saving import Points, Saver
 from bondchain.protocol.tasks import (
-    Job,
+    ComputeTask,
     Loaded,
     RunGate,
     RunReadingStep,
@@ -33,27 +33,34 @@ from bondchain.protocol.tasks import (
     WriteShard,
 )
 
-CONVOY_BYTES = 2**18  # Beyond, a message costs little beside its bytes, and its first site would only wait.
+# Beyond, a message costs little beside its bytes, and its first site would only wait.
+SITE_BATCH_BYTES = 2**18
 
-Leaving = dict[str, list[Traveller]]  # By the node that they go to.
+Leaving = dict[str, list[TrackedSite]]  # By the node that they go to.
 
 
-class Segment:
+class NodeSites:
     def __init__(
-        self, node: Host, links: Links, run: str, plan: Plan, truncation: Truncation, loaded: Loaded
+        self,
+        node: NodeContext,
+        links: Links,
+        run: str,
+        plan: AttemptPlan,
+        truncation: Truncation,
+        loaded: Loaded,
     ) -> None:
         self._node, self._links, self._program = node, links, loaded.program
         self._layout, self.horizon = plan.layout, plan.start_layer
         self.finished_tasks = self._running_tasks = 0
-        self._parked: dict[int, Traveller] = {}  # By index: sites whose next gate is beyond the horizon.
-        self._backlog: deque[Traveller] = deque()
-        self.gates = Gates(node, run, plan, self._program, truncation)
+        self._parked: dict[int, TrackedSite] = {}  # By index: sites whose next gate is beyond the horizon.
+        self._backlog: deque[TrackedSite] = deque()
+        self.gates = GateQueue(node, run, plan, self._program, truncation)
         self.readings = Readings(node, links, run, plan, self._program, loaded.reader)
         self.saver = Saver(node, links, run, plan, self._program)
         self.points = Points(node, run)
         self.adopt(plan)
 
-    def travellers(self) -> Iterator[Traveller]:
+    def tracked_sites(self) -> Iterator[TrackedSite]:
         yield from self._parked.values()
         yield from self.gates
         yield from self._backlog
@@ -65,7 +72,7 @@ class Segment:
     @property
     def ready_count(self) -> int:
         """How many more tasks could start now."""
-        return self.gates.ready_count + self.readings.board.ready_count
+        return self.gates.ready_count + self.readings.step_queue.ready_count
 
     @property
     def is_busy(self) -> bool:
@@ -73,7 +80,9 @@ class Segment:
 
     @property
     def is_empty(self) -> bool:
-        holds_results = not (self.readings.board.is_empty and self.points.is_empty and self.saver.is_empty)
+        holds_results = not (
+            self.readings.step_queue.is_empty and self.points.is_empty and self.saver.is_empty
+        )
         return not (self.site_count or self.is_busy or holds_results)
 
     @property
@@ -81,21 +90,21 @@ class Segment:
         """Why no task is ready, when none is under way."""
         if self._parked and self.horizon < self._program.depth:
             return "horizon"
-        is_waiting = len(self.gates) or not self.readings.board.is_empty
+        is_waiting = len(self.gates) or not self.readings.step_queue.is_empty
         return "neighbour" if is_waiting else "no work"
 
     def held_bytes(self) -> int:
         """The sites, their retained values and the pieces of readings that are here."""
-        site_bytes = sum(traveller.site.tensor.nbytes for traveller in self.travellers())
-        return site_bytes + self.saver.retained.size_bytes + self.readings.board.held_bytes()
+        site_bytes = sum(tracked.site.tensor.nbytes for tracked in self.tracked_sites())
+        return site_bytes + self.saver.retained.size_bytes + self.readings.step_queue.held_bytes()
 
-    def adopt(self, plan: Plan) -> None:
+    def adopt(self, plan: AttemptPlan) -> None:
         """Look again at all sites. One whose gate is under way moves when that is done."""
         self._layout = plan.layout
         self.saver.adopt(plan)
         resting, self._parked = [*self._parked.values(), *self.gates.adopt(plan.layout)], {}
         self.readings.adopt(plan.layout)
-        self._place_all(sorted(resting, key=lambda traveller: traveller.layer))
+        self._place_all(sorted(resting, key=lambda tracked: tracked.layer))
         self.saver.hand_on_if_leaving()
 
     def follow(self, assignment: Assignment) -> None:
@@ -107,14 +116,14 @@ class Segment:
         self.points.forget_through(assignment.read_through)
 
     def take_loaded(self, sites: Sequence[Site], layer: int) -> None:
-        self._place_all([Traveller(site, layer=layer) for site in sites])
+        self._place_all([TrackedSite(site, layer=layer) for site in sites])
 
-    def receive(self, parcel: Parcel) -> None:
-        match parcel:
-            case Convoy(travellers):
+    def receive(self, payload: Payload) -> None:
+        match payload:
+            case SiteBatch(tracked_sites):
                 # The sender's link may still hold the originals, if the two nodes share a process.
-                self._place_all([copy(traveller) for traveller in travellers])
-            case Carried(piece):
+                self._place_all([copy(tracked) for tracked in tracked_sites])
+            case PieceMessage(piece):
                 self.readings.receive(piece)
             case OldValues(layer, sites):
                 self.saver.retain(layer, sites)
@@ -123,12 +132,14 @@ class Segment:
         self.points.tick()
         self.gates.tick()
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
-        self.saver.tick(self.travellers())
+        self.saver.tick(self.tracked_sites())
 
-    def next_task(self, may_wait: bool) -> Task | None:
+    def next_task(self, may_wait: bool) -> ComputeTask | None:
         """Take the most urgent work that is ready."""
-        task: Task | None
-        if self.readings.board.ready_count and (self.readings.free_threads or not self.gates.ready_count):
+        task: ComputeTask | None
+        if self.readings.step_queue.ready_count and (
+            self.readings.free_threads or not self.gates.ready_count
+        ):
             task = self.readings.next_task()
         else:
             task = self.gates.next_task(may_wait)
@@ -137,18 +148,18 @@ class Segment:
 
     def call_back_threads(self) -> None:
         """All threads are taken. Small gates can use any number at any time, so they give way to the rest."""
-        reading_count = min(self.readings.board.ready_count, self.readings.free_threads)
+        reading_count = min(self.readings.step_queue.ready_count, self.readings.free_threads)
         if waiting_count := reading_count + self.gates.pair_count:
             self.gates.free_threads(waiting_count)
 
-    def finish(self, job: Job, result: Any) -> None:
+    def finish(self, task: Task, result: Any) -> None:
         """Only a write's result can be an exception here. Any other failure has ended the attempt."""
-        match job:
+        match task:
             case RunTiles() | RunGate():
                 self._running_tasks -= 1
                 if result.spent.gate_count:  # A task that found nothing to do must not pass for progress.
                     self.finished_tasks += 1
-                self._place_all(self.gates.finish(job, result))
+                self._place_all(self.gates.finish(task, result))
             case RunReadingStep(step=step):
                 self._running_tasks -= 1
                 self.finished_tasks += 1
@@ -156,45 +167,45 @@ class Segment:
                 if result.point:
                     self.points.add(result.point)
             case WriteShard():
-                self.saver.finish(job, result)
+                self.saver.finish(task, result)
             case WritePoint(point):
                 self.points.finish(point, result)
 
-    def _place_all(self, travellers: list[Traveller]) -> None:
+    def _place_all(self, tracked_sites: list[TrackedSite]) -> None:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
-        self._backlog += travellers[SITES_AT_ONCE:]
+        self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: Leaving = defaultdict(list)
-        self._sort_out(travellers[:SITES_AT_ONCE], leaving)
+        self._sort_out(tracked_sites[:SITES_AT_ONCE], leaving)
         self._sort_out(self.gates.take(), leaving)  # Such as a pair that the newcomers have completed.
         for node, group in leaving.items():
-            for convoy in _in_convoys(group):
-                self._links.send(node, convoy)
+            for site_batch in _in_site_batches(group):
+                self._links.send(node, site_batch)
 
-    def _sort_out(self, travellers: list[Traveller], leaving: Leaving) -> None:
+    def _sort_out(self, tracked_sites: list[TrackedSite], leaving: Leaving) -> None:
         going_on, parked_count = [], len(self._parked)
-        for traveller in travellers:
-            index = traveller.site.index
+        for tracked in tracked_sites:
+            index = tracked.site.index
             assert index not in self._parked and index not in self.gates, f"site {index} is here twice"
-            traveller.layer, traveller.bond = self._program.next_step(traveller.site)
-            self.saver.offer(traveller, self.horizon)
-            self.readings.offer(traveller, self.horizon)
-            if (node := self._destination(traveller)) != self._node.name:
-                leaving[node].append(traveller)
-            elif traveller.layer >= self.horizon:
-                self._parked[index] = traveller
+            tracked.layer, tracked.bond = self._program.next_step(tracked.site)
+            self.saver.offer(tracked, self.horizon)
+            self.readings.offer(tracked, self.horizon)
+            if (node := self._destination(tracked)) != self._node.name:
+                leaving[node].append(tracked)
+            elif tracked.layer >= self.horizon:
+                self._parked[index] = tracked
             else:
-                going_on.append(traveller)
+                going_on.append(tracked)
         if going_on:
-            layers = {traveller.layer for traveller in going_on}
+            layers = {tracked.layer for tracked in going_on}
             self.gates.add(going_on, {layer: self._next_stop(layer) for layer in layers})
         elif len(self._parked) > parked_count and not self.gates:
             self._node.has_news = True  # All have reached the horizon.
 
-    def _destination(self, traveller: Traveller) -> str:
+    def _destination(self, tracked: TrackedSite) -> str:
         """The node that runs the site's next gate. After its last gate it goes to its owner."""
-        if traveller.layer == self._program.depth:
-            return self._layout.owner(traveller.site.index)
-        return self._layout.runner(traveller.bond, traveller.layer)
+        if tracked.layer == self._program.depth:
+            return self._layout.owner(tracked.site.index)
+        return self._layout.runner(tracked.bond, tracked.layer)
 
     def _next_stop(self, layer: int) -> int:
         """The next layer above this one at which sites must be looked at."""
@@ -202,15 +213,15 @@ class Segment:
         return min(self.horizon, *stops)
 
 
-def _in_convoys(travellers: list[Traveller]) -> Iterator[Convoy]:
+def _in_site_batches(tracked_sites: list[TrackedSite]) -> Iterator[SiteBatch]:
     """Sites in order of need, with small ones put together."""
-    group: list[Traveller] = []
+    group: list[TrackedSite] = []
     size_bytes = 0
-    for traveller in sorted(travellers, key=lambda traveller: traveller.layer):
-        group.append(traveller)
-        size_bytes += traveller.site.tensor.nbytes
-        if size_bytes >= CONVOY_BYTES:
-            yield Convoy(group)
+    for tracked in sorted(tracked_sites, key=lambda tracked: tracked.layer):
+        group.append(tracked)
+        size_bytes += tracked.site.tensor.nbytes
+        if size_bytes >= SITE_BATCH_BYTES:
+            yield SiteBatch(group)
             group, size_bytes = [], 0
     if group:
-        yield Convoy(group)
+        yield SiteBatch(group)

@@ -19,11 +19,18 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, LinkSpeed, typical_link
-from bondchain.protocol.placement.forecast import Chain, Forecast, Forecaster, Fronts
-from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, STATE_SHARE, Option, Options, lay_out
+from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
+from bondchain.protocol.placement.options import (
+    LEAST_WORK_S,
+    NOISE,
+    STATE_SHARE,
+    LayoutOption,
+    LayoutOptions,
+    lay_out,
+)
 from bondchain.protocol.placement.speeds import Speeds, Worker
 
-__all__ = ["Balancer", "Chain", "Move", "Worker"]
+__all__ = ["Balancer", "ChainState", "Move", "Worker"]
 
 HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
 CALM_PAUSES = 4  # While little changes, it thinks this many times less often.
@@ -63,11 +70,11 @@ class Balancer:
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
         self._regret_s = 0.0  # The time lost by staying with the current layout.
 
-    def is_reading(self, chain: Chain) -> bool:
+    def is_reading(self, chain: ChainState) -> bool:
         """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
         return bool(chain.layers.min() >= self._depth)
 
-    def useful_threads(self, chain: Chain) -> int:
+    def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now."""
         progress = int(chain.layers.sum())
         if progress != self._useful[0]:  # It is asked of every queued run, at every tick.
@@ -85,7 +92,7 @@ class Balancer:
         return self._useful[1]
 
     def propose(
-        self, now_s: float, chain: Chain, workers: Sequence[Worker], current: Layout | None
+        self, now_s: float, chain: ChainState, workers: Sequence[Worker], current: Layout | None
     ) -> Move | None:
         """A better layout over some or all of the workers, or None to stay. Called many times a second.
 
@@ -101,7 +108,12 @@ class Balancer:
         return self._think(now_s, chain, workers, current, "") if is_due and not is_fixed else None
 
     def _think(
-        self, now_s: float, chain: Chain, workers: Sequence[Worker], current: Layout | None, forced_by: str
+        self,
+        now_s: float,
+        chain: ChainState,
+        workers: Sequence[Worker],
+        current: Layout | None,
+        forced_by: str,
     ) -> Move | None:
         elapsed_s = min(now_s - self._thought_s, CALM_PAUSES * _pause_s(workers))
         self._thought_s, self._thought_size = now_s, _size(chain, workers)
@@ -124,7 +136,7 @@ class Balancer:
                 return None
             forced_by = f"moving off {', '.join(holders)}, for a slow link"
         workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
-        options = Options(chain, forecast, workers, speeds * threads[is_chosen], current)
+        options = LayoutOptions(chain, forecast, workers, speeds * threads[is_chosen], current)
         self.nodes_reason = _why_so_many(options.best, forecast, workers)
         self.nodes_reason += f"; left out for a slow link: {', '.join(left_out)}" * bool(left_out)
 
@@ -150,14 +162,14 @@ class Balancer:
     def _commit_s(self) -> float:
         return min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
 
-    def _is_too_short_for_moves(self, now_s: float, chain: Chain) -> bool:
+    def _is_too_short_for_moves(self, now_s: float, chain: ChainState) -> bool:
         """This goes by the slowest site's pace so far, since the forecast expects every hot spot to last."""
         seen_s = now_s - self._began_s - OLDEST_REPORT_S
         whole_run_s = seen_s * self._depth / max(1, int(chain.layers.min()))
         return self._commit_s > BEARABLE_LOSS * whole_run_s
 
     def _choose_workers(
-        self, now_s: float, chain: Chain, workers: list[Worker], cores: Array, current: Layout | None
+        self, now_s: float, chain: ChainState, workers: list[Worker], cores: Array, current: Layout | None
     ) -> tuple[Array, Forecast]:
         """Which workers to plan for: all, or only those whose links are not far worse than the others'.
 
@@ -185,8 +197,8 @@ class Balancer:
         return is_well_linked, without
 
     def _worth_moving_to(
-        self, options: Options, forecast: Forecast, elapsed_s: float, node_count: int
-    ) -> Option | None:
+        self, options: LayoutOptions, forecast: Forecast, elapsed_s: float, node_count: int
+    ) -> LayoutOption | None:
         """The option that would save most, if any would save more than its move costs."""
         slowdown = options.present.pace_s / options.best.pace_s
         gain = 1 - 1 / slowdown - NOISE
@@ -198,7 +210,7 @@ class Balancer:
         at_least_s = gain * HOT_SPOT_LAYERS * options.present.pace_s / forecast.layers
         lasts_s = min(self._regret_s / gain + at_least_s, forecast.left_s * slowdown - MOVE_DELAY_S)
 
-        def saving_s(option: Option) -> float:
+        def saving_s(option: LayoutOption) -> float:
             return lasts_s * (1 - option.pace_s / options.present.pace_s - NOISE) - commit_s - option.travel_s
 
         choice = max(options.all(), key=saving_s)
@@ -213,7 +225,7 @@ class Balancer:
         return Move(layout, forced_by or "the nodes changed")
 
 
-def _why_so_many(best: Option, forecast: Forecast, workers: Sequence[Worker]) -> str:
+def _why_so_many(best: LayoutOption, forecast: Forecast, workers: Sequence[Worker]) -> str:
     """For status."""
     useful_count, links = len(best.swings) + 1, [each.link for each in workers if each.link]
     known = f"links of {typical_link(links)}" if links else "its links are not measured yet"
@@ -232,7 +244,7 @@ def _pause_s(workers: Sequence[Worker]) -> float:
     return 0.04 + 5e-4 * len(workers)
 
 
-def _size(chain: Chain, workers: Sequence[Worker]) -> float:
+def _size(chain: ChainState, workers: Sequence[Worker]) -> float:
     """A number that changes when the bonds or the workers do."""
     return float(chain.bonds @ chain.bonds) * len(workers)
 

@@ -25,14 +25,15 @@ from bondchain.protocol.placement.crossing import Crossings, LinkSpeed
 
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.
-SCOUTING = 0.25  # Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
+# Cheap bonds are hurried by this power of their cheapness: any might be the next hot spot.
+LOOK_AHEAD_POWER = 0.25
 REPORT_AGE_S = 0.1  # Reports differ in age by so much, so the layers of this time are no real lag.
 FRONT_AHEAD_S = 0.3  # A few times what it takes to hear of a change and to move the cuts.
 HOT = 0.6  # A bond is hot if it is this share of the largest.
 READING_GATES = 0.5  # The last reading costs about as much as this many gates on every bond.
 
 
-class Chain(Struct, frozen=True):
+class ChainState(Struct, frozen=True):
     """The newest report of each site."""
 
     layers: Array  # Of each site's next gate; the depth if it has none.
@@ -90,7 +91,7 @@ class Fronts:
     def __init__(self) -> None:
         self._past: deque[tuple[float, Array]] = deque()  # Times, and the bonds then.
 
-    def expected_bonds(self, now_s: float, chain: Chain) -> Array:
+    def expected_bonds(self, now_s: float, chain: ChainState) -> Array:
         past = self._past
         past.append((now_s, chain.bonds.copy()))
         while len(past) > 2 and past[1][0] <= now_s - FRONT_AHEAD_S:
@@ -128,7 +129,9 @@ class Forecaster:
         doublings = np.minimum(to_end, 2 * np.pad(self._totals, 1))  # A gate at most quadruples its bond.
         self._largest_bonds = np.minimum(max_bond, 2 ** np.minimum(doublings, 32))
 
-    def forecast(self, chain: Chain, bonds: Array, cores: float, threads: float, link: LinkSpeed) -> Forecast:
+    def forecast(
+        self, chain: ChainState, bonds: Array, cores: float, threads: float, link: LinkSpeed
+    ) -> Forecast:
         """If the chain had these bonds, and so many typical cores in all, on nodes of so many threads."""
         chain = replace(chain, first_fill=self._first_fill)
         layers, slowest = np.maximum(chain.layers[:-1], chain.layers[1:]), int(chain.layers.min())
@@ -157,7 +160,7 @@ class Forecaster:
         seeming_lag = np.clip(lag, -REPORT_AGE_S * layers_per_s, REPORT_AGE_S * layers_per_s)
         layers_soon = np.clip(LOOKAHEAD * (layers_ahead - seeming_lag), 0, layers_ahead)
         soon = self._gates_below(layers + layers_soon) - done
-        wanted = soon / LOOKAHEAD * (cost_s.max() / cost_s) ** SCOUTING
+        wanted = soon / LOOKAHEAD * (cost_s.max() / cost_s) ** LOOK_AHEAD_POWER
         share = _water_level(wanted * cost_s, most * cost_s, span_s * cores)
         gates = np.minimum(share * wanted, most)
 
@@ -179,12 +182,12 @@ class Forecaster:
             crossings=crossings,
         )
 
-    def work_left_s(self, chain: Chain) -> float:
+    def work_left_s(self, chain: ChainState) -> float:
         done = self._gates_below(np.maximum(chain.layers[:-1], chain.layers[1:]))
         cost_s = self._real_s(chain.gate_costs_s(self._likely_bonds(chain, chain.bonds, done)))
         return float((self._totals - done) @ cost_s)
 
-    def _likely_bonds(self, chain: Chain, expected: Array, done: Array) -> Array:
+    def _likely_bonds(self, chain: ChainState, expected: Array, done: Array) -> Array:
         """`done` counts each bond's gates so far."""
         bonds, started = (
             np.maximum(chain.bonds, np.minimum(expected, self._largest_bonds)),

@@ -23,7 +23,7 @@ from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.site import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, transfer_cpu_s, typical_link
-from bondchain.protocol.placement.forecast import Chain, Forecast
+from bondchain.protocol.placement.forecast import ChainState, Forecast
 from bondchain.protocol.placement.partition import Partitioner
 from bondchain.protocol.placement.speeds import Worker
 
@@ -45,7 +45,7 @@ NEARLY = (1.005, 1.03, 1.1)  # Times the least possible load of the busiest node
 Row = list[int]  # Workers, by their place in the list of all, in the order in which they hold the chain.
 
 
-class Option(Struct, frozen=True):
+class LayoutOption(Struct, frozen=True):
     names: list[str]
     cuts: list[int]  # A node between two equal ones is not used.
     swings: list[int]  # For the cuts between nodes that are used.
@@ -60,9 +60,14 @@ class Option(Struct, frozen=True):
         return lay_out(self.names, self.cuts, self.swings)
 
 
-class Options:
+class LayoutOptions:
     def __init__(
-        self, chain: Chain, forecast: Forecast, workers: list[Worker], cores: Array, current: Layout | None
+        self,
+        chain: ChainState,
+        forecast: Forecast,
+        workers: list[Worker],
+        cores: Array,
+        current: Layout | None,
     ) -> None:
         """`cores` says how many typical cores each worker is worth. The current layout may name others."""
         self._chain, self._forecast, self._workers, self._cores = chain, forecast, workers, cores
@@ -89,15 +94,15 @@ class Options:
         self._present_swings = [cut.swing for cut in current.cuts] if current and is_whole else []
 
     @cached_property
-    def best(self) -> Option:
+    def best(self) -> LayoutOption:
         """The fastest layout that keeps the nodes in their order, whatever it costs to get there."""
         return self._best_for(self._row)[0]
 
     @cached_property
-    def present(self) -> Option:
+    def present(self) -> LayoutOption:
         return self._option(self._row, self._present_cuts(), self._present_swings)
 
-    def all(self) -> list[Option]:
+    def all(self) -> list[LayoutOption]:
         best, partitioner = self._best_for(self._row)
         found = [best, *self._near(partitioner, best.cuts)]
         if (new_row := self._matching_row(best.cuts)) != self._row:
@@ -110,7 +115,7 @@ class Options:
         reading_s = np.diff(np.append(0, self._chain.reading_costs_s.cumsum())[self.best.cuts])
         return bool((reading_s / self._cores[self._row]).max() > max(LEAST_WORK_S, self._forecast.left_s))
 
-    def for_reading(self) -> Option:
+    def for_reading(self) -> LayoutOption:
         row, free_cuts = self._row, 0 * self._cut_costs_s
         partitioner = Partitioner(
             self._chain.reading_costs_s, free_cuts, self._sizes, self._cores[row], self._rooms[row]
@@ -131,7 +136,7 @@ class Options:
         wanted_s = np.maximum(most_s - forecast.work_s, 0)
         return np.asarray(wanted_s * np.clip(spare_s / (wanted_s.sum() + 1e-12), 0, 1))
 
-    def _best_for(self, row: Row) -> tuple[Option, Partitioner]:
+    def _best_for(self, row: Row) -> tuple[LayoutOption, Partitioner]:
         """The fastest layout on the first nodes of the row, and the partitioner that found it."""
         cores, rooms = self._cores[row], self._rooms[row]
         is_too_little_room = (rooms - self._sizes.max()).cumsum() < self._sizes.sum()
@@ -139,7 +144,7 @@ class Options:
         would_be_busy = (cores.cumsum() - cores / 2) * self._enough_s < self._weights_s.sum()
         count = max(least_count, int(would_be_busy.sum()))
 
-        def best_on(partitioner: Partitioner, count: int) -> Option:
+        def best_on(partitioner: Partitioner, count: int) -> LayoutOption:
             cuts = partitioner.first(count).best()
             assert cuts, "the rooms are stretched to fit"
             return self._option(row, cuts + cuts[-1:] * (len(row) - count))
@@ -157,7 +162,7 @@ class Options:
             best = other
         return best, partitioner
 
-    def _near(self, partitioner: Partitioner, best_cuts: list[int]) -> Iterator[Option]:
+    def _near(self, partitioner: Partitioner, best_cuts: list[int]) -> Iterator[LayoutOption]:
         least_s = max(float(partitioner.times(best_cuts).max()), self._enough_s)
         wanted = self._present_cuts()
         halfway = (self.present.pace_s / least_s) ** 0.5
@@ -188,7 +193,7 @@ class Options:
         others = iter(free)
         return [chosen[slot] if slot in chosen else next(others) for slot in range(count)]
 
-    def _option(self, row: Row, cuts: list[int], swings: Sequence[int] = ()) -> Option:
+    def _option(self, row: Row, cuts: list[int], swings: Sequence[int] = ()) -> LayoutOption:
         """Without `swings`, it gets the best."""
         forecast, crossings, ends = self._forecast, self._forecast.crossings, np.unique(cuts)
         cut_bonds = ends[1:-1] - 1
@@ -213,7 +218,7 @@ class Options:
         hidden_s = min(HIDDEN_LAYERS * forecast.span_s / forecast.layers, HIDDEN_SHARE * forecast.left_s)
         travel_s = float(TRAVEL_PER_CPU * cpu_s + max(0.0, link_s - hidden_s))
         is_overfull = self._fullness(row, cuts) > OVERFULL
-        return Option(
+        return LayoutOption(
             names, cuts, chosen.tolist(), pace_s, travel_s, waits_for_links, row[slowest], is_overfull
         )
 
@@ -232,7 +237,7 @@ def lay_out(names: Sequence[str], cuts: Sequence[int], swings: Sequence[int] = (
     return Layout(ranges, tuple(swings))
 
 
-def _rooms(workers: Sequence[Worker], chain: Chain, sizes: Array) -> Array:
+def _rooms(workers: Sequence[Worker], chain: ChainState, sizes: Array) -> Array:
     """The bytes of sites that each node may hold. If the state does not fit, all are overfilled alike."""
     memory, threads = np.array([(worker.memory_bytes, worker.threads) for worker in workers], float).T
     largest = int(chain.bonds.max())

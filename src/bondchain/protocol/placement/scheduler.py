@@ -10,8 +10,8 @@ Three steps, for each group of nodes with the same arithmetic:
    Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
    A run in its last reading keeps all its nodes, whatever its share, and small runs may join it there.
 
-A run that is isolated (quarantine.py) gets whole nodes. All other runs, the *crowd*, share the rest.
-If there are too few nodes for that, the isolated runs and the crowd take turns.
+A run that is quarantined (quarantine.py) gets whole nodes. All other runs share the rest.
+If there are too few nodes for that, the quarantined runs and the other runs take turns.
 """
 
 import heapq
@@ -25,7 +25,8 @@ from bondchain.protocol.placement.options import STATE_SHARE
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.placement.steadiness import Steadiness
 
-SEAT_THREADS = 0.5  # A small run spends much of its life starting and saving, so two keep one thread busy.
+# A small run spends much of its life starting and saving, so two keep one thread busy.
+MINIMUM_SHARE_THREADS = 0.5
 OVERBOOKING = 2.0  # How far seats may exceed the threads before a run is suspended.
 TURN_S = 300.0  # A run is not suspended sooner than this after it starts.
 GROWTH_SHARE = 1 / 4  # Of the memory: the most that is kept free for one new run to grow into.
@@ -34,7 +35,7 @@ SMALL_THREADS = 8  # An owner's runs that can use no more than this go before th
 RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
 
 
-class Isolation(Struct, frozen=True):
+class Quarantine(Struct, frozen=True):
     avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
     least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
     occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
@@ -52,7 +53,7 @@ class Claim(Struct, frozen=True):
     state_bytes: int  # The size of its state now.
     state_bytes_bound: int  # The most that its state could ever take. It may never get there.
     nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
-    isolation: Isolation | None = None
+    quarantine: Quarantine | None = None
     is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
     unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
     work_left_s: float = math.inf  # On one core, as far as can be told.
@@ -70,7 +71,7 @@ class Scheduler:
         self._held: dict[str, float] = {}  # Threads, by owner.
         self._usage: dict[str, float] = {}  # The same, averaged over the recent past.
         self._started_s: dict[str, float] = {}  # By run.
-        self._turns: dict[str, Turns] = {}  # By arithmetic, while a run is isolated.
+        self._turns: dict[str, PickingOrder] = {}  # By arithmetic, while a run is quarantined.
         self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)  # By arithmetic, while none is.
 
     def grant(
@@ -92,15 +93,17 @@ class Scheduler:
 
         grants: dict[str, list[Worker]] = {}
         had_turn = {run for run, started_s in self._started_s.items() if now_s - started_s >= TURN_S}
-        for group, members in groups.items():
-            shares = _Shares(queues[group], members, self._usage, had_turn).divide()
-            if any(claim.isolation for claim in shares):
+        for group, group_workers in groups.items():
+            shares = _Shares(queues[group], group_workers, self._usage, had_turn).divide()
+            if any(claim.quarantine for claim in shares):
                 self._steadiness.pop(group, None)
-                turns = self._turns.setdefault(group, Turns())
-                grants |= _place_apart(shares, members, turns, now_s)
+                turns = self._turns.setdefault(group, PickingOrder())
+                grants |= _place_apart(shares, group_workers, turns, now_s)
             else:
                 self._turns.pop(group, None)
-                grants |= self._steadiness[group].steadied(now_s, shares, _place(shares, members), members)
+                grants |= self._steadiness[group].steadied(
+                    now_s, shares, _place(shares, group_workers), group_workers
+                )
             for claim, share in shares.items():
                 if claim.run in grants:
                     self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
@@ -135,13 +138,13 @@ class _Shares:
             self._queues[claim.owner].append(claim)
 
     def divide(self) -> dict[Claim, float]:
-        self._seat()
+        self._give_minimum_shares()
         self._fill(0.5)  # Runs use the first half of their useful threads far better than the second.
         self._fill(1.0)
         claims = (claim for queue in self._queues.values() for claim in queue)
         return {claim: self._shares[claim.run] for claim in claims if claim.run in self._shares}
 
-    def _seat(self) -> None:
+    def _give_minimum_shares(self) -> None:
         """Seat the runs that are in their first turn, and then the contenders while there is room."""
         in_turn, contenders = [], []
         for queue in self._queues.values():
@@ -152,8 +155,8 @@ class _Shares:
             self._give(claim, self._least_threads(claim))
         contenders.sort(key=lambda claim: (self._usage[claim.owner], -claim.priority, bool(claim.nodes)))
         for claim in contenders:
-            seats_left = self._free_threads + (OVERBOOKING - 1) * self._threads
-            if self._fits(claim) and self._least_threads(claim) <= seats_left:
+            minimum_shares_left = self._free_threads + (OVERBOOKING - 1) * self._threads
+            if self._fits(claim) and self._least_threads(claim) <= minimum_shares_left:
                 self._give(claim, self._least_threads(claim))
 
     def _deserving(self, queue: list[Claim]) -> list[Claim]:
@@ -202,7 +205,8 @@ class _Shares:
                 if not share and self._fits(claim) and self._least_threads(claim) <= self._free_threads:
                     yield claim, self._least_threads(claim)
                 elif share and wanted > 0:
-                    step = SEAT_THREADS * max(1, share // 16)  # Longer steps, or large clusters take long.
+                    # Longer steps, or large clusters take long.
+                    step = MINIMUM_SHARE_THREADS * max(1, share // 16)
                     yield claim, min(step, wanted, self._free_threads)
                 else:
                     abreast.remove(claim)
@@ -211,7 +215,7 @@ class _Shares:
 
     def _standing(self, owner: str) -> float:
         """Lower goes first. One who has long had the whole cluster gets half a newcomer's share."""
-        return (self._held[owner] + SEAT_THREADS) * (1 + self._usage[owner] / self._threads)
+        return (self._held[owner] + MINIMUM_SHARE_THREADS) * (1 + self._usage[owner] / self._threads)
 
     def _give(self, claim: Claim, threads: float) -> None:
         if claim.run not in self._shares:
@@ -246,7 +250,7 @@ class _Shares:
 
     def _least_threads(self, claim: Claim) -> float:
         threads = self._threads * min(1.0, claim.state_bytes / max(self._memory, 1))
-        return SEAT_THREADS if threads <= SEAT_THREADS else math.ceil(threads)
+        return MINIMUM_SHARE_THREADS if threads <= MINIMUM_SHARE_THREADS else math.ceil(threads)
 
 
 def _threads(workers: Sequence[Worker]) -> int:
@@ -257,10 +261,13 @@ def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
     return -claim.priority, not claim.nodes, not claim.is_small, claim.submitted_s
 
 
-class Turns:
-    """The order in which isolated runs and the crowd may pick nodes. Its head goes last after each turn."""
+class PickingOrder:
+    """The order in which quarantined runs and the other runs may pick nodes.
 
-    CROWD = ""
+    Its head goes last after each turn.
+    """
+
+    OTHER_RUNS = ""
 
     def __init__(self) -> None:
         self._line: list[str] = []
@@ -278,53 +285,54 @@ class Turns:
 
 
 def _place_apart(
-    shares: dict[Claim, float], workers: list[Worker], turns: Turns, now_s: float
+    shares: dict[Claim, float], workers: list[Worker], turns: PickingOrder, now_s: float
 ) -> dict[str, list[Worker]]:
-    """Give each isolated run nodes of its own, and the crowd those that are left."""
-    isolated = {claim.run: claim for claim in shares if claim.isolation}
-    crowd = {claim: share for claim, share in shares.items() if not claim.isolation}
-    line = turns.order([*isolated, *([Turns.CROWD] if crowd else [])], now_s)
-    if len(workers) > 1 and not any(map(_least_threads_alone, isolated.values())):
+    """Give each quarantined run nodes of its own, and the other runs those that are left."""
+    quarantined = {claim.run: claim for claim in shares if claim.quarantine}
+    other_runs = {claim: share for claim, share in shares.items() if not claim.quarantine}
+    line = turns.order([*quarantined, *([PickingOrder.OTHER_RUNS] if other_runs else [])], now_s)
+    if len(workers) > 1 and not any(map(_least_threads_alone, quarantined.values())):
         if len(line) <= len(workers):
             line = sorted(line)  # All can be served, so nobody needs to move when the turn changes.
-        line = sorted(line, key=lambda party: party != Turns.CROWD)  # Suspects do not shut newcomers out.
+        # Suspects do not shut newcomers out.
+        line = sorted(line, key=lambda party: party != PickingOrder.OTHER_RUNS)
     in_use = Counter(name for claim in shares for name in claim.nodes)
     free, grants = list(workers), {}
-    kept_for_crowd = 0
+    kept_for_others = 0
     for place, party in enumerate(line):
-        available = len(free) - kept_for_crowd
-        if party == Turns.CROWD:
-            kept_for_crowd = 1
+        available = len(free) - kept_for_others
+        if party == PickingOrder.OTHER_RUNS:
+            kept_for_others = 1
         elif available > 0:
-            claim, parties_after = isolated[party], len(line) - place - 1
-            is_last = not crowd and not parties_after
+            claim, parties_after = quarantined[party], len(line) - place - 1
+            is_last = not other_runs and not parties_after
             share = math.inf if is_last else shares[claim]
             usual = max(1, available - parties_after)
             grants[party] = _pick_nodes(claim, share, free, in_use, usual)[:available]
             free = [worker for worker in free if worker not in grants[party]]
-    return grants | (_place(crowd, free) if free else {})
+    return grants | (_place(other_runs, free) if free else {})
 
 
 def _least_threads_alone(claim: Claim) -> int:
-    return claim.isolation.least_threads if claim.isolation else 0
+    return claim.quarantine.least_threads if claim.quarantine else 0
 
 
 def _pick_nodes(
     claim: Claim, share: float, free: list[Worker], in_use: Counter[str], usual_count: int
 ) -> list[Worker]:
-    """Nodes for an isolated run: first its own, then empty ones. Past `usual_count` only for their memory.
+    """Nodes for a quarantined run: first its own, then empty ones. Past `usual_count` only for their memory.
 
     Occupied nodes come last even if they are its own, since the run that is there may be unable to move.
     """
-    assert claim.isolation is not None
-    occupied = claim.isolation.occupied
-    allowed = [worker for worker in free if worker.name not in claim.isolation.avoided] or free
+    assert claim.quarantine is not None
+    occupied = claim.quarantine.occupied
+    allowed = [worker for worker in free if worker.name not in claim.quarantine.avoided] or free
     picked: list[Worker] = []
     threads = 0
     allowed = sorted(allowed, key=lambda w: (w.name in occupied, w.name not in claim.nodes, in_use[w.name]))
     for worker in allowed:
         is_owed = len(picked) < usual_count and share - threads > worker.threads * 0.75
-        if picked and not is_owed and threads >= claim.isolation.least_threads:
+        if picked and not is_owed and threads >= claim.quarantine.least_threads:
             break
         picked.append(worker)
         threads += worker.threads

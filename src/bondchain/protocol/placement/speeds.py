@@ -25,7 +25,7 @@ CLASS_COSTS_S = SMALLEST_CLASS_S * 4.0 ** np.arange(
 )  # The modelled cost of a gate in the middle of each size class.
 MEMORY_S = 1.0  # Timings fade over this much work on each of a node's cores,
 MEMORY_GATES = 30  # or over this many of the costliest gates on the whole node, if that is longer.
-FORGIVE_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
+FORGET_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
 DOUBT_S, DOUBT_GATES = 0.03, 2  # Every node is credited with this much work at the typical speed.
 WARM_UP_S = 0.6  # And with more until each core has been watched this long: first gates are erratic.
 
@@ -102,7 +102,7 @@ class Speeds:
         added[(added < 0).any(axis=(1, 2))] = 0  # The node has restarted.
 
         memory_s = np.maximum(MEMORY_S * threads, MEMORY_GATES * gate_s)
-        keep = np.exp(-(_core_s(added).sum(axis=1) + threads * elapsed_s / FORGIVE_AFTER) / memory_s)
+        keep = np.exp(-(_core_s(added).sum(axis=1) + threads * elapsed_s / FORGET_AFTER) / memory_s)
         recent = added + keep[:, None, None] * list(map(self._recent.get, names, np.zeros_like(totals)))
         self._totals = dict(zip(names, totals, strict=True))
         self._recent = dict(zip(names, recent, strict=True))

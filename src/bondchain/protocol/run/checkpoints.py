@@ -6,9 +6,18 @@ from statistics import median
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
-from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Errands, describe_copies
+from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import Draft, Manifest, Mark, Plan, Run, Saved, Shard, Tuning
+from bondchain.protocol.ledger import (
+    AttemptPlan,
+    Draft,
+    Manifest,
+    PendingCheckpoint,
+    Run,
+    Saved,
+    Shard,
+    Tuning,
+)
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -21,7 +30,7 @@ WRITE_SAMPLES = 3  # The interval follows the median of so many, so that one slo
 # Of the bound on unsaved work. The rest is for the slowest site to reach the layer, and for saving it.
 LONGEST_INTERVAL_SHARE = 1 / 3
 COPY_PER_WRITE = 3  # A copy is given this many times what a write was seen to take, on top of the usual.
-LEAD_S = 0.3  # A mark is named this far ahead of the fastest site, to reach every node in time.
+LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
 MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
@@ -35,13 +44,19 @@ def _worth_keeping(run: Run, manifests: tuple[Manifest, ...]) -> tuple[Manifest,
 
 class Checkpoints:
     def __init__(
-        self, program: Program, readings: Sequence[int], roster: Roster, errands: Errands, run_ahead: RunAhead
+        self,
+        program: Program,
+        readings: Sequence[int],
+        roster: Roster,
+        replicator: Replicator,
+        run_ahead: RunAhead,
     ) -> None:
-        self._program, self._readings, self._roster, self._errands = program, readings, roster, errands
+        self._program, self._readings, self._roster, self._replicator = program, readings, roster, replicator
         self._run_ahead = run_ahead
-        self._proposed: Mark | None = None  # The newest that was drafted, until it is seen committed.
+        # The newest that was drafted, until it is seen committed.
+        self._proposed: PendingCheckpoint | None = None
         self._named_s = roster.clock.now_s
-        self._passed_s: float | None = None  # Since when every site has been past the mark.
+        self._passed_s: float | None = None  # Since when every site has been past the pending checkpoint.
         self._passed_computed_s: float | None = None  # The same moment, on the run's work clock.
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
         self._lacked_values_count = 0  # Checkpoints in a row for which retained values were missing.
@@ -61,7 +76,7 @@ class Checkpoints:
         which old values were retained is taken instead.
         """
         assert draft.run.plan is not None
-        now_s, pending = self._roster.clock.now_s, draft.run.plan.mark
+        now_s, pending = self._roster.clock.now_s, draft.run.plan.pending_checkpoint
         if pending:
             nearer = None if pending.from_retained else self._nearer(draft, pending.layer, reports, progress)
             if nearer:
@@ -77,14 +92,14 @@ class Checkpoints:
         if layer > draft.saved.newest_layer and (layer > 0 or at_once):
             self._propose(draft, nearer or layer, from_retained=bool(nearer))
 
-    def lowest_needed_layer(self, plan: Plan, progress: Progress) -> int:
+    def lowest_needed_layer(self, plan: AttemptPlan, progress: Progress) -> int:
         """Nodes may let go of old values below this. They hear of a checkpoint only once it is committed."""
         proposed = self._proposed
-        if proposed and proposed.from_retained and plan.mark != proposed:
+        if proposed and proposed.from_retained and plan.pending_checkpoint != proposed:
             return min(proposed.layer, progress.slowest)
         self._proposed = None
-        mark = plan.mark
-        return min(mark.layer, progress.slowest) if mark and mark.from_retained else progress.slowest
+        pending = plan.pending_checkpoint
+        return min(pending.layer, progress.slowest) if pending and pending.from_retained else progress.slowest
 
     def _nearer(
         self, draft: Draft, layer: int, reports: dict[str, RunReport], progress: Progress
@@ -98,53 +113,57 @@ class Checkpoints:
     def _propose(self, draft: Draft, layer: int, from_retained: bool) -> None:
         self._named_s, self._passed_s, self._passed_computed_s = self._roster.clock.now_s, None, None
         self._step_count, self._shortfall = 0, None
-        draft.update(mark=draft.run.mark + 1)
-        self._proposed = Mark(draft.run.mark, layer, from_retained)
-        draft.replan(mark=self._proposed)
+        draft.update(checkpoint_serial=draft.run.checkpoint_serial + 1)
+        self._proposed = PendingCheckpoint(draft.run.checkpoint_serial, layer, from_retained)
+        draft.replan(pending_checkpoint=self._proposed)
 
     def collect(self, draft: Draft, reports: dict[str, RunReport], progress: Progress) -> bool:
         """Commit the named checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
         plan, roster, now_s = draft.run.plan, self._roster, self._roster.clock.now_s
         self._tell_of_late_failures(draft, reports)
-        if plan is None or (mark := plan.mark) is None:
+        if plan is None or (pending := plan.pending_checkpoint) is None:
             return False
-        if mark.layer <= draft.saved.newest_layer:
+        if pending.layer <= draft.saved.newest_layer:
             return self._drop(draft, "")  # Saved work must never go backwards.
-        if self._passed_s is None and progress.slowest >= mark.layer:
+        if self._passed_s is None and progress.slowest >= pending.layer:
             self._passed_s, self._passed_computed_s = now_s, progress.computed_s
-        reports = {name: report for name, report in reports.items() if report.mark == mark.serial}
+        reports = {
+            name: report for name, report in reports.items() if report.checkpoint_serial == pending.serial
+        }
         if missing := [name for name, report in reports.items() if report.missed]:
             machines = sorted({roster.nodes[name].identity.machine for name in missing})
             disk_errors = roster.backoff.details(Why.DISK_FAILED)
             errors = [f"{machine}: {disk_errors[machine]}" for machine in machines if machine in disk_errors]
             self._misses = min(self._misses + 1, 20)
             return self._drop(draft, "; ".join(errors))
-        if mark.from_retained and self._lacks_values(plan, mark, reports, progress):
+        if pending.from_retained and self._lacks_values(plan, pending, reports, progress):
             self._lacked_values_count += 1
-            return self._drop(draft, f"some sites' values at layer {mark.layer} had not been retained")
+            return self._drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
 
         shards = [(name, shard) for name, report in reports.items() for shard in report.shards]
         made_at = {shard.file: (roster.nodes[name].identity.machine, shard.file) for name, shard in shards}
         if writes_s := [report.write_s for report in reports.values() if report.shards]:
-            self._errands.disk_slack_s = COPY_PER_WRITE * max(writes_s)
-        copies = self._errands.secure_all(made_at, draft.run.checkpoint_count)
+            self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
+        copies = self._replicator.secure_all(made_at, draft.run.checkpoint_count)
         whole = sum(len(shard.sites) for _, shard in shards) >= self._program.site_count
         if not (whole and copies):
             self._note_steps(made_at.keys())
-            limit_s = 3 * roster.grace_s + progress.state_bytes / len(plan.members) / SLOWEST_COPY_BYTES_PER_S
-            limit_s += self._errands.disk_slack_s
+            limit_s = (
+                3 * roster.grace_s + progress.state_bytes / len(plan.participants) / SLOWEST_COPY_BYTES_PER_S
+            )
+            limit_s += self._replicator.disk_slack_s
             idle_since_s = now_s if self._passed_s is None else max(self._passed_s, self._last_step_s)
             if roster.clock.waited_s(idle_since_s) > limit_s * 2**self._timeouts:
                 self._timeouts = min(self._timeouts + 1, 8)
-                self._lacked_values_count += mark.from_retained and not whole
+                self._lacked_values_count += pending.from_retained and not whole
                 goal = f"reach {roster.copy_count} machines" if whole else "all get written"
                 return self._drop(draft, f"its shards did not {goal} in time")
             return False
-        if any(draft.saved.read_through < layer < mark.layer for layer in self._readings):
+        if any(draft.saved.read_through < layer < pending.layer for layer in self._readings):
             return False  # A restart from here could not make that point again.
 
         computed_s = self._passed_computed_s or progress.computed_s
-        self._commit(draft, mark, [shard for _, shard in shards], copies, computed_s)
+        self._commit(draft, pending, [shard for _, shard in shards], copies, computed_s)
         self._writes_s.append(max(report.write_s for report in reports.values()))
         self._problem, self._lacked_values_count = "", 0
         self._misses = max(0, self._misses - 1)
@@ -164,7 +183,7 @@ class Checkpoints:
         if not (written or any(saved.read_through < layer <= progress.slowest for layer in self._readings)):
             return False
         copies = {
-            point.file: self._errands.secure(point.file, layer, (machine, point.file))
+            point.file: self._replicator.secure(point.file, layer, (machine, point.file))
             for layer, (point, machine) in written.items()
         }
         points = list(saved.points)
@@ -177,18 +196,22 @@ class Checkpoints:
                 {name: machines for name, machines in copies.items() if machines}, points=tuple(points)
             )
             return False
-        return sum(not roster.spared(machine) for machine in roster.homes()) < roster.copy_count
+        return (
+            sum(not roster.is_excluded(machine) for machine in roster.storage_machines()) < roster.copy_count
+        )
 
     def why_unsaved(self, run: Run, saved: Saved, progress: Progress) -> str:
         """Why the newest checkpoint is as old as it is."""
-        mark, every_s = run.plan and run.plan.mark, run.spec.tuning.checkpoint_every_s
+        pending, every_s = run.plan and run.plan.pending_checkpoint, run.spec.tuning.checkpoint_every_s
         if self._problem:
             return f"the last checkpoint failed: {self._problem}"
-        if mark and progress.slowest < mark.layer:
-            return f"the next checkpoint is at layer {mark.layer}, which the slowest sites have not reached"
-        if mark and any(saved.read_through < layer < mark.layer for layer in self._readings):
+        if pending and progress.slowest < pending.layer:
+            return (
+                f"the next checkpoint is at layer {pending.layer}, which the slowest sites have not reached"
+            )
+        if pending and any(saved.read_through < layer < pending.layer for layer in self._readings):
             return "the next checkpoint waits for an earlier reading to be saved"
-        if mark:
+        if pending:
             return "the next checkpoint is still being written and copied"
         if any(saved.read_through < layer <= progress.slowest for layer in self._readings):
             return "the state is being read, and a reading is saved only when it is whole"
@@ -197,26 +220,26 @@ class Checkpoints:
         return "no site has got beyond the last checkpoint"
 
     def _lacks_values(
-        self, plan: Plan, mark: Mark, reports: dict[str, RunReport], progress: Progress
+        self, plan: AttemptPlan, pending: PendingCheckpoint, reports: dict[str, RunReport], progress: Progress
     ) -> bool:
         """Have more sites passed the layer than the checkpoint was given? Then it can never be whole.
 
-        A value may be dropped, or never retained, while the mark is on its way. No node can notice that,
-        since a site's old value may lie on any of them. Only the leader can add up.
+        A value may be dropped, or never retained, while the pending checkpoint is on its way. No node can
+        notice that, since a site's old value may lie on any of them. Only the leader can add up.
         """
         roster, given_count = self._roster, sum(report.given_count for report in reports.values())
-        all_have_heard = all(name in reports and roster.responsive(name) for name in plan.members)
-        if not all_have_heard or given_count >= (progress.layers >= mark.layer).sum():
+        all_have_heard = all(name in reports and roster.responsive(name) for name in plan.participants)
+        if not all_have_heard or given_count >= (progress.layers >= pending.layer).sum():
             self._shortfall = None
             return False
         if self._shortfall is None or given_count >= self._shortfall[0]:
-            self._shortfall = int((progress.layers >= mark.layer).sum()), roster.clock.now_s
+            self._shortfall = int((progress.layers >= pending.layer).sum()), roster.clock.now_s
         return roster.clock.waited_s(self._shortfall[1]) > VALUES_COME_WITHIN_S
 
     def _note_steps(self, written: Collection[str]) -> None:
         """A checkpoint that is getting on is never dropped, as the next would be no quicker."""
         roster = self._roster
-        lacking = sum(name in written for _, name in self._errands.wants)
+        lacking = sum(name in written for _, name in self._replicator.transfers)
         count = len(written) * (1 + roster.copy_count) - lacking
         if count > self._step_count:
             self._step_count, self._last_step_s = count, roster.clock.now_s
@@ -230,22 +253,22 @@ class Checkpoints:
     def _commit(
         self,
         draft: Draft,
-        mark: Mark,
+        pending: PendingCheckpoint,
         shards: list[Shard],
         copies: dict[str, tuple[str, ...]],
         computed_s: float,
     ) -> None:
         assert draft.run.plan is not None
-        roster, gate_index = self._roster, int(self._program.layer_starts[mark.layer])
+        roster, gate_index = self._roster, int(self._program.layer_starts[pending.layer])
         shards = sorted(shards, key=lambda shard: shard.sites)
         owners = roster.nodes.keys() & draft.run.plan.layout.by_node.keys()
         threads = sum(roster.nodes[name].identity.threads for name in owners)
-        manifest = Manifest(mark.serial, mark.layer, gate_index, tuple(shards), computed_s, threads)
+        manifest = Manifest(pending.serial, pending.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())
         draft.save(copies, manifests=_worth_keeping(draft.run, (manifest, *draft.saved.manifests)))
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
-        draft.replan(mark=None)
+        draft.replan(pending_checkpoint=None)
 
         def describe(shard: Shard) -> dict[str, object]:
             where = describe_copies(roster, shard.file, copies[shard.file])
@@ -254,7 +277,7 @@ class Checkpoints:
         draft.record(
             "checkpoint",
             gate_index=gate_index,
-            layer=mark.layer,
+            layer=pending.layer,
             attempt=draft.run.attempt,
             copy_count=roster.copy_count,
             computed_s=computed_s,
@@ -267,7 +290,7 @@ class Checkpoints:
 
         The run then leaves that machine, so no later checkpoint would fail there and give the reason.
         """
-        pending = draft.run.plan and draft.run.plan.mark
+        pending = draft.run.plan and draft.run.plan.pending_checkpoint
         for name, report in reports.items():
             serial, error = report.failed_write
             if serial > self._told_serial and not (pending and pending.serial == serial):
@@ -276,10 +299,10 @@ class Checkpoints:
 
     def _drop(self, draft: Draft, problem: str) -> bool:
         """A checkpoint that is dropped never existed. One that merely came too late is not worth a line."""
-        draft.replan(mark=None)
+        draft.replan(pending_checkpoint=None)
         self._named_s = -float("inf")
         if problem:
-            self._problem, self._told_serial = problem, draft.run.mark
+            self._problem, self._told_serial = problem, draft.run.checkpoint_serial
             self._roster.backoff.add(draft.run.id, Why.CHECKPOINT_FAILED, RETRY_AFTER_ERROR_S)
             draft.record("checkpoint_failed", reason=problem)
         return False

@@ -10,17 +10,19 @@ from bondchain.protocol.placement.speeds import Worker
 
 def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
     workers = granted
-    if roster.isolated:
-        members = run.plan.members if run.plan else ()
-        workers = [each for each in workers if each.name in members or roster.may_join(run.id, each.name)]
+    if roster.quarantined:
+        participants = run.plan.participants if run.plan else ()
+        workers = [
+            each for each in workers if each.name in participants or roster.may_join(run.id, each.name)
+        ]
     if workers and roster.links.are_workers_apart:
         return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)
     return [*workers, *_slow_owners(run, workers, roster)] if workers else []
 
 
-def can_begin_isolated(run: Run, workers: list[Worker], state_bytes: int) -> bool:
+def can_begin_quarantined(run: Run, workers: list[Worker], state_bytes: int) -> bool:
     """Is their memory enough? The rest of the nodes that it was granted can join as they become free."""
-    has_threads = sum(worker.threads for worker in workers) >= run.suspicion.least_threads
+    has_threads = sum(worker.threads for worker in workers) >= run.failure_history.least_threads
     return has_threads and _have_room(workers, state_bytes)
 
 

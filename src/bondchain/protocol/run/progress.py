@@ -22,7 +22,7 @@ from bondchain.mps.site import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Shard
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.placement.balancer import Chain
+from bondchain.protocol.placement.balancer import ChainState
 from bondchain.system.rate import MovingRate
 
 Phase = Literal["compiling", "loading", "gates", "reading", "saving"]
@@ -110,8 +110,8 @@ class Progress:
         """Call it only once every site has been reported, or learning where they are would pass for speed."""
         self._layer_rate.add(self.computed_s, self.slowest)
 
-    def chain(self) -> Chain:
-        return Chain(self._likely_layers(), self.bonds, self.horizon, self.fills, self.precision_costs)
+    def chain(self) -> ChainState:
+        return ChainState(self._likely_layers(), self.bonds, self.horizon, self.fills, self.precision_costs)
 
     def _likely_layers(self) -> Array:
         """A site that crosses a cut to and fro is often in no report, and would seem to lag.

@@ -17,7 +17,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from bondchain.config.certificates import Holder
-from bondchain.protocol.messages import Envelope, Message, Orders, Probe, Report
+from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
 from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call
 from bondchain.system.supervisor import crash_on_error
@@ -40,7 +40,7 @@ def may_say(sender: Holder, message: Message) -> bool:
         case Report(identity=claimed):
             is_honest_guest = claimed.guest or sender.role != "guest"
             return sender.is_machine(claimed.machine) and sender.runs(claimed.name) and is_honest_guest
-        case Orders() | Probe():
+        case Orders() | Ping():
             return sender.role == "coordinator"
 
 
@@ -51,7 +51,7 @@ def may_hear(receiver: Holder, message: Message) -> bool:
             return receiver.runs(message.receiver)
         case Report():
             return receiver.role == "coordinator"
-        case Probe():
+        case Ping():
             return True
 
 
@@ -198,7 +198,7 @@ class Peers:
     def post(self, address: str, message: Message) -> Peer | None:
         """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
         if (peer := self._peers.get(address)) is None:
-            most_queued = QUEUED_MESSAGES if isinstance(message, Orders | Probe | Report) else QUEUED_PACKETS
+            most_queued = QUEUED_MESSAGES if isinstance(message, Orders | Ping | Report) else QUEUED_PACKETS
             try:
                 peer = self._peers[address] = Peer(self._trust, address, most_queued, self._is_due)
             except RuntimeError:

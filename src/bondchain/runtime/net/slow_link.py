@@ -51,9 +51,9 @@ class SlowLink:
         if not isinstance(message, Envelope):
             self._deliver(message)
             return
-        parcel = message.packet.parcel
+        payload = message.packet.payload
         with self._lock:
-            sending_s = size_bytes(parcel) / self._link.bytes_per_s if parcel else 0.0
+            sending_s = size_bytes(payload) / self._link.bytes_per_s if payload else 0.0
             self._busy_until_s = max(self._busy_until_s, time.monotonic()) + sending_s
             self._under_way.put((self._busy_until_s + self._link.delay_s, message))
 

@@ -1,7 +1,7 @@
 """Connections between a cluster's machines: mutual TLS 1.3, by OpenSSL. Everything they say goes this way.
 
-Each side shows its machine's certificate (certificates.py). Until a caller has done so it is a *stranger*:
-it gets no thread, and holds one of a limited number of sockets for a limited time. Then it names the
+Each side shows its machine's certificate (certificates.py). Until a caller has done so it is an *unknown
+caller*: it gets no thread, and holds one of a limited number of sockets for a limited time. Then it names the
 *service* that it wants. A *frame* is a length of eight bytes and so many bytes.
 
 TLS cuts everything into records of 16 KiB, and OpenSSL reads one at a time. A Python loop would queue for the
@@ -32,8 +32,8 @@ from bondchain.errors import BadInput
 from bondchain.system.supervisor import crash_on_error
 
 CONNECT_S = 2.0
-GREETING_S = 10.0  # For a stranger to show a certificate, however it spreads its bytes.
-MOST_STRANGERS = 1024  # Beyond, the one that came first is sent away.
+GREETING_S = 10.0  # For an unknown caller to show a certificate, however it spreads its bytes.
+MOST_UNKNOWN_CALLERS = 1024  # Beyond, the one that came first is sent away.
 UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
 RECORD_BYTES = 2**14
 _LENGTH_BYTES = 8
@@ -210,12 +210,12 @@ def listen(address: str, port: int) -> socket.socket:
 
 
 @dataclass
-class _Stranger:
+class _UnknownCaller:
     deadline_s: float
     stream: Stream | None = None  # Made when its first bytes come, so that silent ones cost no memory.
 
 
-class Listener:
+class StreamListener:
     """Gives each caller that shows a certificate a thread, which runs the service that it names."""
 
     def __init__(self, trust: Trust, bind_address: str, host: str, port: int) -> None:
@@ -224,26 +224,26 @@ class Listener:
         self.address = host_port(host, self._socket.getsockname()[1])
         self._trust = trust
 
-    def start(self, services: Mapping[bytes, Service], doormen: int = 1) -> None:
-        """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several doormen."""
-        for _ in range(doormen):
-            doorman = _Doorman(self._socket, self._trust, services, 1 / doormen)
-            threading.Thread(target=crash_on_error(doorman.admit), name="doorman", daemon=True).start()
+    def start(self, services: Mapping[bytes, Service], acceptor_count: int = 1) -> None:
+        """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several acceptors."""
+        for _ in range(acceptor_count):
+            acceptor = _Acceptor(self._socket, self._trust, services, 1 / acceptor_count)
+            threading.Thread(target=crash_on_error(acceptor.admit), name="acceptor", daemon=True).start()
 
     def close(self) -> None:
         with suppress(OSError):
-            self._socket.shutdown(socket.SHUT_RDWR)  # This frees the port even while a doorman waits on it.
+            self._socket.shutdown(socket.SHUT_RDWR)  # This frees the port even while an acceptor waits on it.
         self._socket.close()
 
 
-class _Doorman:
-    """Takes strangers through their handshakes, and never waits for any one of them."""
+class _Acceptor:
+    """Takes unknown callers through their handshakes, and never waits for any one of them."""
 
     def __init__(
         self, door: socket.socket, trust: Trust, services: Mapping[bytes, Service], share: float
     ) -> None:
         self._socket, self._trust, self._services, self._share = door, trust, services, share
-        self._strangers: dict[socket.socket, _Stranger] = {}  # Oldest first.
+        self._unknown_callers: dict[socket.socket, _UnknownCaller] = {}  # Oldest first.
         self._selector = selectors.DefaultSelector()
         self._selector.register(door, selectors.EVENT_READ)
 
@@ -259,39 +259,41 @@ class _Doorman:
                     self._hear(key.fileobj)
                 except (OSError, RuntimeError, MemoryError):  # With no room for a thread, it will call again.
                     self._send_away(key.fileobj)
-            while self._strangers and self._must_make_room():
-                self._send_away(next(iter(self._strangers)))
-        for connection in self._strangers:
+            while self._unknown_callers and self._must_make_room():
+                self._send_away(next(iter(self._unknown_callers)))
+        for connection in self._unknown_callers:
             connection.close()
         self._selector.close()
 
     def _must_make_room(self) -> bool:
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for the disk and peers.
-        most_strangers = self._share * min(MOST_STRANGERS, most_files // 8)
-        oldest = next(iter(self._strangers.values()))
-        return len(self._strangers) > most_strangers or oldest.deadline_s < time.monotonic()
+        most_unknown_callers = self._share * min(MOST_UNKNOWN_CALLERS, most_files // 8)
+        oldest = next(iter(self._unknown_callers.values()))
+        return len(self._unknown_callers) > most_unknown_callers or oldest.deadline_s < time.monotonic()
 
     def _accept(self) -> None:
         try:
             connection, _ = self._socket.accept()
         except BlockingIOError:
-            return  # Another doorman was quicker.
+            return  # Another acceptor was quicker.
         except OSError:
             time.sleep(0.01)  # Perhaps no file descriptor is free.
             return
         connection.setblocking(False)
-        self._strangers[connection] = _Stranger(time.monotonic() + GREETING_S)
+        self._unknown_callers[connection] = _UnknownCaller(time.monotonic() + GREETING_S)
         self._selector.register(connection, selectors.EVENT_READ)
 
     def _hear(self, connection: socket.socket) -> None:
-        stranger = self._strangers[connection]
-        stream = stranger.stream = stranger.stream or Stream(self._trust, connection, is_caller=False)
+        unknown_caller = self._unknown_callers[connection]
+        stream = unknown_caller.stream = unknown_caller.stream or Stream(
+            self._trust, connection, is_caller=False
+        )
         if stream.shake_hands():
             self._forget(connection)
             threading.Thread(None, crash_on_error(self._serve), "stream", [stream], daemon=True).start()
 
     def _forget(self, connection: socket.socket) -> None:
-        if self._strangers.pop(connection, None):
+        if self._unknown_callers.pop(connection, None):
             self._selector.unregister(connection)
 
     def _send_away(self, connection: socket.socket) -> None:

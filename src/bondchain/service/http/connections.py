@@ -2,8 +2,9 @@
 
 Refusing newcomers at a limit would let whoever came first shut everybody else out. So a newcomer is always
 accepted, and a full pool drops the oldest connection of whoever holds the most. There are two pools. A
-connection begins among the *strangers*, who are told apart by address, and moves to the *token holders*, who
-are told apart by name, with its first valid token. No number of strangers can displace a token holder.
+connection begins among the *unknown callers*, who are told apart by address, and moves to the *token
+holders*, who are told apart by name, with its first valid token. No number of unknown callers can displace a
+token holder.
 
 uvicorn speaks HTTP on each connection, but we accept them: its own limit refuses newcomers, and cannot see a
 connection that never finishes its TLS handshake.
@@ -26,9 +27,9 @@ from bondchain.service.http.limits import Arrivals, has_hung_up
 TLS_BUFFER_BYTES = (
     2**15
 )  # For each connection. asyncio would take eight times as much, even for a silent one.
-MOST_STRANGERS = 512
+MOST_UNKNOWN_CALLERS = 512
 MOST_TOKEN_HOLDERS = 2048
-STRANGER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
+UNKNOWN_CALLER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
 TOKEN_HOLDER_PATIENCE_S = 60  # The same, and for each step of a long upload or download.
 UPLOAD_STEP_BYTES = 2**16  # So the slowest upload that is waited for sends 1 KiB a second.
 # The event loop needs so many rounds to answer a newcomer's hello. If more newcomers were let in meanwhile,
@@ -64,7 +65,7 @@ class Pool:
                 del self._by_holder[holder]
 
 
-class Listener:
+class HttpListener:
     """Serves one listening socket with the application and the certificate that `settings` names."""
 
     def __init__(self, settings: uvicorn.Config) -> None:
@@ -72,12 +73,12 @@ class Listener:
         SSLProtocol.max_size = TLS_BUFFER_BYTES
         self.settings, self.uvicorn_state = settings, ServerState()
         most_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)  # Most are left for nodes and the store.
-        self.strangers = Pool(min(MOST_STRANGERS, most_files // 8))
+        self.unknown_callers = Pool(min(MOST_UNKNOWN_CALLERS, most_files // 8))
         self.token_holders = Pool(min(MOST_TOKEN_HOLDERS, most_files // 4))
 
     async def serve(self, listening: socket.socket) -> None:
         # Without TLS there is no handshake to waste. One connection waits at a time, so all stay in order.
-        arrivals = Arrivals(listening, self.strangers.capacity if self.settings.ssl else 1)
+        arrivals = Arrivals(listening, self.unknown_callers.capacity if self.settings.ssl else 1)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._drop_slow_clients())
             while True:
@@ -87,14 +88,14 @@ class Listener:
                     await asyncio.sleep(0)
                     continue
                 connection = Connection(self, link)
-                self.strangers.add(connection, address)
+                self.unknown_callers.add(connection, address)
                 tasks.create_task(connection.begin())
                 for _ in range(ROUNDS_TO_GREET):
                     await asyncio.sleep(0)
 
     async def _drop_slow_clients(self) -> None:
         """It counts its own rounds rather than reading a clock, so a pause of ours is blamed on nobody."""
-        pools = {self.strangers: STRANGER_PATIENCE_S, self.token_holders: TOKEN_HOLDER_PATIENCE_S}
+        pools = {self.unknown_callers: UNKNOWN_CALLER_PATIENCE_S, self.token_holders: TOKEN_HOLDER_PATIENCE_S}
         while True:
             await asyncio.sleep(1)
             for pool, patience_s in pools.items():
@@ -107,7 +108,7 @@ class Listener:
 class Connection(H11Protocol):
     """One client's connection. An endpoint finds it as `request.state.connection`."""
 
-    def __init__(self, listener: Listener, link: socket.socket) -> None:
+    def __init__(self, listener: HttpListener, link: socket.socket) -> None:
         super().__init__(listener.settings, listener.uvicorn_state, {"connection": self})
         self.waited_s = 0  # Since the client last made progress.
         self._listener, self._link = listener, link
@@ -126,7 +127,7 @@ class Connection(H11Protocol):
         """It has shown a valid token of this user."""
         if not self._is_gone:
             self._has_token = True
-            self._listener.strangers.discard(self)
+            self._listener.unknown_callers.discard(self)
             self._listener.token_holders.add(self, user)
 
     def waits_for_client(self) -> bool:
@@ -144,7 +145,7 @@ class Connection(H11Protocol):
 
     def _leave_pools(self) -> None:
         self._is_gone = True
-        self._listener.strangers.discard(self)
+        self._listener.unknown_callers.discard(self)
         self._listener.token_holders.discard(self)
 
     def _note_progress(self) -> None:

@@ -6,19 +6,19 @@ from itertools import combinations, product
 import pytest
 from msgspec.structs import replace
 
-from bondchain.runtime.store.etcd.log import Disk
-from bondchain.runtime.store.etcd.start_rules import Phase, Report, Step, decide
+from bondchain.runtime.store.etcd.log import LogState
+from bondchain.runtime.store.etcd.start_rules import EtcdReport, Phase, StartStep, decide
 
 CONFIRMED_INDEX = 30
 NAMES = ["c0", "c1", "c2"]
 
 
-def disk(member_id: int, last_index: int, voters: set[int], latest: set[int] | None = None) -> Disk:
+def disk(member_id: int, last_index: int, voters: set[int], latest: set[int] | None = None) -> LogState:
     """Nobody has heard that the last entries were confirmed, so that only the length of the log can tell."""
-    return Disk(member_id, 2, 2, last_index, 5, frozenset(voters), frozenset(latest or voters))
+    return LogState(member_id, 2, 2, last_index, 5, frozenset(voters), frozenset(latest or voters))
 
 
-def outages(count: int) -> Iterator[list[Report]]:
+def outages(count: int) -> Iterator[list[EtcdReport]]:
     """A quorum confirmed a write, at least one copy is left, and fewer than a quorum still run."""
     voters, quorum = set(range(count)), count // 2 + 1
     last_index = {"has it": CONFIRMED_INDEX, "lags": 10, "old": 20}
@@ -29,20 +29,20 @@ def outages(count: int) -> Iterator[list[Report]]:
         running_count = sum(phase is Phase.LEADERLESS for _, phase in case)
         if "has it" in kinds and count - kinds.count("lags") >= quorum > running_count:
             yield [
-                Report(f"c{i}", phase, None if kind == "empty" else disk(i, last_index[kind], voters))
+                EtcdReport(f"c{i}", phase, None if kind == "empty" else disk(i, last_index[kind], voters))
                 for i, (kind, phase) in enumerate(case)
             ]
 
 
-def settle(names: list[str], reports: list[Report]) -> list[Report]:
+def settle(names: list[str], reports: list[EtcdReport]) -> list[EtcdReport]:
     """Let all act at once on what they see, until none does. Returns those that run."""
     while True:
         steps = [decide(report.name, names, reports).step for report in reports]
-        assert set(steps) <= {Step.WAIT, Step.RESUME}
-        if Step.RESUME not in steps:
+        assert set(steps) <= {StartStep.WAIT, StartStep.RESUME}
+        if StartStep.RESUME not in steps:
             return [report for report in reports if report.phase is not Phase.STOPPED]
         reports = [
-            replace(report, phase=Phase.RESUMING) if step is Step.RESUME else report
+            replace(report, phase=Phase.RESUMING) if step is StartStep.RESUME else report
             for report, step in zip(reports, steps, strict=True)
         ]
 
@@ -59,16 +59,18 @@ def test_every_quorum_that_can_form_holds_the_confirmed_write(count: int) -> Non
             assert len(settle(names, list(present))) < quorum
 
 
-def steps(*reports: Report, given_up: list[str] | None = None) -> list[str]:
+def steps(*reports: EtcdReport, given_up: list[str] | None = None) -> list[str]:
     return [decide(report.name, NAMES, reports, given_up).step.value for report in reports]
 
 
-def stopped(i: int, on: Disk | None = None, damaged: bool = False) -> Report:
-    return Report(f"c{i}", Phase.STOPPED, on, damaged)
+def stopped(i: int, on: LogState | None = None, damaged: bool = False) -> EtcdReport:
+    return EtcdReport(f"c{i}", Phase.STOPPED, on, damaged)
 
 
 def test_a_store_is_founded_only_when_all_are_known_to_be_new() -> None:
-    founder = Report("c0", Phase.RESUMING, Disk(0, 1, 1, 3, 3, frozenset({0, 1, 2}), frozenset({0, 1, 2})))
+    founder = EtcdReport(
+        "c0", Phase.RESUMING, LogState(0, 1, 1, 3, 3, frozenset({0, 1, 2}), frozenset({0, 1, 2}))
+    )
     assert steps(stopped(0), stopped(1), stopped(2)) == ["found"] * 3
     assert steps(founder, stopped(1), stopped(2)) == ["wait", "found", "found"]
     assert steps(stopped(0), stopped(1)) == ["wait"] * 2
@@ -85,8 +87,8 @@ def test_a_member_without_a_seat_is_waited_for_unless_every_log_knows() -> None:
 
 
 def test_one_that_runs_in_a_removed_seat_stops_before_an_old_disk_can_join_it() -> None:
-    stray = Report("c0", Phase.LEADERLESS, disk(0, 10, {0, 1, 2}))
-    old, current = stopped(1, disk(1, 10, {0, 1, 2})), Report("c2", Phase.LEADERLESS, disk(2, 30, {1, 2}))
+    stray = EtcdReport("c0", Phase.LEADERLESS, disk(0, 10, {0, 1, 2}))
+    old, current = stopped(1, disk(1, 10, {0, 1, 2})), EtcdReport("c2", Phase.LEADERLESS, disk(2, 30, {1, 2}))
     assert steps(stray, old, current) == ["stop", "wait", "wait"]
     assert steps(replace(stray, phase=Phase.STOPPED), old, current) == ["wait", "resume", "wait"]
 

@@ -11,7 +11,7 @@ import httpx
 import msgspec
 
 from bondchain.config import keys
-from bondchain.config.cluster import Config, Coordinator, host_port
+from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.errors import BadInput
 from bondchain.runtime.store.store import StoreError
 
@@ -20,15 +20,15 @@ _RETRY_AFTER_S = 0.05
 _FINAL_CODES = {3, 5, 8, 9}  # gRPC's invalid, not found, exhausted and precondition: all members would agree.
 
 
-class Refused(StoreError):
+class EtcdRefused(StoreError):
     """etcd understood the request and said no."""
 
 
-def client_url(member: Coordinator) -> str:
+def client_url(member: CoordinatorConfig) -> str:
     return f"https://{host_port(member.host, member.etcd_client_port)}"
 
 
-def peer_url(member: Coordinator) -> str:
+def peer_url(member: CoordinatorConfig) -> str:
     return f"https://{host_port(member.host, member.etcd_peer_port)}"
 
 
@@ -53,7 +53,7 @@ class EtcdClient:
     the first answer wins. Hence etcd may get a request twice, or late: each must be safe to repeat.
     """
 
-    def __init__(self, config: Config, members: Sequence[Coordinator]) -> None:
+    def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
         self._urls = [client_url(member) for member in members]
         self._favourite = 0
         self._http = httpx.Client(verify=tls_context(config), trust_env=False)
@@ -95,7 +95,7 @@ class EtcdClient:
                 answered_by, outcome = outcomes.get(timeout=slow_after_s)
             except Empty:
                 continue
-            if isinstance(outcome, Refused):
+            if isinstance(outcome, EtcdRefused):
                 raise outcome
             if not isinstance(outcome, Exception):
                 if needs_quorum:
@@ -123,4 +123,4 @@ class EtcdClient:
             return response.content
         error = response.json()
         is_final = error["code"] in _FINAL_CODES and "not supported for learner" not in error["message"]
-        raise (Refused if is_final else StoreError)(error["message"])
+        raise (EtcdRefused if is_final else StoreError)(error["message"])

@@ -22,7 +22,7 @@ _MALFORMED = (ValueError, IndexError, TypeError)
 _Message = defaultdict[int, list[Any]]  # The values of each field number.
 
 
-class Disk(Struct, frozen=True):
+class LogState(Struct, frozen=True):
     member_id: int
     term: int  # The last election that the member took part in.
     last_term: int  # Of its last entry.
@@ -41,7 +41,7 @@ class Disk(Struct, frozen=True):
         return max(self.term, self.last_term) > _FOUNDING_TERM
 
 
-def read_disk(data_dir: Path) -> Disk | None:
+def read_disk(data_dir: Path) -> LogState | None:
     """None if there is no log. A damaged log counts up to the damage, or raises OSError."""
     logs = sorted(data_dir.glob("member/wal/*.wal"))
     if not logs:
@@ -52,7 +52,7 @@ def read_disk(data_dir: Path) -> Disk | None:
         raise OSError(f"the log in {data_dir} is damaged") from error
 
 
-def _read(data_dir: Path, logs: list[Path]) -> Disk:
+def _read(data_dir: Path, logs: list[Path]) -> LogState:
     snapshot = _newest_snapshot(data_dir)
     membership = _decode(_one(snapshot, 1, b""))
     snapshot_index, last_term = _one(snapshot, 2), _one(snapshot, 3)
@@ -76,7 +76,7 @@ def _read(data_dir: Path, logs: list[Path]) -> Disk:
             if _one(message, 1) == _MEMBERSHIP_CHANGE:
                 changes.append((last_index, last_term, _decode(_one(message, 4, b""))))
 
-    return Disk(
+    return LogState(
         member_id=_one(metadata, 1),
         term=term,
         last_term=last_term,

@@ -14,11 +14,11 @@ from bondchain.config.cluster import Config
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.protocol.leader.status import CoordinatorStatus
-from bondchain.runtime.net.stream import Listener, Trust
+from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import read_disk
 from bondchain.runtime.store.etcd.process import EtcdProcess
-from bondchain.runtime.store.etcd.start_rules import Decision, Phase, Report, Step, decide
+from bondchain.runtime.store.etcd.start_rules import Decision, EtcdReport, Phase, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.store.store import DamagedValue, StoreError
@@ -59,7 +59,7 @@ class EtcdMember:
         self._own_client = self._clients[coordinator_name]
         self._others_client = EtcdClient(config, self._others)
         self.trust, host = Trust(load_store_credentials(config)), self._me.host
-        self._port = Listener(self.trust, config.bind_address(host), host, self._me.etcd_guard_port)
+        self._port = StreamListener(self.trust, config.bind_address(host), host, self._me.etcd_guard_port)
 
         self._phase = Phase.STOPPED
         self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
@@ -105,24 +105,24 @@ class EtcdMember:
             self._override = question.give_up, time.monotonic() + _OVERRIDE_FOR_S
         return Answer(self._me.name, self._status(), self._report() if question.wants_report else None)
 
-    def _report(self) -> Report:
+    def _report(self) -> EtcdReport:
         name, phase = self._me.name, self._phase
         if phase is Phase.SERVING:
-            return Report(name, phase)
+            return EtcdReport(name, phase)
         try:
             disk = read_disk(self._etcd.data_dir)
         except FileNotFoundError:
             raise  # Its files are changing: better no report than a wrong one.
         except OSError:
-            return Report(name, phase, damaged=True)
+            return EtcdReport(name, phase, damaged=True)
         seats = {}
         if phase is not Phase.STOPPED:
             with suppress(StoreError):
                 members = self._own_client.get(f"{peer_url(self._me)}/members") or []  # Null while it starts.
                 seats = {self._name_of(member): member["id"] for member in members}
-        return Report(name, phase, disk, time.monotonic() < self._damaged_until, seats)
+        return EtcdReport(name, phase, disk, time.monotonic() < self._damaged_until, seats)
 
-    def _consult(self, *, aloud: bool = True) -> tuple[Decision, list[Report]]:
+    def _consult(self, *, aloud: bool = True) -> tuple[Decision, list[EtcdReport]]:
         reports = [self._report(), *survey(self._config, self._others)]
         given_up, until = self._override or (None, 0.0)
         names = [each.name for each in self._config.coordinators]
@@ -136,19 +136,19 @@ class EtcdMember:
     def _start_if_allowed(self) -> None:
         decision, reports = self._consult()
         match decision.step:
-            case Step.JOIN:
+            case StartStep.JOIN:
                 self._join(reports)
-            case Step.RESUME:
+            case StartStep.RESUME:
                 self._start(Phase.RESUMING, [self._me.name])
-            case Step.FILL_SEAT:
+            case StartStep.FILL_SEAT:
                 seated = max((each for each in reports if each.seats and each.disk), key=_progress).seats
                 self._erase_disk(keep_copy=True)
                 self._start(Phase.RESUMING, list(seated))
-            case Step.FOUND:
+            case StartStep.FOUND:
                 self._erase_disk(keep_copy=True)
                 self._start(Phase.RESUMING, None)
 
-    def _join(self, reports: list[Report]) -> None:
+    def _join(self, reports: list[EtcdReport]) -> None:
         call = self._others_client.call
         call("kv/range", {"key": b"any"})  # Do not offer our seat to a quorum that has just ended.
         members = call("cluster/member/list", {})["members"]
@@ -200,7 +200,9 @@ class EtcdMember:
             if self._phase is Phase.SERVING:
                 self._phase = Phase.LEADERLESS
                 self._say("has no leader")
-            must_stop = time.monotonic() > self._led_at + _ELECTION_S and self._consult()[0].step is Step.STOP
+            must_stop = (
+                time.monotonic() > self._led_at + _ELECTION_S and self._consult()[0].step is StartStep.STOP
+            )
             # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
             if must_stop and "leader" not in _status(self._own_client):
                 self._stop("has no vote and no leader")
@@ -230,7 +232,7 @@ class EtcdMember:
     def _holds_up_a_restart(self) -> bool:
         """A learner calls no elections, so it goes on naming a leader that is long gone. Ask the others."""
         is_lingering = time.monotonic() > self._started_at + _ELECTION_S
-        return is_lingering and self._consult(aloud=False)[0].step is Step.STOP
+        return is_lingering and self._consult(aloud=False)[0].step is StartStep.STOP
 
     def _note_exit(self, exit_code: int) -> None:
         if self._phase is Phase.RESUMING and exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM):
@@ -308,5 +310,5 @@ def _leads(status: dict[str, Any]) -> bool:
     return bool(status["leader"] == status["header"]["member_id"])
 
 
-def _progress(report: Report) -> tuple[int, ...]:
+def _progress(report: EtcdReport) -> tuple[int, ...]:
     return report.disk.progress if report.disk else ()

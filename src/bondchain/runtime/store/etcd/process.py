@@ -9,7 +9,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from bondchain.config import keys
-from bondchain.config.cluster import Config, Coordinator, host_port
+from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import listen
 from bondchain.runtime.store.etcd.client import client_url, peer_url
@@ -39,7 +39,7 @@ def find_etcd() -> str:
 class EtcdProcess:
     """One member's etcd, over any number of starts."""
 
-    def __init__(self, config: Config, me: Coordinator) -> None:
+    def __init__(self, config: Config, me: CoordinatorConfig) -> None:
         self.data_dir = me.data_dir / "etcd"
         self.log_path = me.data_dir / "etcd.log"
         self._config, self._me = config, me

@@ -18,7 +18,7 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from bondchain.runtime.store.etcd.log import Disk
+from bondchain.runtime.store.etcd.log import LogState
 
 _OVERRIDE_HINT = "an operator can accept the loss"
 
@@ -31,17 +31,17 @@ class Phase(Enum):
     SERVING = "serving"
 
 
-class Report(Struct, frozen=True):
+class EtcdReport(Struct, frozen=True):
     """What a member tells the others."""
 
     name: str
     phase: Phase
-    disk: Disk | None = None  # Left out while serving.
+    disk: LogState | None = None  # Left out while serving.
     damaged: bool = False  # The disk cannot be read, or etcd cannot run on it.
     seats: dict[str, int] = {}  # The member id of each name, as far as its running etcd knows.
 
 
-class Step(Enum):
+class StartStep(Enum):
     WAIT = "wait"
     JOIN = "join"  # Rule 1.
     RESUME = "resume"  # Rule 2, on its own disk.
@@ -51,12 +51,12 @@ class Step(Enum):
 
 
 class Decision(NamedTuple):
-    step: Step
+    step: StartStep
     reason: str
 
 
 def decide(
-    me: str, names: Collection[str], reports: Collection[Report], given_up: Collection[str] | None = None
+    me: str, names: Collection[str], reports: Collection[EtcdReport], given_up: Collection[str] | None = None
 ) -> Decision:
     """The next step of a member that is stopped or has no leader, given the reports that came, with its own.
 
@@ -65,29 +65,31 @@ def decide(
     mine = next(report for report in reports if report.name == me)
     if any(report.phase is Phase.SERVING for report in reports):
         if mine.phase is not Phase.STOPPED:
-            return Decision(Step.WAIT, "catching up with the others")
+            return Decision(StartStep.WAIT, "catching up with the others")
         if unchecked := [report.name for report in reports if report.phase is Phase.RESUMING]:
-            return Decision(Step.WAIT, f"keeping its disk until that of {_list(unchecked)} is checked")
-        return Decision(Step.JOIN, "joining as a learner")
+            return Decision(StartStep.WAIT, f"keeping its disk until that of {_list(unchecked)} is checked")
+        return Decision(StartStep.JOIN, "joining as a learner")
 
     absent = set(names) - {report.name for report in reports} - set(given_up or ())
     disks = [report.disk for report in reports if report.disk]
     if not any(disk.has_history for disk in disks) and not any(report.damaged for report in reports):
         if absent:
-            return Decision(Step.WAIT, f"has no data, and waits to hear whether {_list(absent)} has any")
-        return Decision(Step.FOUND if mine.phase is Phase.STOPPED else Step.WAIT, "founding a new store")
+            return Decision(StartStep.WAIT, f"has no data, and waits to hear whether {_list(absent)} has any")
+        return Decision(
+            StartStep.FOUND if mine.phase is Phase.STOPPED else StartStep.WAIT, "founding a new store"
+        )
 
     voters_ever = {voter for disk in disks for voter in disk.committed_voters | disk.latest_voters}
     if absent and not (len(voters_ever) > 1 and voters_ever <= {disk.member_id for disk in disks}):
         reason = f"no quorum: waiting for {_list(absent)}, which may hold writes that the others lack"
-        return Decision(Step.WAIT, f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
+        return Decision(StartStep.WAIT, f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
     return _restart(mine, reports, may_lose=given_up is not None)
 
 
-def _restart(mine: Report, reports: Collection[Report], may_lose: bool) -> Decision:
+def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) -> Decision:
     disks = {report.name: report.disk for report in reports if report.disk}
     if not disks:
-        return Decision(Step.WAIT, "no member's disk can be read")
+        return Decision(StartStep.WAIT, "no member's disk can be read")
     longest = max(disks.values(), key=lambda disk: disk.progress)
     # A change of membership at the end of the log may or may not be in force, so satisfy both.
     voters = longest.committed_voters & longest.latest_voters
@@ -99,27 +101,29 @@ def _restart(mine: Report, reports: Collection[Report], may_lose: bool) -> Decis
     unfit = {report.name for report in reports} - set(fit)
 
     if strays := running & unfit:  # They may believe in an earlier membership, with other quorums.
-        step = Step.STOP if mine.name in strays else Step.WAIT
+        step = StartStep.STOP if mine.name in strays else StartStep.WAIT
         return Decision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
     if len(running) >= quorum:
-        return Decision(Step.WAIT, f"no quorum yet: waiting for {_list(running)} to elect a leader")
+        return Decision(StartStep.WAIT, f"no quorum yet: waiting for {_list(running)} to elect a leader")
 
     lost_seats = voters - {disks[name].member_id for name in fit}
     known_commit = max(disk.commit_index for disk in disks.values())
     if not fit:
-        return Decision(Step.WAIT, "no quorum: no voter has a disk that etcd can run on")
+        return Decision(StartStep.WAIT, "no quorum: no voter has a disk that etcd can run on")
     if not may_lose and (len(lost_seats) >= quorum or disks[fit[0]].last_index < known_commit):
         reason = f"no quorum: confirmed writes may have been lost with the disks of {_list(unfit)}"
-        return Decision(Step.WAIT, f"{reason}. Put one back, or {_OVERRIDE_HINT}")
+        return Decision(StartStep.WAIT, f"{reason}. Put one back, or {_OVERRIDE_HINT}")
 
     if waiting := [name for name in fit if name not in running]:
-        step = Step.RESUME if mine.name == waiting[0] else Step.WAIT
+        step = StartStep.RESUME if mine.name == waiting[0] else StartStep.WAIT
         return Decision(step, f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts")
     seats = next(report.seats for report in reports if report.name == fit[0])
     if heirs := sorted(name for name in unfit if seats.get(name) in lost_seats):
-        step = Step.FILL_SEAT if mine.name == heirs[0] else Step.WAIT
+        step = StartStep.FILL_SEAT if mine.name == heirs[0] else StartStep.WAIT
         return Decision(step, f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}")
-    return Decision(Step.WAIT, "no quorum: too few voters are left. Start a lost member with an empty disk")
+    return Decision(
+        StartStep.WAIT, "no quorum: too few voters are left. Start a lost member with an empty disk"
+    )
 
 
 def _list(names: Iterable[str]) -> str:

@@ -4,7 +4,7 @@
     pulse      rewritten by the leader to renew its lease. Others take over when it stands still.
     stamp      the term and serial number of the last commit. It only rises, so a commit that etcd gets
                twice, or after a later one, changes nothing.
-    note/NAME  each coordinator's standing, which it alone writes.
+    note/NAME  each coordinator's reachability, which it alone writes.
     data/...   the callers' keys, with values compressed and checksummed.
 
 The lease is ours because etcd's starts afresh after each election (journal/surviving/store-lease.md). It
@@ -25,7 +25,7 @@ from typing import Any
 
 import msgspec
 
-from bondchain.config.cluster import Config, Coordinator
+from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.runtime.store.etcd.client import EtcdClient
 from bondchain.runtime.store.store import DamagedValue, StoreError, seal, unseal
 
@@ -48,13 +48,13 @@ class _Entry(msgspec.Struct):
     mod_revision: int = 0
 
 
-class _Range(msgspec.Struct):
+class _RangeReply(msgspec.Struct):
     kvs: list[_Entry] = []
     count: int = 0
 
 
 class _Response(msgspec.Struct):
-    response_range: _Range = msgspec.field(default_factory=_Range)  # Empty for a write.
+    response_range: _RangeReply = msgspec.field(default_factory=_RangeReply)  # Empty for a write.
 
 
 class _Header(msgspec.Struct):
@@ -69,7 +69,7 @@ class _Answer(msgspec.Struct):
     responses: list[_Response] = []
     values: dict[str, bytes] = {}  # Not from etcd: `_read` puts the checked and unpacked values here.
 
-    def found(self, index: int) -> _Range:
+    def found(self, index: int) -> _RangeReply:
         return self.responses[index].response_range
 
     def entry(self, index: int) -> _Entry:
@@ -106,7 +106,7 @@ class _Lease:
 
 
 class EtcdStore:
-    def __init__(self, config: Config, members: Sequence[Coordinator]) -> None:
+    def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
         """Talks to these members, starting with the first."""
         self._client = EtcdClient(config, members)
         self._lease_lock = threading.Lock()
@@ -219,7 +219,7 @@ class EtcdStore:
         """This is no transaction, because a member that is still a learner would refuse one."""
 
         def parse(raw: bytes) -> dict[str, bytes]:
-            return dict(map(_unpack, msgspec.json.decode(raw, type=_Range, strict=False).kvs))
+            return dict(map(_unpack, msgspec.json.decode(raw, type=_RangeReply, strict=False).kvs))
 
         request = _span(start, end) | {"limit": limit, "serializable": stale}
         return dict(

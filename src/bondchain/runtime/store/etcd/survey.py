@@ -11,12 +11,12 @@ from contextlib import suppress
 
 import msgspec
 
-from bondchain.config.cluster import Config, Coordinator, host_port
+from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.protocol.leader.status import CoordinatorStatus
 from bondchain.runtime.net.stream import Stream, Trust, call
-from bondchain.runtime.store.etcd.start_rules import Phase, Report
+from bondchain.runtime.store.etcd.start_rules import EtcdReport, Phase
 
 SERVICE = b"survey"
 _CONNECT_TIMEOUT_S = 1.0
@@ -31,7 +31,7 @@ class Question(msgspec.Struct, forbid_unknown_fields=True):
 class Answer(msgspec.Struct):
     name: str
     status: CoordinatorStatus | None = None
-    report: Report | None = None
+    report: EtcdReport | None = None
 
 
 def serve(answer: Callable[[Question], Answer], stream: Stream) -> None:
@@ -41,7 +41,7 @@ def serve(answer: Callable[[Question], Answer], stream: Stream) -> None:
         stream.send(msgspec.json.encode(answer(question)))
 
 
-def ask(config: Config, trust: Trust, other: Coordinator, question: Question) -> Answer:
+def ask(config: Config, trust: Trust, other: CoordinatorConfig, question: Question) -> Answer:
     """The answer is empty if none came. Without etcd there is no guard, and so we call at the nodes' port."""
     port = other.etcd_guard_port if config.store == "etcd" else other.port
     with suppress(OSError, msgspec.DecodeError):
@@ -55,7 +55,9 @@ def ask(config: Config, trust: Trust, other: Coordinator, question: Question) ->
     return Answer(other.name)
 
 
-def survey(config: Config, members: Iterable[Coordinator], give_up: list[str] | None = None) -> list[Report]:
+def survey(
+    config: Config, members: Iterable[CoordinatorConfig], give_up: list[str] | None = None
+) -> list[EtcdReport]:
     """The reports of those guards that answer."""
     trust, question = Trust(load_store_credentials(config)), Question(wants_report=True, give_up=give_up)
     with ThreadPoolExecutor(len(config.coordinators)) as pool:
