@@ -18,7 +18,6 @@ import math
 import multiprocessing
 import os
 import random
-import signal
 import subprocess
 import sys
 import tempfile
@@ -35,22 +34,19 @@ from pathlib import Path
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
-import psutil
 
 from benchmarks import workloads
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.client import Client
-from bondchain.config import keys
-from bondchain.config.cluster import Config, CoordinatorConfig, Defaults
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.schemas.submission import Submission
-from tests.faults import cluster as separate
 from tests.faults import record
+from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.harm import namespaces
 from tests.faults.harm.nemesis import Nemesis
 from tests.faults.scene import Traps
@@ -122,55 +118,18 @@ def reference_digest(circuit: Path, bond: int) -> str:
         return run_reference(Program(file), Truncation(bond), Request())[0].state_digest
 
 
-class Cluster:
-    def __init__(self, folder: Path) -> None:
-        host, port = f"127.{random.randrange(1, 255)}.0.1", random.randrange(10_000, 30_000)
-        ports = "port", "api_port", "etcd_client_port", "etcd_peer_port", "etcd_guard_port"
-        coordinators = tuple(
-            CoordinatorConfig(
-                name=f"c{k}",
-                machine=f"m{k}",
-                host=host,
-                data_dir=folder / f"c{k}",
-                **dict(zip(ports, range(port + 5 * k, port + 15), strict=False)),
-            )
-            for k in range(3)
-        )
-        defaults = Defaults(data_dir=folder / "data")
-        self.config = Config(
-            coordinators=coordinators, defaults=defaults, store="etcd", keys_dir=folder / "keys"
-        )
-        self.config.save(folder / "cluster.toml")
-        keys.generate(self.config)
-        self.folder, self.host, self.operator = folder, host, Client.as_operator(self.config, 120)
-        self.groups: dict[str, subprocess.Popen[bytes]] = {}
-
-    def start(self, name: str, *arguments: object) -> None:
-        command = [sys.executable, "-m", "bondchain.cli", *map(str, arguments), "--config", "cluster.toml"]
-        with (self.folder / f"{name}.log").open("ab") as log:
-            self.groups[name] = subprocess.Popen(command, cwd=self.folder, stderr=log, start_new_session=True)
-
-    def kill(self, name: str) -> None:
-        with suppress(ProcessLookupError):
-            os.killpg(self.groups[name].pid, signal.SIGKILL)
-        self.groups[name].wait()
-
-
 @contextmanager
-def running(folder: Path, node_count: int) -> Iterator[Cluster]:
-    cluster = Cluster(folder)
+def running(folder: Path, node_count: int) -> Iterator[tuple[Cluster, Client]]:
+    """Gives a cluster whose nodes have all joined, and its operator."""
+    hosts = loopback_hosts(["c0", "c1", "c2", *(f"m{k}" for k in range(MACHINES))])
+    cluster = Cluster(folder, hosts, GRACE_S, node_count // MACHINES)
     try:
-        for each in cluster.config.coordinators:
-            cluster.start(each.name, "coordinator", "--name", each.name)
-        for k in range(MACHINES):
-            own = len(range(k, node_count, MACHINES))
-            cluster.start(f"m{k}", "node", "--machine", f"m{k}", "--host", cluster.host, "--nodes", own)
-        while sum(node.threads for each in cluster.operator.machines() for node in each.nodes) < node_count:
-            time.sleep(0.1)
-        yield cluster
+        cluster.start(*hosts)
+        operator = Client.as_operator(cluster.config, 120)
+        wait_for("every node", lambda: sum(len(each.nodes) for each in operator.machines()) >= node_count)
+        yield cluster, operator
     finally:
-        for name in cluster.groups:
-            cluster.kill(name)
+        cluster.kill(*hosts)
 
 
 def be_researcher(client: Client, job: Job, began: float) -> None:
@@ -188,43 +147,40 @@ def be_researcher(client: Client, job: Job, began: float) -> None:
     job.answered = time.time()
 
 
-def break_things(cluster: Cluster, at: float) -> None:
+def break_things(cluster: Cluster, operator: Client, at: float) -> None:
     time.sleep(at - time.time())
-    leader = next(each.name for each in cluster.operator.coordinators() if each.leading)
-    random.choice(psutil.Process(cluster.groups["m3"].pid).children()).kill()
+    leader = next(each.name for each in operator.coordinators() if each.leading)
+    random.choice(cluster.processes("m3")).kill()
     cluster.kill(leader)
     time.sleep(FAULT_LASTS_S)
-    cluster.start(leader, "coordinator", "--name", leader)
+    cluster.start(leader)
 
 
-def sample(cluster: Cluster, samples: list[Sample], stop: threading.Event) -> None:
+def sample(operator: Client, samples: list[Sample], stop: threading.Event) -> None:
     while not stop.wait(0.5):
-        nodes = [node for machine in cluster.operator.machines() for node in machine.nodes]
+        nodes = [node for machine in operator.machines() for node in machine.nodes]
         samples.append((time.time(), {node.name: node.busy_s for node in nodes}))
 
 
 def play(args: argparse.Namespace, jobs: list[Job], folder: Path) -> dict[str, object]:
-    with running(folder, args.nodes) as cluster, ThreadPoolExecutor(len(jobs) + 2) as pool:
-        urls = [cluster.config.api_url(each) for each in cluster.config.coordinators]
-        clients = {
-            owner: Client(urls, cluster.operator.create_token(owner), 120)
-            for owner in {j.owner for j in jobs}
-        }
+    with running(folder, args.nodes) as (cluster, operator), ThreadPoolExecutor(len(jobs) + 2) as pool:
+        owners = {job.owner for job in jobs}
+        clients = {owner: Client(cluster.servers, operator.create_token(owner), 120) for owner in owners}
         began, stop, samples = time.time() + 1, threading.Event(), []
         fault = began + args.seconds / 2 if args.faults else math.inf
         tasks = [pool.submit(be_researcher, clients[job.owner], job, began) for job in jobs]
-        tasks += [pool.submit(break_things, cluster, fault)] if args.faults else []
-        pool.submit(sample, cluster, samples, stop)
+        tasks += [pool.submit(break_things, cluster, operator, fault)] if args.faults else []
+        pool.submit(sample, operator, samples, stop)
         try:
             for task in tasks:
                 task.result()
         finally:
             stop.set()
-        runs = {each.run: each for each in cluster.operator.runs(limit=10**6)}
+        runs = {each.run: each for each in operator.runs(limit=10**6)}
         assert sorted(runs) == sorted(job.run for job in jobs), "a run was lost or doubled"
         for job in jobs:
             job.started = runs[job.run].started_at or math.inf
-            events = [json.loads(line)["event"] for line in cluster.operator.history(job.run).splitlines()]
+            events = [json.loads(line)["event"] for line in operator.history(job.run).splitlines()]
             assert events.count("done") == bool(job.digest), f"{job.run} did not finish exactly once"
             assert job.digest or (job.cancel and runs[job.run].state == "cancelled"), runs[job.run]
     return figures(args, jobs, samples, began, fault)
@@ -291,7 +247,7 @@ def figures(
 class SteadyLoad:
     """Three researchers who always have a large run, and others who send small ones. Times are dates."""
 
-    def __init__(self, cluster: separate.Cluster, large: Path, small: list[Path]) -> None:
+    def __init__(self, cluster: Cluster, large: Path, small: list[Path]) -> None:
         operator = Client.as_operator(cluster.config, 120)
         self._large, self._small, self.stop = large, small, threading.Event()
         self._clients = [
@@ -299,9 +255,8 @@ class SteadyLoad:
         ]
         self.digests: set[tuple[Path, str]] = set()
         self.answers: list[tuple[float, float]] = []  # When each small run was sent, and how long it took.
-        self.losses: list[
-            tuple[float, float]
-        ] = []  # When a large run stood still, and for how long too long.
+        # When a large run stood still, and for how long too long.
+        self.losses: list[tuple[float, float]] = []
 
     def keep_large_runs_coming(self, owner: int) -> None:
         """A standstill lasts until the run is past its best so far. Doing unsaved work again is excused."""
@@ -355,7 +310,7 @@ def steady(args: argparse.Namespace, folder: Path, references: ProcessPoolExecut
     right = {path: references.submit(reference_digest, path, SMALL[2]) for path in small}
     right[large] = references.submit(reference_digest, large, LARGE[2])
     network, traps = namespaces.Network(STEADY_MACHINES), Traps(folder / "traps")
-    cluster = separate.Cluster(folder, network.hosts, GRACE_S, launcher=launcher)
+    cluster = Cluster(folder, network.hosts, GRACE_S, launcher=launcher)
     for machine in STEADY_MACHINES:
         namespaces.make_disk(cluster.disk(machine))
     cluster.start(*STEADY_MACHINES)
@@ -392,7 +347,7 @@ def steady(args: argparse.Namespace, folder: Path, references: ProcessPoolExecut
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--nodes", type=int, default=max(MACHINES, psutil.cpu_count() - 4))
+    parser.add_argument("--nodes", type=int, default=len(os.sched_getaffinity(0)) - 4)
     parser.add_argument("--runs", type=int, default=500)
     parser.add_argument("--seconds", type=float, default=90, help="over which the runs arrive")
     parser.add_argument("--load", type=float, default=0.9, help="their work, as a share of the cluster")
@@ -403,6 +358,7 @@ def main() -> None:
     parser.add_argument("--only", action="append", choices=SINGLE_FAULTS, metavar="KIND", help="of fault")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
     args = parser.parse_args()
+    args.nodes = max(1, args.nodes // MACHINES) * MACHINES  # Each machine has equally many.
     if args.steady and not args.inside:
         command = [sys.executable, "-m", "benchmarks.cluster.busy_queue", "--inside", *sys.argv[1:]]
         sys.exit(subprocess.run([*namespaces.PRIVATE, *command], check=False).returncode)
@@ -415,9 +371,8 @@ def main() -> None:
             steady(args, folder, pool)
             return
         jobs = make_trace(args, folder)
-        large = pool.submit(
-            reference_digest, jobs[0].circuit, jobs[0].bond
-        )  # It takes longest, so it starts now.
+        # The large run's reference takes longest, so it starts now.
+        large = pool.submit(reference_digest, jobs[0].circuit, jobs[0].bond)
         for name, value in {"seed": args.seed, **play(args, jobs, folder)}.items():
             print(f"{name}: {value}", flush=True)
         others = sorted((job for job in jobs[1:] if job.digest), key=lambda job: -job.work_s)
