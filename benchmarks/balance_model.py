@@ -30,10 +30,12 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.leader.orders import SHORTEST_REPORT_S
-from bondchain.protocol.placement.balancer import Balancer, Worker
-from bondchain.protocol.placement.crossing import SWINGS, UNMEASURED_LINK, LinkSpeed
-from bondchain.protocol.placement.speeds import Stopwatch
+from bondchain.protocol.placement.balancer import Balancer
+from bondchain.protocol.placement.crossing import SWINGS, UNMEASURED_LINK
+from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.progress import Progress
+from bondchain.protocol.timings import Stopwatch
+from bondchain.schemas.link_speed import LinkSpeed
 
 TICK_S, COMMIT_S, JOIN_S = 0.04, 0.02, 0.05
 HANDLING_S = 3e-3  # Added to the delay of every crossing.

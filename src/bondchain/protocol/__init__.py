@@ -9,6 +9,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     ledger.py    what the store holds
     layout.py    which node has which sites
     failures.py  the ways in which a node's work can fail
+    timings.py   how long a node's gates have taken
     files.py     how a machine's files are named
 
 It may import schemas/ and the numerical folders, but nothing that does I/O for a cluster.

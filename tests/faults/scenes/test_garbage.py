@@ -14,7 +14,7 @@ import pytest
 
 from bondchain.config import keys
 from bondchain.protocol.messages import FileOrders, Identity, Message, Orders, Report, SiteBatch
-from bondchain.protocol.placement.speeds import NO_TIMINGS
+from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net import copying, peers, stream
 from bondchain.runtime.net.encoding import FrameWriter
 from bondchain.runtime.net.stream import Trust

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.placement.balancer import Balancer, ChainState, Worker
-from bondchain.protocol.placement.crossing import LinkSpeed
-from bondchain.protocol.placement.speeds import Stopwatch
+from bondchain.protocol.placement.balancer import Balancer
+from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.timings import Stopwatch
+from bondchain.schemas.link_speed import LinkSpeed
 
 
 def brickwork(site_count: int, depth: int, active: slice = slice(None)) -> Program:

@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from bondchain.protocol.placement.speeds import Speeds, Stopwatch, Worker
+from bondchain.protocol.placement.speeds import Speeds, Worker
+from bondchain.protocol.timings import Stopwatch
 
 Task = tuple[float, float, float, float]  # The arguments of `Stopwatch.add`.
 

@@ -6,8 +6,8 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
 from bondchain.protocol.ledger import Draft, Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
-from bondchain.protocol.placement.speeds import NO_TIMINGS
 from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, Loss, suspect_layers
+from bondchain.protocol.timings import NO_TIMINGS
 
 GIB = 2**30
 LARGE_STATE = Failure("too large", "out of memory", held_bytes=GIB, needed_bytes=1)

@@ -24,7 +24,7 @@ from bondchain.protocol.messages import (
     SiteBatch,
     TrackedSite,
 )
-from bondchain.protocol.placement.speeds import NO_TIMINGS
+from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net.encoding import FrameWriter
 from bondchain.runtime.net.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame

@@ -12,10 +12,10 @@ from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.placement.crossing import LinkSpeed
 from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
+from bondchain.schemas.link_speed import LinkSpeed
 from tests.simulation.harness.harm import DEATHS, KINDS_OF_DEATH, error_of
 from tests.simulation.harness.trace import describe
 from tests.simulation.harness.volume import Mount

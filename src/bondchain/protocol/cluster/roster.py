@@ -10,7 +10,7 @@ from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import Listing, Transfer, run_of
 from bondchain.protocol.ledger import MachineState
 from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, SequenceNumber
-from bondchain.protocol.placement.balancer import Worker
+from bondchain.protocol.placement.speeds import Worker
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
 DISK_TROUBLE_S = 30.0  # How long a machine is excluded after its disk has failed.

@@ -50,8 +50,8 @@ from bondchain.protocol.ledger import (
     timeline_key,
 )
 from bondchain.protocol.messages import Message, Report
-from bondchain.protocol.placement.balancer import Worker
 from bondchain.protocol.placement.scheduler import Scheduler
+from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.timeline import decode_frames, encode_frames
 from bondchain.protocol.tasks import JudgeLadder, OpenProgram, Task, TaskDone

@@ -17,7 +17,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import content_of, work_name
 from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
-from bondchain.protocol.placement.balancer import Worker
+from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.health import Stall
 from bondchain.protocol.tasks import JudgeLadder, Task

@@ -11,7 +11,6 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.ledger import MachineState, Run, Saved
-from bondchain.protocol.placement.crossing import LinkSpeed
 from bondchain.protocol.run.controller import RunController, reports_on
 from bondchain.protocol.run.health import Stall, why_no_node_can_run
 from bondchain.protocol.run.progress import Phase, Progress, Stage
@@ -19,6 +18,7 @@ from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.result import Frame
+from bondchain.schemas.link_speed import LinkSpeed
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]

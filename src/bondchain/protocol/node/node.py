@@ -28,8 +28,8 @@ from bondchain.protocol.messages import (
 )
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
-from bondchain.protocol.placement.speeds import Stopwatch
 from bondchain.protocol.tasks import Advanced, ComputeTask, LoadSites, Task, TaskDone
+from bondchain.protocol.timings import Stopwatch
 
 LINGER_S = 1.0  # A node that leaves waits this long for work that was already on its way.
 TELL_ALL_EVERY_S = 0.5  # Every coordinator hears this often, so any of them can take over at once.

@@ -18,7 +18,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
 from bondchain.protocol.layout import Layout
-from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, LinkSpeed, typical_link
+from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
 from bondchain.protocol.placement.options import (
     LEAST_WORK_S,
@@ -29,8 +29,7 @@ from bondchain.protocol.placement.options import (
     lay_out,
 )
 from bondchain.protocol.placement.speeds import Speeds, Worker
-
-__all__ = ["Balancer", "ChainState", "Move", "Worker"]
+from bondchain.schemas.link_speed import LinkSpeed
 
 HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
 CALM_PAUSES = 4  # While little changes, it thinks this many times less often.
@@ -179,7 +178,7 @@ class Balancer:
             self._fronts.expected_bonds(now_s, chain),
             [each.link or self._link for each in workers],
         )
-        is_well_linked = np.array([not link.is_far_worse_than(self._link) for link in links])
+        is_well_linked = np.array([not is_far_worse(link, self._link) for link in links])
         if is_well_linked.all() or not is_well_linked.any():
             return np.full(len(workers), True), self._forecaster.forecast(
                 chain, bonds, cores.sum(), self._threads, self._link

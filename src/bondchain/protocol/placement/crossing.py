@@ -12,12 +12,11 @@ run gets slower. Cuts are numbered as the bonds that they lie on.
 """
 
 from collections.abc import Iterable
-from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
 
 from bondchain.mps.site import Array
+from bondchain.schemas.link_speed import LinkSpeed
 
 SWINGS = np.array([1, 2, 4, 8, 16, 32, 64])  # A cut with a swing of 1 stands still.
 WIDEST_SWING = 0.6  # As a share of the narrower range. Beyond, a chain of gates meets the next cut instead.
@@ -32,18 +31,6 @@ FAR_WORSE = 4  # Measurements of equal links differ by less than this factor.
 BUSY_ENOUGH = 0.7  # When waiting sets the pace, a node that is no busier than this does not hold it up.
 
 
-class LinkSpeed(Struct, frozen=True):
-    delay_s: Annotated[float, Meta(ge=0, le=1e3)]  # One way.
-    bytes_per_s: Annotated[float, Meta(ge=1, le=1e15)]
-
-    def is_far_worse_than(self, other: "LinkSpeed") -> bool:
-        is_later = self.delay_s + HANDLING_S > FAR_WORSE * (other.delay_s + HANDLING_S)
-        return is_later or FAR_WORSE * self.bytes_per_s < other.bytes_per_s
-
-    def __str__(self) -> str:
-        return f"{self.bytes_per_s * 8e-9:.3g} Gbit/s, round trip {self.delay_s * 2e3:.3g} ms"
-
-
 # A cluster that has only just started is most likely on one host. If not, sites are still small and cheap to
 # gather when the truth is known.
 UNMEASURED_LINK = LinkSpeed(3e-5, 1e9)
@@ -53,6 +40,11 @@ def typical_link(links: Iterable[LinkSpeed | None]) -> LinkSpeed:
     """The median of those that have been measured."""
     measured = [(link.delay_s, link.bytes_per_s) for link in links if link]
     return LinkSpeed(*np.median(measured, axis=0).tolist()) if measured else UNMEASURED_LINK
+
+
+def is_far_worse(link: LinkSpeed, typical: LinkSpeed) -> bool:
+    is_far_later = link.delay_s + HANDLING_S > FAR_WORSE * (typical.delay_s + HANDLING_S)
+    return is_far_later or FAR_WORSE * link.bytes_per_s < typical.bytes_per_s
 
 
 def transfer_cpu_s(size_bytes: Array) -> Array:

@@ -21,7 +21,8 @@ from msgspec.structs import replace
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array
-from bondchain.protocol.placement.crossing import Crossings, LinkSpeed
+from bondchain.protocol.placement.crossing import Crossings
+from bondchain.schemas.link_speed import LinkSpeed
 
 BEYOND = 1 / 16  # The horizon recedes as the slowest site advances, so the aim is this much further.
 LOOKAHEAD = 0.15  # The share of the way to the horizon that one forecast covers.

@@ -9,54 +9,20 @@ node that has run only a few gates lately is taken for nearly typical. What it d
 count: that was other work, and a first layout cut by it was no better than an even one.
 """
 
-import math
 from collections.abc import Sequence
-from typing import Annotated
 
 import numpy as np
-from msgspec import Meta, Struct
+from msgspec import Struct
 
 from bondchain.mps.site import Array
-from bondchain.protocol.placement.crossing import LinkSpeed
+from bondchain.protocol.timings import CLASS_COSTS_S, NO_TIMINGS, Timings
+from bondchain.schemas.link_speed import LinkSpeed
 
-SMALLEST_CLASS_S = 4e-6
-CLASS_COSTS_S = SMALLEST_CLASS_S * 4.0 ** np.arange(
-    11
-)  # The modelled cost of a gate in the middle of each size class.
 MEMORY_S = 1.0  # Timings fade over this much work on each of a node's cores,
 MEMORY_GATES = 30  # or over this many of the costliest gates on the whole node, if that is longer.
 FORGET_AFTER = 30  # Such memories. An unused node is slowly taken for typical again, and gets another try.
 DOUBT_S, DOUBT_GATES = 0.03, 2  # Every node is credited with this much work at the typical speed.
 WARM_UP_S = 0.6  # And with more until each core has been watched this long: first gates are erratic.
-
-Finite = Annotated[float, Meta(ge=-1e18, le=1e18)]  # A report with any other number is dropped unread.
-# For each size class, three sums over a node's gates: modelled cost, wall time and CPU time.
-Timings = Annotated[
-    tuple[tuple[Finite, Finite, Finite], ...],
-    Meta(min_length=len(CLASS_COSTS_S), max_length=len(CLASS_COSTS_S)),
-]
-NO_TIMINGS: Timings = ((0.0, 0.0, 0.0),) * len(CLASS_COSTS_S)
-
-
-class Stopwatch:
-    """A node's timings since it started."""
-
-    def __init__(self) -> None:
-        self._sums = list(NO_TIMINGS)
-
-    def add(self, gate_cost_s: float, modelled_s: float, wall_s: float, cpu_s: float) -> None:
-        """A task has run one or more gates of about this cost."""
-        size_class = min(max(round(math.log(gate_cost_s / SMALLEST_CLASS_S, 4)), 0), len(self._sums) - 1)
-        old = self._sums[size_class]
-        self._sums[size_class] = old[0] + modelled_s, old[1] + wall_s, old[2] + cpu_s
-
-    @property
-    def timings(self) -> Timings:
-        return tuple(self._sums)
-
-    @property
-    def busy_s(self) -> float:
-        return max(sum(each[1] for each in self._sums), sum(each[2] for each in self._sums))
 
 
 class Worker(Struct, frozen=True):

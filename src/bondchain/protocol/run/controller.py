@@ -25,8 +25,9 @@ from bondchain.protocol.ledger import (
     timeline_key,
 )
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.placement.balancer import Balancer, Move, Worker
+from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.scheduler import Claim
+from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.checkpoints import Checkpoints
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers
 from bondchain.protocol.run.fallback import Fallback, find_fallback, retire_if_overdue, shards_out_of_reach

@@ -22,7 +22,7 @@ from bondchain.mps.site import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Shard
 from bondchain.protocol.messages import RunReport
-from bondchain.protocol.placement.balancer import ChainState
+from bondchain.protocol.placement.forecast import ChainState
 from bondchain.system.rate import MovingRate
 
 Phase = Literal["compiling", "loading", "gates", "reading", "saving"]

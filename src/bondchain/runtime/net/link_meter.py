@@ -11,9 +11,9 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
-from bondchain.protocol.placement.crossing import LinkSpeed
 from bondchain.runtime.net.slow_link import wanted_link
 from bondchain.runtime.net.stream import Stream, Trust, call
+from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import crash_on_error
 
 SERVICE = b"echo"

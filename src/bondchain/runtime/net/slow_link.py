@@ -15,7 +15,7 @@ from queue import SimpleQueue
 from bondchain.errors import BadInput
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.protocol.node.link import size_bytes
-from bondchain.protocol.placement.crossing import LinkSpeed
+from bondchain.schemas.link_speed import LinkSpeed
 from bondchain.system.supervisor import crash_on_error
 
 VARIABLE = "BONDCHAIN_LINK"
