@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.config import keys
 from bondchain.errors import BadInput, Unreachable
-from bondchain.protocol.ledger import Tuning
+from bondchain.schemas.submission import Tuning
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 from tests.etcd_cluster import etcd_config, eventually
 from tests.service.clusters import bell, separate_machines, submission

@@ -31,13 +31,12 @@ from bondchain.config.keys import load_operator_token
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
-from bondchain.protocol.leader.status import CoordinatorStatus, MachineStatus, Status
-from bondchain.protocol.ledger import MachineState, Shard
 from bondchain.readout.request import check_truncation
 from bondchain.reference.state import save_state
 from bondchain.results.result import Frame, Result
-from bondchain.runtime.disk import fits_name
 from bondchain.schemas import answers
+from bondchain.schemas.shards import Shard, fits_name
+from bondchain.schemas.status import CoordinatorStatus, MachineState, MachineStatus, Status
 from bondchain.schemas.submission import Submission
 from bondchain.system.login import peer_owners
 

@@ -14,9 +14,9 @@ from bondchain.frontend.job import JobDescription
 from bondchain.launch import one_host
 from bondchain.launch.host import HostOptions
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
 from bondchain.results.result import Result
+from bondchain.schemas.submission import Tuning
 from tests.command import bondchain, workload
 from tests.faults.cluster import wait_for
 from tests.faults.scene import Traps

@@ -13,9 +13,10 @@ from bondchain.launch import one_host as local
 from bondchain.launch.verify import check_history, verify
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.protocol.files import folder_of
-from bondchain.protocol.ledger import Shard, Tuning
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.store import read_ledger
+from bondchain.schemas.shards import Shard
+from bondchain.schemas.submission import Tuning
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.service.clusters import one_host, submission

@@ -4,8 +4,9 @@ import pytest
 import xxhash
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import FetchError, Listing, Transfer, content_of, size_of
+from bondchain.protocol.files import FetchError, Listing, Transfer, size_of
 from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
+from bondchain.schemas.shards import content_of
 
 
 def write(disk: Disk, folder: str, data: bytes) -> str:

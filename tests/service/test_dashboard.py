@@ -11,8 +11,8 @@ from msgspec.structs import replace
 from selenium.common.exceptions import JavascriptException
 from selenium.webdriver import Keys
 
-from bondchain.protocol.ledger import Tuning
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
 from tests.command import workload
 from tests.etcd_cluster import etcd_config, eventually
 from tests.service.browser import chromium

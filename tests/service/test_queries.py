@@ -10,10 +10,10 @@ from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state
+from bondchain.schemas.submission import Tuning
 from tests.command import workload
 from tests.etcd_cluster import eventually
 from tests.service.clusters import bell, one_host, submission

@@ -21,8 +21,8 @@ from bondchain.errors import BadInput, NotSaved
 from bondchain.launch import one_host as local
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import write_program
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
 from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots
 from tests.command import bondchain
 from tests.etcd_cluster import eventually

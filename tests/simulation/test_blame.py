@@ -4,9 +4,10 @@ import pytest
 
 from bondchain.protocol.leader import coordinator
 from bondchain.protocol.leader.orders import Dispatcher
-from bondchain.protocol.ledger import Draft, Run, Tuning
+from bondchain.protocol.ledger import Draft, Run
 from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.harm import DEATHS, HARMS, Poison, Poisoner
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.processes import NodeProcess

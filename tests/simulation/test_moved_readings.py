@@ -3,9 +3,9 @@
 import pytest
 
 from bondchain.protocol.leader.commands import Declare
-from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.messages import Envelope
 from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.network import encode
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene

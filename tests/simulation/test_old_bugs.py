@@ -3,10 +3,10 @@
 import pytest
 
 from bondchain.protocol.leader.commands import Declare, Retune
-from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.tasks import JudgeLadder, OpenProgram
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork

@@ -3,12 +3,12 @@
 import pytest
 
 from bondchain.protocol.leader.commands import Declare
-from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.run.checkpoints import Checkpoints
 from bondchain.protocol.run.controller import reports_on
 from bondchain.protocol.tasks import WriteShard
 from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork

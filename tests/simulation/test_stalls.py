@@ -5,9 +5,9 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.protocol.leader.commands import Retune
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.processes import NodeProcess

@@ -15,8 +15,8 @@ from bondchain.launch import one_host
 from bondchain.launch.inspection import history_in, status_in
 from bondchain.launch.verify import verify as verify_cluster
 from bondchain.mps.fidelity import format_fidelity
-from bondchain.protocol.leader.status import Status
 from bondchain.results.tables import TextTable, describe_climb
+from bondchain.schemas.status import Status
 
 AnyRun = Annotated[
     str | None, Argument(help="With --dir, the default is the newest run.", show_default=False)

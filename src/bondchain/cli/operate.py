@@ -14,7 +14,7 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.launch.host import start_in_background
-from bondchain.protocol.leader.status import MachineStatus
+from bondchain.schemas.status import MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)

@@ -17,9 +17,9 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, WHAT, Declared, JobOptions
 from bondchain.launch.host import HostOptions
-from bondchain.protocol.ledger import MAX_UNSAVED_S, Tuning
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
+from bondchain.schemas.submission import MAX_UNSAVED_S, Tuning
 
 SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 

@@ -16,9 +16,9 @@ from rich.table import Table
 from rich.text import Text
 
 from bondchain.mps.fidelity import is_doubtful
-from bondchain.protocol.leader.status import Status
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.tables import describe_climb
+from bondchain.schemas.status import Status
 from bondchain.system.rate import MovingRate
 
 DRAW_EVERY_S = 0.1

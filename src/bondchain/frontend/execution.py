@@ -24,14 +24,13 @@ from bondchain.launch.host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.protocol.leader.status import Status
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.point import Point
 from bondchain.reference.loop import climb_reference, is_users_state, own_arithmetic, run_reference
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Climb
 from bondchain.results.result import Frame, Origin, Result, assemble
-from bondchain.schemas.submission import Submission
+from bondchain.schemas.status import Status
+from bondchain.schemas.submission import Submission, Tuning
 
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.

@@ -11,8 +11,8 @@ from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import POINTS_TIME_SHARE, is_at_largest_cap
 from bondchain.frontend.job import JobDescription, compile_jobs
-from bondchain.protocol.leader.status import Status
 from bondchain.results.result import Origin, Result
+from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
 
 COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluster's check of a program.

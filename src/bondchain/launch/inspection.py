@@ -13,9 +13,10 @@ from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.leader.status import Status, on_one_file_system, run_status, with_last_frame
+from bondchain.protocol.leader.status import on_one_file_system, run_status, with_last_frame
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
+from bondchain.schemas.status import Status
 
 
 def connect_to_folder(folder: Path, patience_s: float) -> Client:

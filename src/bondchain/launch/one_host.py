@@ -23,10 +23,10 @@ import msgspec
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
 from bondchain.errors import BadInput, Unreachable
-from bondchain.protocol.leader.status import Process
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.sqlite import peek
 from bondchain.runtime.store.store import StoreError
+from bondchain.schemas.status import Process
 from bondchain.system import children, files
 
 LOOPBACK = "127.0.0.1"

@@ -16,9 +16,9 @@ from msgspec.structs import replace
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig
 from bondchain.launch import one_host
-from bondchain.protocol.leader.status import Process, Role
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.runtime.node import NodeProcess
+from bondchain.schemas.status import Process, Role
 from bondchain.system.files import close_to_others
 from bondchain.system.memory import total_bytes
 from bondchain.system.supervisor import StopNotice, supervise

@@ -17,8 +17,8 @@ from bondchain.protocol.ledger import Manifest, Run, Saved, files_of
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
-from bondchain.runtime.disk import fits_name
 from bondchain.runtime.store.store import Read, read_history, read_ledger
+from bondchain.schemas.shards import fits_name
 
 Event = dict[str, Any]
 

@@ -9,30 +9,21 @@ A name says what the bytes must be, so a file can be checked by itself and never
 whole, and only once the store says that they will never be needed again, so an order to delete does no harm
 however late it is carried out.
 
-A machine that has the same bytes under another run's name copies them from there. Users choose the bytes of
-programs, requests and start states, so the digest is BLAKE3, for which nobody can make two with one name.
-Release 0.1 used XXH3, for which anybody can. Such an *old name* is still read, but only for its own run.
+A machine that has the same bytes under another run's name copies them from there. A name of release
+0.1 is trusted only for its own run, because its digest can be forged (schemas/shards.py).
 """
 
 from collections.abc import Collection, Iterable
 
 from msgspec import Struct
 
-OLD_DIGEST_LENGTH = 32  # Hexadecimal digits. BLAKE3 has 64.
+from bondchain.schemas.shards import content_of, is_old_name
+
 PARTIAL = ".part"  # The suffix of a file that is still being written.
 
 
 class FetchError(OSError):
     """The other machine did not deliver. It says nothing about this machine's disk."""
-
-
-def content_of(name: str) -> str:
-    """The last part of a name. It gives the digest and the size of the file's bytes."""
-    return name.rpartition("/")[2]
-
-
-def is_old_name(name: str) -> bool:
-    return content_of(name).find("-") == OLD_DIGEST_LENGTH
 
 
 def sharing_key(name: str) -> str:

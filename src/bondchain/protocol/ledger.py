@@ -4,32 +4,28 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Annotated, Any, Literal
+from typing import Any, Literal
 
 import msgspec
-from msgspec import Meta, Struct
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import content_of, input_name, size_of
+from bondchain.protocol.files import input_name, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Climb, Ladder
+from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.status import MachineState
+from bondchain.schemas.submission import Tuning
 
 HISTORY_LENGTH = 10_000  # Events kept for each run; older ones are dropped.
 HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
 OLD_HISTORY_LENGTH = 50  # And once the run has been over for so long:
 OLD_AFTER_S = 14 * 24 * 3600.0
-MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
+
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
-Priority = Annotated[int, Meta(ge=-1000, le=1000)]
-
-
-class Shard(Struct, frozen=True):
-    file: str
-    sites: tuple[int, ...]
-    same_from_cap: int | None = None  # See Site. None if the cap has mattered.
 
 
 class Manifest(Struct, frozen=True):
@@ -63,16 +59,6 @@ class Inputs(Struct, frozen=True):
 
     def contents(self) -> list[str]:
         return [self.program, self.request, *(shard.file for shard in self.start)]
-
-
-class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
-    """What changes only the speed."""
-
-    priority: Priority = 0
-    checkpoint_every_s: Annotated[float, Meta(ge=0, le=1e18)] | None = None  # None adapts to their cost.
-    balance: bool = True
-    run_ahead_layers: Annotated[int, Meta(ge=1, le=2**31)] | None = None  # None adapts to the pace.
-    max_unsaved_s: Annotated[float, Meta(ge=1, le=1e18)] = MAX_UNSAVED_S  # Beyond this, status warns.
 
 
 class Spec(Struct, frozen=True):
@@ -228,9 +214,6 @@ class Saved(Struct, frozen=True):
     def is_read(self) -> bool:
         """The final point is among them."""
         return bool(self.points) and self.points[-1].final
-
-
-MachineState = Literal["serving", "draining", "gone", "revoked"]
 
 
 class Cluster(Struct, frozen=True):

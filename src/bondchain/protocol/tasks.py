@@ -15,11 +15,12 @@ from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.files import Listing, Transfer
-from bondchain.protocol.ledger import Inputs, Shard
+from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import Step
 from bondchain.results.ladder import Climber
+from bondchain.schemas.shards import Shard
 
 
 class Task(Struct, eq=False, kw_only=True):

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_credentials, load_operator_token
 from bondchain.protocol.effects import LogBug, Send, Tick
-from bondchain.protocol.leader.commands import Command, NotLeader
+from bondchain.protocol.leader.commands import Command
 from bondchain.protocol.leader.coordinator import (
     Ask,
     Commit,
@@ -30,7 +30,6 @@ from bondchain.protocol.leader.coordinator import (
     Term,
 )
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
-from bondchain.protocol.leader.status import CoordinatorStatus, Process
 from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.tasks import Task, TaskDone
@@ -42,6 +41,8 @@ from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, Standby
 from bondchain.runtime.store.etcd import survey as etcd_survey
 from bondchain.runtime.store.store import StoreError, open_store
 from bondchain.runtime.tasks import perform
+from bondchain.schemas.refusals import NotLeader
+from bondchain.schemas.status import CoordinatorStatus, Process
 from bondchain.system.memory import limit_heaps
 from bondchain.system.supervisor import StopNotice, crash_on_error, start_thread
 

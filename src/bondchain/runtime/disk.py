@@ -14,12 +14,10 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import IO
 
-import xxhash
-from blake3 import blake3
-
 from bondchain.errors import Corrupt
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
-from bondchain.protocol.files import PARTIAL, FetchError, Transfer, content_of, folder_of, is_old_name
+from bondchain.protocol.files import PARTIAL, FetchError, Transfer, folder_of
+from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import sync
 
 NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
@@ -132,22 +130,6 @@ class FileSystem:
                         yield folder + entry.name
 
 
-def content_name(file: IO[bytes], suffix: str, like: str = "") -> str:
-    """What a file with these bytes is called, by the same hash as the name `like`. Leaves it at its start."""
-    digest, size = xxhash.xxh3_128() if is_old_name(like) else blake3(), 0
-    file.seek(0)
-    for chunk in _chunks(file):
-        digest.update(chunk)
-        size += len(chunk)
-    file.seek(0)
-    return f"{digest.hexdigest()}-{size}{suffix}"
-
-
-def fits_name(file: IO[bytes], name: str) -> bool:
-    """Does the file hold the bytes that this name stands for? Leaves it at its start."""
-    return content_name(file, _suffix(name), like=name) == content_of(name)
-
-
 class Disk:
     """Calls block, raise OSError, and return only when their effect is durable."""
 
@@ -190,7 +172,7 @@ class Disk:
         except (FileNotFoundError, Corrupt):
             self.write(
                 folder_of(transfer.name),
-                _suffix(transfer.name),
+                suffix_of(transfer.name),
                 lambda file: file.writelines(self.read(transfer)),
                 transfer.name,
             )
@@ -236,7 +218,3 @@ class Disk:
 
 def _chunks(file: IO[bytes]) -> Iterator[bytes]:
     return iter(lambda: file.read(CHUNK_BYTES), b"")
-
-
-def _suffix(name: str) -> str:
-    return "." + name.rpartition(".")[2]

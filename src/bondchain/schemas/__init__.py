@@ -1,7 +1,9 @@
 """The plain data that a client and the service send each other.
 
     submission.py  what is sent along with a circuit
-    answers.py     what the service answers
+    status.py      what people are told about runs and machines
+    shards.py      the files of a state, and how to check one against its name
+    answers.py     what else the service answers
     refusals.py    why the service says no
     link_speed.py  how fast a node reaches the others
 

@@ -5,9 +5,9 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from bondchain.protocol.leader.status import State
-from bondchain.protocol.ledger import MachineState, Priority
 from bondchain.results.result import Result
+from bondchain.schemas.status import MachineState, State
+from bondchain.schemas.submission import Priority
 
 LEADER_HEADER = "Bondchain-Leader"  # With a 503: the URL of the leader, if it is known.
 LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.

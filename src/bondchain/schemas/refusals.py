@@ -1,7 +1,6 @@
 """Why the API says no, and with which status code."""
 
 from bondchain.errors import BadInput
-from bondchain.protocol.leader.commands import NotLeader, Refused
 
 
 class Unauthorised(Exception):
@@ -14,6 +13,14 @@ class Forbidden(Exception):
 
 class NotFound(Exception):
     """There is no such thing."""
+
+
+class Refused(Exception):
+    """The command makes no sense in the present state."""
+
+
+class NotLeader(Exception):
+    """Ask again, perhaps another coordinator. The command may or may not have taken effect."""
 
 
 class TooLarge(Exception):

@@ -7,12 +7,24 @@ from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 
+MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
+
+Priority = Annotated[int, Meta(ge=-1000, le=1000)]
 # No control characters, because these end up on other people's terminals.
 Label = Annotated[str, Meta(pattern=r"^[^\x00-\x1f\x7f-\x9f]*(?!\n)$", min_length=1, max_length=255)]
+
+
+class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
+    """What changes only the speed."""
+
+    priority: Priority = 0
+    checkpoint_every_s: Annotated[float, Meta(ge=0, le=1e18)] | None = None  # None adapts to their cost.
+    balance: bool = True
+    run_ahead_layers: Annotated[int, Meta(ge=1, le=2**31)] | None = None  # None adapts to the pace.
+    max_unsaved_s: Annotated[float, Meta(ge=1, le=1e18)] = MAX_UNSAVED_S  # Beyond this, status warns.
 
 
 class Submission(Struct, frozen=True, forbid_unknown_fields=True):

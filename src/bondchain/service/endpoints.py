@@ -13,15 +13,16 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
-from bondchain.protocol.leader.commands import NotLeader, Refused
-from bondchain.protocol.leader.status import CoordinatorStatus, MachineStatus, Status, with_last_frame
-from bondchain.protocol.ledger import UNFINISHED, Shard
+from bondchain.protocol.leader.status import with_last_frame
+from bondchain.protocol.ledger import UNFINISHED
 from bondchain.results.result import Frame, Result
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas import answers
 from bondchain.schemas.answers import Caller, Name, RunId
-from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound
+from bondchain.schemas.refusals import CODES, Busy, DiskTrouble, Forbidden, NotFound, NotLeader, Refused
+from bondchain.schemas.shards import Shard
+from bondchain.schemas.status import CoordinatorStatus, MachineStatus, Status
 from bondchain.service import dashboard
 from bondchain.service.http.limits import Batches
 from bondchain.service.http.routing import JSON, Api

@@ -9,9 +9,9 @@ from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from bondchain.protocol.leader.commands import NotLeader
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.schemas.answers import Caller
+from bondchain.schemas.refusals import NotLeader
 from bondchain.service.queries import Queries
 
 

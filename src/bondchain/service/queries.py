@@ -15,17 +15,10 @@ from msgspec.structs import replace
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, run_of, size_of
-from bondchain.protocol.leader.commands import Cancel, Declare, Delete, NotLeader, Refused, Retune
+from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.jobs import ladder_result
-from bondchain.protocol.leader.status import (
-    MachineStatus,
-    Status,
-    machine_statuses,
-    on_one_file_system,
-    run_status,
-    with_duties,
-)
-from bondchain.protocol.ledger import Ledger, MachineState, Run, Saved, SavedRung, Shard, timeline_key
+from bondchain.protocol.leader.status import machine_statuses, on_one_file_system, run_status, with_duties
+from bondchain.protocol.ledger import Ledger, Run, Saved, SavedRung, timeline_key
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.point import Point
@@ -40,7 +33,9 @@ from bondchain.runtime.store.store import (
     read_ledger,
 )
 from bondchain.schemas.answers import Caller, Change, Event, Events, Share, Summary
-from bondchain.schemas.refusals import Forbidden, NotFound
+from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
+from bondchain.schemas.shards import Shard
+from bondchain.schemas.status import MachineState, MachineStatus, Status
 
 PARALLEL_READS = 4  # Of a result's points, which other machines hold.
 PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's disk.

@@ -23,14 +23,15 @@ from bondchain.circuit.sandbox.parent import check_state, compile_file, find_sta
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S
-from bondchain.protocol.files import content_of, size_of
-from bondchain.protocol.leader.commands import NotLeader, Refused, Submit
-from bondchain.protocol.ledger import Inputs, Shard, Spec
+from bondchain.protocol.files import size_of
+from bondchain.protocol.leader.commands import Submit
+from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.request import MAX_TEXT, check_truncation
 from bondchain.reference.state import check_needs_no_state
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.schemas.answers import Caller
-from bondchain.schemas.refusals import Busy, DiskTrouble
+from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
+from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Submission
 from bondchain.service.http.routing import decode
 from bondchain.service.phases import Phases

@@ -8,12 +8,12 @@ from contextlib import suppress
 import msgspec
 
 from bondchain.config.keys import load_operator_token
-from bondchain.protocol.leader.commands import NotLeader, Put, Refused
+from bondchain.protocol.leader.commands import Put
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.answers import Caller, Token
-from bondchain.schemas.refusals import NotFound, Unauthorised
+from bondchain.schemas.refusals import NotFound, NotLeader, Refused, Unauthorised
 from bondchain.system.supervisor import start_thread
 
 OPERATOR = Caller("operator", operator=True)  # Whoever has the token in the cluster's folder of keys.

@@ -15,10 +15,10 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from bondchain.protocol.files import content_of, input_name
+from bondchain.protocol.files import input_name
 from bondchain.protocol.ledger import Changes, Ledger, history_prefix, run_key, saved_key, timeline_key
-from bondchain.runtime.disk import content_name
 from bondchain.runtime.store.store import Store, StoreError, open_store
+from bondchain.schemas.shards import content_name, content_of
 from tests.faults.cluster import Cluster, wait_for
 
 OWNER_COUNT = 40

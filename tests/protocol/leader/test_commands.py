@@ -5,10 +5,11 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.effects import Tick
-from bondchain.protocol.leader.commands import Cancel, Delete, NotLeader, Put, Refused, Submit, carry_out
+from bondchain.protocol.leader.commands import Cancel, Delete, Put, Submit, carry_out
 from bondchain.protocol.leader.coordinator import Ask, Commit, Committed, Coordinator, Deposed, Elected
 from bondchain.protocol.ledger import Inputs, Ledger, Spec
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.refusals import NotLeader, Refused
 
 
 def submit(key: str, max_bond: int = 4) -> Submit:

@@ -28,10 +28,10 @@ from unittest.mock import patch
 import msgspec
 
 from bondchain.mps.site import read_sites
-from bondchain.protocol.files import content_of
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.run.health import HealthCheck
 from bondchain.protocol.run.progress import Progress
+from bondchain.schemas.shards import content_of
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import Process
 from tests.simulation.harness.scripted import scene

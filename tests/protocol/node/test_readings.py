@@ -3,9 +3,9 @@
 import pytest
 
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
-from bondchain.protocol.ledger import Tuning
 from bondchain.protocol.run.quarantine import suspect_layers
 from bondchain.readout.reading import WINDOW_SITES, Reader, Request
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
 

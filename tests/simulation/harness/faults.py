@@ -5,7 +5,8 @@ A seed uses only a few kinds, so that each is also seen without the others to ma
 
 from functools import partial
 
-from bondchain.protocol.leader.commands import Declare, Refused
+from bondchain.protocol.leader.commands import Declare
+from bondchain.schemas.refusals import Refused
 from tests.simulation.harness.harm import DEPTH, HARMS, Poison, Poisoner
 from tests.simulation.harness.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harness.people import insist

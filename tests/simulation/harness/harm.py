@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 
 from bondchain.errors import OutOfMemory
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import POLL_S, Researcher
 from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import require

@@ -5,12 +5,14 @@ Each is a generator that yields the seconds it waits.
 
 import msgspec
 
-from bondchain.protocol.files import content_of
-from bondchain.protocol.leader.commands import Cancel, Delete, NotLeader, Refused, Retune, Submit
+from bondchain.protocol.leader.commands import Cancel, Delete, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
-from bondchain.protocol.ledger import Inputs, Shard, Spec, Tuning
+from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.point import Point
 from bondchain.runtime.coordinator import ANSWER_WITHIN_S
+from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.shards import Shard, content_of
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Killed, require
 

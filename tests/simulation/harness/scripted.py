@@ -3,8 +3,8 @@
 from contextlib import contextmanager
 
 from bondchain.protocol.leader.status import run_status
-from bondchain.protocol.ledger import Tuning
 from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.simulation import finish, overlapping_moves, substitutes

@@ -14,8 +14,9 @@ from bondchain.mps.gate import advance, single_threaded
 from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.files import folder_of
 from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.ledger import Tuning, files_of
+from bondchain.protocol.ledger import files_of
 from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.faults import FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
 from tests.simulation.harness.handicaps import impose_handicap

@@ -4,7 +4,8 @@ import errno
 import io
 from dataclasses import dataclass
 
-from bondchain.protocol.files import content_of, folder_of
+from bondchain.protocol.files import folder_of
+from bondchain.schemas.shards import content_of
 
 
 @dataclass(eq=False)

@@ -12,12 +12,12 @@ import msgspec
 from bondchain.mps.site import read_sites
 from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import classify
-from bondchain.protocol.files import content_of
 from bondchain.protocol.leader.jobs import points_by_cap
 from bondchain.protocol.leader.status import run_status
 from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.messages import Envelope, Orders, Report
 from bondchain.readout.point import Point
+from bondchain.schemas.shards import content_of
 from tests.simulation.harness.trace import short
 from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require

@@ -8,9 +8,9 @@ from bondchain.protocol.cluster.broken_links import BrokenLinks
 from bondchain.protocol.cluster.slowness import AVOID_SLOW_S, is_slow_disk, is_starved
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.files import Listing, Transfer, run_of
-from bondchain.protocol.ledger import MachineState
 from bondchain.protocol.messages import Identity, Inventory, Report, RunReport, SequenceNumber
 from bondchain.protocol.placement.speeds import Worker
+from bondchain.schemas.status import MachineState
 
 SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is several lost round trips.
 DISK_TROUBLE_S = 30.0  # How long a machine is excluded after its disk has failed.

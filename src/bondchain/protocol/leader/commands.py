@@ -5,21 +5,12 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from bondchain.protocol.files import is_old_name
-from bondchain.protocol.ledger import (
-    UNFINISHED,
-    Changes,
-    Draft,
-    Ledger,
-    MachineState,
-    Run,
-    Saved,
-    Spec,
-    erase,
-    note_key,
-)
+from bondchain.protocol.ledger import UNFINISHED, Changes, Draft, Ledger, Run, Saved, Spec, erase, note_key
 from bondchain.results.error_bars import smaller_cap
 from bondchain.results.ladder import Ladder
+from bondchain.schemas.refusals import Refused
+from bondchain.schemas.shards import is_old_name
+from bondchain.schemas.status import MachineState
 
 
 @dataclass(frozen=True)
@@ -62,14 +53,6 @@ class Put:
 
 
 Command = Submit | Cancel | Delete | Retune | Declare | Put
-
-
-class Refused(Exception):
-    """The command makes no sense in the present state."""
-
-
-class NotLeader(Exception):
-    """Ask again, perhaps another coordinator. The command may or may not have taken effect."""
 
 
 def carry_out(

@@ -30,8 +30,8 @@ from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Rep
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
-from bondchain.protocol.files import Transfer, content_of, size_of
-from bondchain.protocol.leader.commands import Command, NotLeader, Refused, Submit, carry_out, run_named_by
+from bondchain.protocol.files import Transfer, size_of
+from bondchain.protocol.leader.commands import Command, Submit, carry_out, run_named_by
 from bondchain.protocol.leader.containment import Containment, check_readable
 from bondchain.protocol.leader.handover import Handover, PostedReachability
 from bondchain.protocol.leader.jobs import Judge
@@ -58,6 +58,8 @@ from bondchain.protocol.tasks import JudgeLadder, OpenProgram, Task, TaskDone
 from bondchain.readout.reading import reading_layers
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Climber
+from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.shards import content_of
 
 REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being copied.
 UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given up, and deleted it.

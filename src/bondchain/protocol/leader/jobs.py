@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import content_of, work_name
+from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.controller import RunController
@@ -24,6 +24,7 @@ from bondchain.protocol.tasks import JudgeLadder, Task
 from bondchain.readout.point import Point
 from bondchain.results.ladder import Climb, Climber, climb_given_caps, is_shared, join_rungs
 from bondchain.results.result import Result
+from bondchain.schemas.shards import content_of
 
 RETRY_READ_S = 0.5
 JUDGING_TIME_SHARE = 0.1  # Of the leader's time. A long series has points faster than they need judging.

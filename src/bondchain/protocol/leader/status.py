@@ -2,114 +2,32 @@
 
 from collections import Counter
 from collections.abc import Container, Iterable, Sequence
-from typing import Literal
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.ledger import MachineState, Run, Saved
+from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.run.controller import RunController, reports_on
 from bondchain.protocol.run.health import Stall, why_no_node_can_run
-from bondchain.protocol.run.progress import Phase, Progress, Stage
+from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.timeline import cuts_of, profile
-from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.result import Frame
-from bondchain.schemas.link_speed import LinkSpeed
-
-State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
-Role = Literal["node", "coordinator", "store"]
+from bondchain.schemas.status import (
+    MachineStatus,
+    NodeStatus,
+    Process,
+    State,
+    Status,
+)
 
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
     Why.SLOW_DISK: "the disk of {machine} is slow, so new work and copies go elsewhere: {detail}",
     Why.STARVED: "{machine} is starved of CPU time, so new work goes elsewhere: {detail}",
 }
-
-
-class Process(Struct, frozen=True):
-    name: str
-    role: Role
-    pid: int
-    machine: str
-    data_dir: str
-    state: str = ""  # Of a coordinator or a member of the store.
-
-
-class Status(Struct, frozen=True, kw_only=True):
-    run: str
-    name: str
-    owner: str
-    state: State
-    reason: str
-    phase: Phase | None = None  # None while the run waits for nodes, and after its end.
-    phase_done: float = 0.0  # The share of that phase that is behind it.
-    time_left_s: float | None = None  # Until the answer, at the present pace. None if that is not known.
-    is_slowing: bool = False  # Bonds are growing, so it will probably take longer than that.
-    gates_done: int
-    gate_count: int
-    saved_gate_index: int | None
-    saved_on_machines: int  # How many machines hold each part of that checkpoint.
-    unsaved_s: float = 0.0  # How much computing a restart would have to do again.
-    unreachable: tuple[str, ...]
-    processes: tuple[Process, ...]
-    warnings: tuple[str, ...]
-    stale: bool  # Not from the leader, so it may be out of date.
-    priority: int
-    site_count: int
-    max_bond: int
-    largest_bond: int
-    truncation_error: float
-    log_fidelity_pessimistic: float | None = None  # None for a run that ended under release 0.1.
-    bonds: tuple[int, ...]  # As in a timeline's frames.
-    cuts: tuple[int, ...]
-    nodes: tuple[str, ...]
-    point_count: int
-    attempt: int
-    checkpoint_count: int
-    arithmetic: str | None
-    submitted_at: float
-    started_at: float | None
-    ended_at: float | None
-    restart_count: int = 0
-    ladder: Ladder | None = None  # With one, the gates, bonds, times and `max_bond` are the present rung's.
-    climb: Climb | None = None
-    nodes_reason: str = ""  # Why it has that many nodes.
-    swings: tuple[int, ...] = ()  # Of its cuts.
-
-
-class NodeStatus(Struct, frozen=True):
-    name: str
-    threads: int
-    memory_bytes: int
-    arithmetic: str
-    responsive: bool
-    runs: tuple[str, ...]
-    busy_s: float
-    link: LinkSpeed | None = None  # As the node has measured it.
-
-
-class CoordinatorStatus(Struct, frozen=True):
-    name: str
-    url: str
-    leading: bool
-    processes: tuple[Process, ...]  # Itself and its member of the store. Empty if it does not answer.
-    store: str = ""  # What that participant is doing, or what it waits for.
-
-
-class MachineStatus(Struct, frozen=True):
-    name: str
-    state: MachineState
-    reachable: bool
-    disk_error: str
-    nodes: tuple[NodeStatus, ...]
-    guest: bool = False  # It only computes: no copy there counts.
-    copy_count: int | None = None  # Of saved files, that are counted on to be there. Only the leader knows.
-    drained: bool = False  # It is draining, and nothing is left: it can be switched off.
-    rack: str = ""
 
 
 def run_status(

@@ -10,13 +10,14 @@ from bondchain.mps.site import Site, same_from_cap
 from bondchain.protocol.effects import NodeContext
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
-from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, SavedPoint, Shard
+from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, SavedPoint
 from bondchain.protocol.messages import OldValues, TrackedSite
 from bondchain.protocol.node.gates import SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.tasks import WritePoint, WriteShard
 from bondchain.readout.reading import Point
+from bondchain.schemas.shards import Shard
 
 SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large enough for few fsyncs.
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.

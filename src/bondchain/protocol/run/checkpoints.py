@@ -8,19 +8,12 @@ from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import (
-    AttemptPlan,
-    Draft,
-    Manifest,
-    PendingCheckpoint,
-    Run,
-    Saved,
-    Shard,
-    Tuning,
-)
+from bondchain.protocol.ledger import AttemptPlan, Draft, Manifest, PendingCheckpoint, Run, Saved
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
+from bondchain.schemas.shards import Shard
+from bondchain.schemas.submission import Tuning
 
 KEPT_MANIFESTS = 2
 SHORTEST_INTERVAL_S = 10.0

@@ -20,7 +20,6 @@ from bondchain.protocol.ledger import (
     Participant,
     Run,
     Saved,
-    Shard,
     starting_shards,
     timeline_key,
 )
@@ -44,6 +43,7 @@ from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
 from bondchain.protocol.run.timeline import Timeline, cuts_of, encode_frames, profile
 from bondchain.results.result import Frame
+from bondchain.schemas.shards import Shard
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
 RECONSIDER_SIZE_S = 0.25

@@ -13,7 +13,8 @@ from dataclasses import dataclass
 
 from bondchain.protocol.cluster.replication import name_sites
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import Draft, Manifest, Run, Saved, Shard, starting_shards
+from bondchain.protocol.ledger import Draft, Manifest, Run, Saved, starting_shards
+from bondchain.schemas.shards import Shard
 
 # However cheap a checkpoint is, it is waited for this many grace periods. Retiring cannot be undone, and the
 # machines of a cluster that starts again do not all come up in the same second.

@@ -12,7 +12,6 @@ so while they are growing the figure is only a lower limit.
 """
 
 from collections.abc import Iterable, Sequence
-from typing import Literal
 
 import numpy as np
 from msgspec import Struct
@@ -20,12 +19,11 @@ from msgspec import Struct
 from bondchain.mps.cost import site_bytes
 from bondchain.mps.site import Array
 from bondchain.protocol.files import size_of
-from bondchain.protocol.ledger import Shard
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.schemas.shards import Shard
+from bondchain.schemas.status import Phase
 from bondchain.system.rate import MovingRate
-
-Phase = Literal["compiling", "loading", "gates", "reading", "saving"]
 
 LAYER_RATE_WINDOW_S = 5.0
 REPORT_AGE_S = 0.1  # Reports may be this old, so a rate is not taken over any shorter time.

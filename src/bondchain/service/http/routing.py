@@ -21,9 +21,8 @@ from starlette.routing import Route
 from starlette.types import ASGIApp
 
 from bondchain.errors import BadInput
-from bondchain.protocol.leader.commands import NotLeader
 from bondchain.schemas.answers import Caller, Problem
-from bondchain.schemas.refusals import CODES, Busy, Forbidden, TooLarge, Unauthorised
+from bondchain.schemas.refusals import CODES, Busy, Forbidden, NotLeader, TooLarge, Unauthorised
 from bondchain.service.http.limits import LargeAnswers
 
 BODY_BYTES = 2**16

@@ -13,7 +13,6 @@ from typing import Any
 from bondchain.config.cluster import Config
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
-from bondchain.protocol.leader.status import CoordinatorStatus
 from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import read_disk
@@ -22,6 +21,7 @@ from bondchain.runtime.store.etcd.start_rules import Decision, EtcdReport, Phase
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.store.store import DamagedValue, StoreError
+from bondchain.schemas.status import CoordinatorStatus
 from bondchain.system.files import rotate_log
 
 log = logging.getLogger(__name__)

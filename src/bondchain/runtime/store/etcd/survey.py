@@ -14,9 +14,9 @@ import msgspec
 from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
-from bondchain.protocol.leader.status import CoordinatorStatus
 from bondchain.runtime.net.stream import Stream, Trust, call
 from bondchain.runtime.store.etcd.start_rules import EtcdReport, Phase
+from bondchain.schemas.status import CoordinatorStatus
 
 SERVICE = b"survey"
 _CONNECT_TIMEOUT_S = 1.0
