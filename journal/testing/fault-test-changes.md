@@ -81,6 +81,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_reasons.py`, "revoked machines" | It revokes two machines that take part in the attempt, where it revoked m1 and m2 and asserted that they did | That assertion failed after the same change: the scene's layouts are drawn at random, and the second left m2 out | Not yet checked |
 | The checker, the nemesis and the campaign | The checks have moved to `promises/`, and the nemesis's waits to `lookout.py`. Conditions are named, and comments are added. Two messages for a wait that ran out are worded otherwise. No check, limit, draw or order of draws changed | Both files had 500 lines | Not yet checked |
 | `test_check.py`, "import nothing of the cluster" | It allows the module of example circuits, and its folder's empty opening | The load's circuits moved there from `benchmarks/`, and the test failed. Whatever that module imports is still judged | Not yet checked |
+| The simulator's harness | Its faults are now in `harm/`, its last checks in `promises/ending.py` and its patches in `substitutes.py`. The census and the observer are split into named steps, and a fuse has named fields. No check, limit or draw changed | To be readable. 320 seeds of all six kinds have the same hash of their stories before and after | Not yet checked |
 
 ## The lost rack, reviewed
 

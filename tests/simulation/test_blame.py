@@ -8,12 +8,12 @@ from bondchain.protocol.ledger import Draft, Run
 from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harness.harm import DEATHS, HARMS, Poison, Poisoner
+from tests.simulation.harm.poison import DEATHS, HARMS, Poison, Poisoner
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.simulation import finish
 from tests.simulation.harness.workloads import Workload, brickwork
+from tests.simulation.promises.ending import finish
 
 
 def begin(cluster, researcher):

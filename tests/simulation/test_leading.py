@@ -5,7 +5,7 @@ import pytest
 from bondchain.protocol.leader.commands import Retune
 from bondchain.protocol.leader.handover import Reachability
 from bondchain.readout.request import Request
-from tests.simulation.harness.kept_runs import fail_over_with_kept_runs
+from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork

@@ -8,6 +8,7 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.people import insist
+from tests.simulation.harness.processes import Fuse
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
@@ -37,7 +38,7 @@ def test_a_node_that_only_lacked_the_plan_is_not_blamed_by_the_next_leader():
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
         leader, version = cluster.leader(), cluster.run.version
         cluster.until(lambda: cluster.run.version > version)
-        leader.fuse = ["Orders", 2, lambda: cluster.crash(leader, down_s=30)]
+        leader.fuse = Fuse("Orders", 2, lambda: cluster.crash(leader, down_s=30))
         cluster.finish()
         assert not leader.alive and cluster.run.attempt == 1
 

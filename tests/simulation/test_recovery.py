@@ -4,6 +4,7 @@ import pytest
 
 from bondchain.protocol.leader.commands import Declare
 from tests.simulation.harness.people import insist
+from tests.simulation.harness.processes import Fuse
 from tests.simulation.harness.scripted import scene
 
 
@@ -95,7 +96,7 @@ def test_leaders_that_die_in_mid_migration_cost_no_rollback():
         for told_count in range(3):
             leader = cluster.until(cluster.leader)
             cluster.until(lambda epoch=cluster.run.epoch: cluster.run.epoch > epoch)
-            leader.fuse = ["Orders", told_count + 1, lambda leader=leader: cluster.crash(leader)]
+            leader.fuse = Fuse("Orders", told_count + 1, lambda leader=leader: cluster.crash(leader))
             cluster.until(lambda leader=leader: not leader.alive)
         cluster.finish()
         assert cluster.run.attempt == 1 and cluster.run.epoch > 10

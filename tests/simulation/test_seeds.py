@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from bondchain.protocol import layout
-from tests.simulation.harness import handicaps
+from tests.simulation.harm import handicaps
 from tests.simulation.harness.simulation import LADDERS_FROM, SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
 
 # journal/testing/bugs-found.md says what they found. A seed tells another story once the code has changed, so

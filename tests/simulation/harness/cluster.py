@@ -20,11 +20,12 @@ class Shape:
     threads: tuple[int, ...] = (1,)  # Each node draws one of these.
     memory_bytes: int = 2**32
     coordinator_count: int = 1
-    fixed_ports: bool = True
+    fixed_ports: bool = True  # If not, a node has a new address in each of its lives.
     grace_s: float = 3.0
     lease_s: float = 1.0
     tick_s: float = 0.1
     eagerness: float = 0.0  # How often the leader thinks at once when it has news, and not at its next tick.
+    # What a task of gates, a task for the disk and a call to the store typically take.
     gate_s: float = 0.05
     disk_s: float = 0.005
     store_s: float = 0.003
@@ -43,13 +44,13 @@ class Machine:
     rack: str = ""
     programs: dict = field(default_factory=dict)  # How to start each of its processes.
     tasks: dict = field(default_factory=dict)  # The process of each task that waits for the disk.
-    outages: int = 0
+    outages: int = 0  # How many faults keep it switched off just now.
     slowness: float = 1.0  # Its gates take so many times the CPU time,
     starvation: float = 1.0  # and get only one part in so many of a core.
     free_bytes: int = 2**40
     wall_offset_s: float = 0.0
     has_refused_an_upload: bool = False
-    sickness: str | None = None  # What every task does here; see harm.py.
+    sickness: str | None = None  # What every task does here; see harm/poison.py.
     deaths: dict = field(default_factory=dict)  # What its supervisor knows of each node that has just died.
 
 
@@ -90,14 +91,11 @@ class Cluster:
         return next((self.processes[name] for name in self.coordinator_names if self._leads(name)), None)
 
     def has_quorum(self, machine):
-        """Can a coordinator on this machine use the store? A member stands beside each coordinator."""
+        """Can a coordinator on this machine use the store? Each coordinator's machine has an etcd member."""
         etcd_members = [self.machine_of[name] for name in self.coordinator_names]
-        near = [
-            each
-            for each in etcd_members
-            if not each.outages and self.network.connects(machine.name, each.name)
-        ]
-        return not self.store.outages and 2 * len(near) > len(etcd_members)
+        running = [each for each in etcd_members if not each.outages]
+        reached = [each for each in running if self.network.connects(machine.name, each.name)]
+        return not self.store.outages and 2 * len(reached) > len(etcd_members)
 
     def crash(self, process, down_s=0.5, cause="SIGKILL"):
         if process.alive:

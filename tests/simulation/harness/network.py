@@ -21,12 +21,16 @@ encode = msgspec.msgpack.Encoder(enc_hook=_pack).encode
 decode = msgspec.msgpack.Decoder(Message, dec_hook=_unpack).decode
 
 
+def _sender_of(message):
+    return getattr(message, "leader", None) or getattr(message, "sender", None)
+
+
 class Network:
     def __init__(self, world):
         self._world = world
         self.listeners = {}  # By address.
         self.latency_s = world.between(1e-4, 0.02)
-        self.loss = self.doubling = self.straggling = 0.0
+        self.loss = self.doubling = self.straggling = 0.0  # Shares of the messages.
         self._cuts = Counter()  # Of (senders, receivers): two sets of machines.
         # Coordinators that hear no node, or that no node hears. They still reach the store.
         self.deaf, self.mute = Counter(), Counter()
@@ -38,19 +42,19 @@ class Network:
         self._cuts -= Counter([(frozenset(senders), frozenset(receivers))])
 
     def carries(self, source, target):
+        if not self._cuts:
+            return True
         return not any(source in senders and target in receivers for senders, receivers in self._cuts)
 
     def connects(self, one, other):
         return self.carries(one, other) and self.carries(other, one)
 
     def send(self, source, address, message):
-        if (
-            self.deaf[address]
-            or self.mute[getattr(message, "leader", None) or getattr(message, "sender", None)]
-        ):
+        if self.deaf[address] or self.mute[_sender_of(message)]:
             return
         world, data = self._world, encode(message)
-        for _ in range(0 if world.chance(self.loss) else 1 + world.chance(self.doubling)):
+        copy_count = 0 if world.chance(self.loss) else 1 + world.chance(self.doubling)
+        for _ in range(copy_count):
             delay_s = self.latency_s * (0.5 + world.random.random())
             if world.chance(self.straggling):
                 delay_s = world.between(0.05, 12)
@@ -58,7 +62,7 @@ class Network:
 
     def _arrive(self, source, address, data):
         listener = self.listeners.get(address)
-        if listener and listener.alive and (not self._cuts or self.carries(source, listener.machine.name)):
+        if listener and listener.alive and self.carries(source, listener.machine.name):
             listener.act(listener.feed, decode(data))
         elif self._world.chance(0.3):  # It waits in its sender's queue, perhaps for the address's next owner.
             self._world.after(self._world.between(0.2, 5), self._arrive, source, address, data)

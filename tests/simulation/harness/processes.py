@@ -1,6 +1,8 @@
 """The shells around the real Node and Coordinator. They do what those in runtime/ do, in virtual time."""
 
 from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from itertools import count
 from random import Random
@@ -16,7 +18,7 @@ from bondchain.protocol.tasks import ComputeTask, DeleteFolder, Task, TaskDone
 from bondchain.runtime.disk import SLOW_SPELL_S, Disk
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.link_speed import LinkSpeed
-from tests.simulation.harness.harm import DEATHS, KINDS_OF_DEATH, error_of
+from tests.simulation.harm.poison import DEATHS, KINDS_OF_DEATH, error_of
 from tests.simulation.harness.trace import describe
 from tests.simulation.harness.volume import Mount
 from tests.simulation.harness.world import Killed
@@ -32,16 +34,25 @@ def draw_link(random):
     return link if random.random() < 0.8 else None
 
 
+@dataclass
+class Fuse:
+    """Does harm in the middle of what a process is doing: just before one of its steps."""
+
+    step: str  # The name of a message's or an effect's type, "Committed", or "disk" for a change to the disk.
+    steps_left: int  # Of that kind. The last is the one that is struck.
+    harm: Callable[[], None]
+
+
 class Process:
-    """One life of a node or a coordinator."""
+    """One life of a node or a coordinator. `core` is the real state machine."""
 
     def __init__(self, cluster, machine, name):
         self.cluster, self.world, self.machine, self.name = cluster, cluster.world, machine, name
         self.alive = True
-        self.pauses = 0
+        self.pauses = 0  # How many faults hold it frozen just now.
         self.clock_offset_s = self.world.between(1, 1e6)
-        self.fuse = None  # Harm strikes at the nth step of one kind: [kind, n, harm].
-        self._backlog = []
+        self.fuse = None
+        self._backlog = []  # What fell due while it was paused.
         on_removal = partial(cluster.observer.see_removal, machine)
         self.mount = Mount(machine.volume, self._between_disk_steps, on_removal)
         self.disk = Disk(self.mount, self._fetch)
@@ -51,6 +62,7 @@ class Process:
         self.world.after(delay_s, self.act, action, *arguments)
 
     def act(self, action, *arguments):
+        """Do this now, or on waking if the process is paused, or never if it is dead."""
         if self.alive and self.pauses:
             self._backlog.append((action, *arguments))
         elif self.alive:
@@ -65,16 +77,18 @@ class Process:
         for entry in backlog:
             self.after(self.world.random.random() * 0.01, *entry)
 
-    def burn(self, kind):
-        if self.fuse and self.fuse[0] == kind:
-            self.fuse[1] -= 1
-            if not self.fuse[1]:
-                self.world.tally[f"stops between two steps: {kind}"] += 1
-                self.fuse[2]()
+    def _before_step(self, step):
+        fuse = self.fuse
+        if fuse and fuse.step == step:
+            fuse.steps_left -= 1
+            if not fuse.steps_left:
+                self.world.tally[f"stops between two steps: {step}"] += 1
+                fuse.harm()
         if not self.alive:
             raise Killed
 
     def feed(self, event):
+        """Give the state machine one event, show the observer what it does, and carry that out."""
         world = self.world
         effects = self.core.handle(event)
         world.note(self.name, len(effects))
@@ -84,7 +98,7 @@ class Process:
         self._observe(event, effects)
         for effect in effects:
             if self.fuse:
-                self.burn(type(getattr(effect, "message", effect)).__name__)
+                self._before_step(type(getattr(effect, "message", effect)).__name__)
             if isinstance(effect, Send):
                 self.cluster.network.send(self.machine.name, effect.address, effect.message)
             elif isinstance(effect, Task) and not isinstance(effect, ComputeTask):
@@ -101,7 +115,7 @@ class Process:
         return self.cluster.shape.disk_s * self.machine.volume.slowness * self.world.between(0.2, 5)
 
     def _do_task(self, task):
-        """It takes effect at one moment, and the state machine hears of it at a later one."""
+        """A task for the disk takes effect at one moment, and is heard of at a later one."""
         if self.machine.volume.lasting == "hung":
             self.after(2.0, self._do_task, task)
         elif self.machine.tasks.pop(task, None):
@@ -118,7 +132,7 @@ class Process:
                 owner.act(owner._do_task, task)
             else:
                 del tasks[task]
-        self.burn("disk")
+        self._before_step("disk")
 
     def _perform(self, task):
         try:
@@ -127,6 +141,7 @@ class Process:
             return error
 
     def _fetch(self, address, name):
+        """Yield a file's bytes from another machine. On a lossy network, they may be cut short."""
         network = self.cluster.network
         server = network.listeners.get(address)
         if not (server and server.alive and not server.pauses):
@@ -161,10 +176,14 @@ class NodeProcess(Process):
         )
         self.core = Node(identity, cluster.coordinator_names, machine.deaths.pop(name, None))
         cluster.network.listeners |= {address: self, identity.files_address: self}
-        self.next_task = None  # What goes wrong with it: "hangs", "spins", "fails" or "raises".
+        # What goes wrong with its next compute task. One that "hangs" or "spins" never ends, and only the
+        # second uses CPU time. One that "fails" meets a disk's error, and one that "raises" a bug.
+        self.next_task = None
         self.tasks_under_way = {}  # The tasks that the flight recorder has a note of, as its keys.
-        self._was_refused_memory, self._disk_was_quick_s = False, self.world.now_s
-        self._task_cpu_s, self._computing, self._ticked_s = 0.0, 0, self.world.now_s
+        self._was_refused_memory = False
+        self._disk_was_quick_s = self._ticked_s = self.world.now_s
+        self._computing = 0  # How many tasks use CPU time just now.
+        self._task_cpu_s = 0.0
         self._link = draw_link(Random(incarnation))  # Its own chance, so that the seed's other draws stay.
 
     def death(self, cause):
@@ -180,17 +199,8 @@ class NodeProcess(Process):
         self._task_cpu_s += step_s * self._computing / self.machine.starvation
         self._was_refused_memory &= self.machine.sickness == "finds no memory"
         now_s, memory_bytes = self.world.now_s + self.clock_offset_s, self.cluster.shape.memory_bytes
-        self.feed(
-            Tick(
-                now_s,
-                0.0,
-                self._task_cpu_s,
-                memory_bytes,
-                self._was_refused_memory,
-                self._slow_sync_s(),
-                self._link,
-            )
-        )
+        measured = self._task_cpu_s, memory_bytes, self._was_refused_memory, self._slow_sync_s(), self._link
+        self.feed(Tick(now_s, 0.0, *measured))
 
     def _slow_sync_s(self):
         """As SyncTimer would say, once a task has waited for the disk. A task takes about five syncs."""
@@ -204,7 +214,7 @@ class NodeProcess(Process):
         self.cluster.observer.see_node_step(self, effects)
 
     def _carry_out(self, effect):
-        if not isinstance(effect, ComputeTask):
+        if not isinstance(effect, ComputeTask):  # The only other effect is to quit.
             self.world.tally["nodes that quit over a hung task"] += 1
             self.tasks_under_way.clear()
             self.cluster.crash(self, cause="exit code 1")
@@ -220,10 +230,11 @@ class NodeProcess(Process):
     def _finish_task(self, task, took_s, trouble):
         self._computing -= 1
         self._task_cpu_s += 1e-6  # However short it was.
-        result = OSError("the program is damaged") if trouble == "fails" else self._perform(task)
-        harm = (
-            None if trouble == "fails" else trouble or self._harm_from(task, result) or self.machine.sickness
-        )
+        if trouble == "fails":
+            result, harm = OSError("the program is damaged"), None
+        else:
+            result = self._perform(task)
+            harm = trouble or self._harm_from(task, result) or self.machine.sickness
         if harm in DEATHS:
             self.cluster.crash(self, cause=DEATHS[harm])
             raise Killed
@@ -249,8 +260,10 @@ class CoordinatorProcess(Process):
         self.after(0, self._clear_uploads)
         self._store = cluster.store
         self._claimed = None  # The term that our client of the store would renew.
-        self._held, self._renewed_s = None, 0.0  # The term that the core was last told of.
-        self._aside_until_s = self._post_s = 0.0
+        self._held = None  # The term that the core was last told of.
+        self._renewed_s = 0.0
+        self._aside_until_s = 0.0  # After handing over, it leaves the lease to the others until then.
+        self._post_s = 0.0  # When it next posts how many nodes it reaches.
         self._store_calls, self._serials = deque(), count(1)
 
     @property
@@ -281,11 +294,7 @@ class CoordinatorProcess(Process):
         now_s = self.world.now_s
         self._compare_reachability()
         if self.core.reason_to_hand_over and len(self.cluster.coordinator_names) > 1:
-            is_beaten = self.core.handover.is_beaten
-            self.world.tally["leaders that handed over" if is_beaten else "leaders that stepped aside"] += 1
-            self._resign()
-            self._held = None
-            self._aside_until_s = now_s + 2 * self._store.lease_s
+            self._hand_over()
         if now_s < self._aside_until_s or not (self._held or self.core.may_take_lease):
             return
         if self._store_answers():
@@ -298,14 +307,21 @@ class CoordinatorProcess(Process):
             self.feed(Deposed())
             self._call_store(self._begin_term(term))
 
+    def _hand_over(self):
+        is_beaten = self.core.handover.is_beaten  # If not, its disk is out of order.
+        self.world.tally["leaders that handed over" if is_beaten else "leaders that stepped aside"] += 1
+        self._resign()
+        self._held = None
+        self._aside_until_s = self.world.now_s + 2 * self._store.lease_s
+
     def _compare_reachability(self):
-        if self.world.now_s >= self._post_s and len(self.cluster.coordinator_names) > 1:
-            self._post_s = self.world.now_s + POST_EVERY_S / 2  # And the wait for the next tick.
-            if self._store_answers():
-                others = self._store.exchange(
-                    self.name, self.core.handover.reachability(self.machine.free_bytes)
-                )
-                self.after(self._store_s(), self.feed, PostedReachability(others))
+        if self.world.now_s < self._post_s or len(self.cluster.coordinator_names) == 1:
+            return
+        self._post_s = self.world.now_s + POST_EVERY_S / 2  # The wait for the next tick makes up the rest.
+        if self._store_answers():
+            own = self.core.handover.reachability(self.machine.free_bytes)
+            others = self._store.exchange(self.name, own)
+            self.after(self._store_s(), self.feed, PostedReachability(others))
 
     def _store_answers(self):
         return self.cluster.has_quorum(self.machine) and not self.world.chance(self._store.flakiness)
@@ -331,7 +347,8 @@ class CoordinatorProcess(Process):
         if term is None:
             return
         if self._store_answers():
-            (ledger := Ledger()).apply(self._store.keys)
+            ledger = Ledger()
+            ledger.apply(self._store.keys)
             timelines = {key: value for key, value in self._store.keys.items() if key.startswith("timeline/")}
             yield self._store_s()
             self.feed(Elected(term, ledger, timelines))
@@ -340,10 +357,8 @@ class CoordinatorProcess(Process):
             self._resign()
 
     def _commit(self, commit):
-        world, write = (
-            self.world,
-            partial(self._store.commit, commit.term, next(self._serials), commit.changes),
-        )
+        world = self.world
+        write = partial(self._store.commit, commit.term, next(self._serials), commit.changes)
         yield self._store_s()
         if not self._store_answers():
             if world.chance(0.7):  # It got there all the same: at once, or long after we gave up.
@@ -352,7 +367,7 @@ class CoordinatorProcess(Process):
             yield world.between(0.01, STORE_TIMEOUT_S)
             self._resign()
         elif write():
-            self.burn("Committed")
+            self._before_step("Committed")
             yield self._store_s()
             self.feed(Committed(commit.term))
         else:

@@ -7,9 +7,10 @@ from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.people import Researcher
-from tests.simulation.harness.simulation import finish, overlapping_moves, substitutes
+from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import Workload, brickwork
 from tests.simulation.harness.world import World
+from tests.simulation.promises.ending import finish
 
 
 class Scene(Cluster):
@@ -37,6 +38,7 @@ class Scene(Cluster):
         return run_status(self.run, self.saved, core.roster, core.term.controllers.get("r1"))
 
     def until(self, condition, within_s=120.0):
+        """Let time pass until the condition gives something true, and return that."""
         deadline_s = self.world.now_s + within_s
         while not (found := condition()):
             assert self.world.now_s < deadline_s, "the awaited moment never came"

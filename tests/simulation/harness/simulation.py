@@ -1,33 +1,25 @@
-"""One seed: draw a cluster, some runs and some faults; let them loose; heal; require the right answers."""
+"""One seed: draw a cluster, some runs and some faults; let them loose; heal; require the right answers.
 
-import math
-import sys
-from contextlib import ExitStack, contextmanager, nullcontext
+A seed's story depends on the order of its draws from the world's chance, here and everywhere else. So
+whatever is added draws from `World.separate_stream`, or follows from the seed's number.
+"""
+
 from functools import partial
-from itertools import pairwise
-from random import Random
-from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from bondchain.mps.gate import advance, single_threaded
-from bondchain.mps.tiles import TileLoop, TilePace
-from bondchain.protocol.files import folder_of
-from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.ledger import files_of
-from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.faults import FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
+from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harness.cluster import Cluster, Shape
-from tests.simulation.harness.faults import FIRST_RELEASE_KINDS, GENTLE_KINDS, KINDS, Faults
-from tests.simulation.harness.handicaps import impose_handicap
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
     SHORT_STRETCHES,
     WINDOW_SITES,
-    constants_set_to,
     draw_small_limits,
 )
 from tests.simulation.harness.people import Researcher
+from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (
     draw_ladder_workload,
     draw_single_precision_workload,
@@ -36,13 +28,13 @@ from tests.simulation.harness.workloads import (
     draw_workload_for_small_limits,
     draw_workload_for_stretches,
 )
-from tests.simulation.harness.world import Breach, World, require
+from tests.simulation.harness.world import World, require
+from tests.simulation.promises.ending import finish
 
 KEPT_RUNS_EVERY = 20  # One gentle seed in so many has thousands of files, which takes some seconds.
+# Machines, and nodes on each.
+SMALL_CLUSTERS = (1, 1), (1, 3), (2, 1), (2, 2), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1)
 WORKLOAD_COUNT = 256  # Few enough that each process soon has every reference.
-FINISH_WITHIN_S = (
-    600.0  # Of the healing. A task that spins is given ten times the patience, which may double.
-)
 
 # A seed's number says what kind of runs it has. From each of these on:
 SYMMETRIC_FROM = 10**6  # their sites are in blocks;
@@ -69,12 +61,10 @@ def simulate(seed, trace=None, as_first_release=False):
 
 
 def play(world, as_first_release=False):
+    """As `simulate`, for a caller who wants to look at the world afterwards."""
     seed, node_count = world.seed, node_count_of(world.seed)
     draw, limits = _workloads_and_limits(world)
-    has_slow_cores = as_first_release or (
-        seed >= SMALL_LIMITS_FROM and world.separate_stream("cores").random() < 0.5
-    )
-    is_gentle = world.chance(0.15)
+    is_gentle = world.chance(0.15)  # Its faults then give no reason to roll a run back.
     shape = _draw_shape(world, node_count, is_gentle)
     shape.rack_count = 0 if as_first_release else (0, 0, 1, 2, 2, 3, 4)[seed % 7]
     limits |= {name: world.pick(*values) for name, values in DRAWN_BY_ALL.items() if world.chance(0.4)}
@@ -84,7 +74,8 @@ def play(world, as_first_release=False):
     with substitutes(world, limits, moves_per_s):
         cluster = Cluster(world, shape)
         cluster.observer.allows_rollback = not is_gentle
-        faults, trouble_s = Faults(cluster, has_slow_cores), world.between(8, 30)
+        faults = Faults(cluster, has_slow_cores=as_first_release or _draws_slow_cores(world))
+        trouble_s = world.between(8, 30)  # Until the faults are healed.
         researchers = _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release)
         _let_loose(cluster, faults, trouble_s, is_gentle, FIRST_RELEASE_KINDS if as_first_release else KINDS)
         if not is_gentle and 3 <= shape.machine_count <= 100 and world.chance(0.3):
@@ -99,9 +90,8 @@ def play(world, as_first_release=False):
         finish(cluster, lambda: not faults.under_way and all(each.is_content for each in researchers))
     stepped_aside = world.tally["leaders that stepped aside"]
     require(not (is_gentle and stepped_aside), "no needless resignation", "no disk had failed")
-    world.tally.update(
-        {"seeds": 1, "virtual seconds": round(world.now_s), f"seeds of {node_count or 'few'} nodes": 1}
-    )
+    size = f"seeds of {node_count or 'few'} nodes"
+    world.tally.update({"seeds": 1, size: 1, "virtual seconds": round(world.now_s)})
     return world.tally
 
 
@@ -122,105 +112,12 @@ def _workloads_and_limits(world):
     return draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload, limits
 
 
-def finish(cluster, all_are_content):
-    world = cluster.world
-    deadline_s = world.now_s + FINISH_WITHIN_S
-    while flaw := (_flaw(cluster) if all_are_content() else ("never stuck", _states(cluster))):
-        if world.now_s > deadline_s:
-            raise Breach(*flaw)
-        world.run_for(0.5)
-
-
-@contextmanager
-def substitutes(world, limits=None, moves_per_s=None):
-    """The only changes to the code under test: its chance and its timings come from the seed."""
-    is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
-
-    apart = world.separate_stream("tiles")
-
-    def timed(site):
-        took_s = world.now_s * is_timed
-        return replace(site, cpu_s=took_s, path_s=took_s)
-
-    def seeded_advance(program, left, right, truncation, threads):
-        return [timed(site) for site in advance(program, left, right, truncation)]
-
-    class SeededLoop(TileLoop):
-        """A stay has one gate or some dozens, in tiles of any size. No real clock plays a part."""
-
-        def advance(self, pace, spent, most_sites):
-            budget_s = 6e-4 * world.pick(0, 0, 0.01, 0.1)
-            tiles_s = sorted(budget_s * apart.choice([0, 0.2, 0.5]) for _ in range(2))
-            sites = super().advance(
-                TilePace(budget_s, *tiles_s, apart.choice([0, math.inf]), 0), spent, most_sites
-            )
-            spent.cpu_s = spent.modelled_s
-            for index in world.poisoned_sites:  # Harm strikes the task that runs a gate, so none may hide.
-                self.call_back(range(index, index + 1))
-                sites += self.take(sys.maxsize)
-            return sites
-
-        def take(self, most_sites):
-            return [timed(site) if site.clock else site for site in super().take(most_sites)]
-
-    constants = (limits or {}) | {
-        "WIDEST_IN_TILES": apart.choice([2, 3, 8, 384, 384]),
-        "STAGING_LIMIT_S": 60.0,
-        "HUNG_AFTER_S": 15.0,
-        "SCRUB_EVERY_S": 5.0,
-    }
-    changes = {
-        "runtime.tasks.advance": seeded_advance,
-        "protocol.node.gates.TileLoop": SeededLoop,
-        "readout.reading.kernel.cpu_s": lambda: 0.0,
-        "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
-    }
-    if moves_per_s:
-        changes["protocol.run.controller.Balancer"] = partial(RestlessBalancer, world, moves_per_s)
-    with ExitStack() as stack, single_threaded(), constants_set_to(constants):
-        for name, value in changes.items():
-            stack.enter_context(patch(f"bondchain.{name}", value))
-        yield
-
-
-def overlapping_moves(moves_per_s):
-    """Forced moves do not wait for the one before. Real moves overlap too, but only when nodes must go."""
-    return (
-        patch("bondchain.protocol.run.controller._has_settled", lambda *_: True)
-        if moves_per_s
-        else nullcontext()
-    )
-
-
-class RestlessBalancer(Balancer):
-    """Any nodes, in any order, with any cuts and any swings."""
-
-    def __init__(self, world, moves_per_s, program, *arguments):
-        super().__init__(program, *arguments)
-        self._world, self._moves_per_s, self._sites = world, moves_per_s, range(program.site_count)
-        self._next_s = 0.0
-
-    def useful_threads(self, chain):
-        return len(self._sites)
-
-    def propose(self, now_s, chain, workers, current):
-        names, random = [worker.name for worker in workers], self._world.random
-        if current and current.by_node.keys() <= set(names) and now_s < self._next_s:
-            return None
-        self._next_s = now_s + random.expovariate(self._moves_per_s)
-        most = min(len(names), len(self._sites))
-        names = random.sample(names, max(random.randint(1, most), random.randint(most * 3 // 4, most)))
-        cuts = [0, *sorted(random.sample(self._sites[1:], len(names) - 1)), len(self._sites)]
-        ranges = (Range(name, *ends) for name, ends in zip(names, pairwise(cuts), strict=True))
-        apart = Random(f"{now_s} {cuts}")  # Drawing from the world would change the faults of every seed.
-        swings = tuple(apart.choice([0, 2, 3, 4, 6]) for _ in names[1:])
-        return Move(Layout(tuple(ranges), swings), "forced")
+def _draws_slow_cores(world):
+    return world.seed >= SMALL_LIMITS_FROM and world.separate_stream("cores").random() < 0.5
 
 
 def _draw_shape(world, node_count, is_gentle):
-    machine_count, nodes_per_machine = world.pick(
-        (1, 1), (1, 3), (2, 1), (2, 2), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1)
-    )
+    machine_count, nodes_per_machine = world.pick(*SMALL_CLUSTERS)
     if node_count:
         nodes_per_machine = world.pick(1, 4, 8) if node_count < 1000 else 8
         machine_count = node_count // nodes_per_machine
@@ -242,9 +139,11 @@ def _draw_shape(world, node_count, is_gentle):
 
 
 def _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release):
+    """The first begins at once and seldom gives up. Returns those who will wait for an answer."""
     world, researchers = cluster.world, []
     for number in range(world.pick(1, 1, 1, 1, 2, 2, 3, 5)):
-        if node_count and not number:
+        is_first = number == 0
+        if node_count and is_first:
             workload = draw_workload(world.random.randrange(2), 2 * node_count)
         else:
             workload = draw(world.random.randrange(WORKLOAD_COUNT))
@@ -257,10 +156,10 @@ def _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release):
         if not as_first_release:  # Short bounds bring retained values in.
             tuning = replace(tuning, max_unsaved_s=(300.0, 1.0, 4.0)[workload.gate_count % 3])
         researcher = Researcher(cluster, workload, world.pick("ada", "bo", "cy"), tuning, world.chance(0.25))
-        begin_s = world.random.uniform(0, trouble_s / 2) if number else 0.0
-        cancel_after_s = world.between(0.01, trouble_s) if world.chance(0.2 if number else 0.03) else None
+        begin_s = 0.0 if is_first else world.random.uniform(0, trouble_s / 2)
+        cancel_after_s = world.between(0.01, trouble_s) if world.chance(0.03 if is_first else 0.2) else None
         suspend_after_s = world.between(0.01, trouble_s / 2) if world.chance(0.1) else None
-        if number and world.chance(0.05):
+        if not is_first and world.chance(0.05):
             world.spawn(researcher.walk_away(begin_s))
             continue
         world.spawn(researcher.story(begin_s, cancel_after_s, suspend_after_s, deletes=world.chance(0.2)))
@@ -269,56 +168,17 @@ def _draw_researchers(cluster, node_count, trouble_s, draw, as_first_release):
 
 
 def _let_loose(cluster, faults, trouble_s, is_gentle, kinds):
+    """Make the network unreliable, and begin to strike with a few of these kinds of fault."""
     world, network = cluster.world, cluster.network
     network.loss, network.doubling, network.straggling = (
         world.pick(0, world.between(0.005, 0.05 if is_gentle else 0.2)) for _ in range(3)
     )
     kinds = GENTLE_KINDS if is_gentle else kinds
     kinds = world.random.sample(kinds, min(len(kinds), world.pick(1, 2, 3, 4, 6, len(kinds))))
-    world.after(world.between(0.1, 3), world.spawn, faults.strike(kinds, trouble_s / world.between(3, 20)))
+    begin_s, mean_gap_s = world.between(0.1, 3), trouble_s / world.between(3, 20)
+    world.after(begin_s, world.spawn, faults.strike(kinds, mean_gap_s))
 
 
 def _is_over(researchers, world):
-    """Faults go on for a little after the last result, for it must outlast them."""
+    """Faults go on for a little after the last result, since a saved result must survive them too."""
     return all(each.is_content for each in researchers) and world.chance(0.4)
-
-
-def _flaw(cluster):
-    """What has still to be put right: every saved file has its copies again, and nothing else piles up."""
-    ledger = cluster.observer.ledger
-    for name, saved in ledger.saved.items():
-        if ledger.runs[name].phase in ("staging", "active"):
-            return "never stuck", _states(cluster)
-        for file, machines in saved.copies.items():
-            if not all(_serves(cluster.machines[machine], file) for machine in machines):
-                return "copies are made again", f"{file} on {machines}"
-            if _could_be_farther_apart(cluster, machines):
-                return "two racks", f"{file} on {machines}"
-    for machine in (each for each in cluster.machines.values() if each not in cluster.crippled):
-        for folder in sorted({folder_of(file) for file in machine.volume.entries}):
-            name, _, kind = folder.partition("/")
-            if name.startswith("incoming"):
-                continue
-            if name not in ledger.runs or not (
-                kind in ("input", "points")
-                or ledger.runs[name].phase == "failed"
-                or folder in map(folder_of, files_of(ledger.saved[name].manifests))
-            ):
-                return "disks do not fill up", f"{machine.name} still has {folder}"
-    owners = {key.split("/")[1] for key in cluster.store.keys if not key.startswith("ledger/")}
-    return ("the store does not fill up", owners) if not owners <= ledger.runs.keys() else None
-
-
-def _could_be_farther_apart(cluster, holders):
-    """The copies share a rack, although every machine is well and another rack has one that is no guest."""
-    racks = {each.rack for each in cluster.machines.values() if not (each.guest or each.outages)}
-    used = {cluster.machines[name].rack for name in holders}
-    return len(used) < min(len(holders), len(racks)) and not cluster.crippled
-
-
-def _serves(machine, file):
-    return machine.volume.holds(file) and not machine.outages and machine.volume.lasting in (None, "full")
-
-
-def _states(cluster):
-    return "; ".join(f"{run.id} is {run.phase} {run.reason}" for run in cluster.observer.ledger.runs.values())

@@ -27,6 +27,7 @@ class Store:
             self._renewed_s = None
 
     def exchange(self, name, note):
+        """Post one coordinator's note, and return those of the others."""
         self._notes[name] = note
         return {other: each for other, each in self._notes.items() if other != name}
 

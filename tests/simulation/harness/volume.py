@@ -18,8 +18,8 @@ class Inode:
 class Volume:
     def __init__(self, world, written):
         self._world, self.written = world, written
-        self.entries = {}
-        self.synced_entries = {}
+        self.entries = {}  # The inode of each name.
+        self.synced_entries = {}  # The same, as it was when each name's folder was last synced.
         self.destroyed = set()  # The contents of which a fault has taken a durable copy from this disk.
         self.full = self.broken = False
         self.lasting = None  # "full", "broken" or "hung": an ailment that outlasts the healing.
@@ -34,6 +34,7 @@ class Volume:
         return before is not None and before.synced and not before.damaged
 
     def lose_power(self):
+        """A name that was not synced may or may not survive, and bytes that were not are often cut short."""
         world, survivors = self._world, {}
         for name in self.synced_entries | self.entries:
             inode = world.pick(self.synced_entries, self.synced_entries, self.entries).get(name)
@@ -62,6 +63,7 @@ class Volume:
         self.synced_entries = dict(self.entries)
 
     def _excuse(self, names):
+        """A fault takes these files, so the observer must not blame the code for their loss."""
         self.destroyed.update(content_of(name) for name in names if self.holds(name))
 
 
@@ -98,9 +100,9 @@ class Mount:
     def sync_folder(self, folder):
         self._change()
         volume = self._volume
-        volume.synced_entries = {
-            name: inode for name, inode in volume.synced_entries.items() if folder_of(name) != folder
-        } | {name: inode for name, inode in volume.entries.items() if folder_of(name) == folder}
+        others = {name: inode for name, inode in volume.synced_entries.items() if folder_of(name) != folder}
+        own = {name: inode for name, inode in volume.entries.items() if folder_of(name) == folder}
+        volume.synced_entries = others | own
 
     def sync_all(self):
         self._change()

@@ -4,6 +4,7 @@ import inspect
 import io
 from bisect import bisect_left
 from functools import cache
+from itertools import pairwise
 from random import Random
 
 import msgspec
@@ -43,6 +44,8 @@ SHAPES = [brickwork] * 7 + [_staircase] * 4 + [_idle_stretches] * 4 + [_empty]
 
 
 class Workload:
+    """What a researcher submits, and the reference's value of every site after each of its gates."""
+
     ladder = None
 
     def __init__(
@@ -55,9 +58,8 @@ class Workload:
         program = Program(io.BytesIO(self.program_bytes))
         self.site_count, self.gate_count = program.site_count, len(places)
         self.start_shards = []
-        for first, stop in (
-            zip((0, *start_cuts), (*start_cuts, self.site_count), strict=True) if start else ()
-        ):
+        cuts = [0, *start_cuts, self.site_count] if start else []
+        for first, stop in pairwise(cuts):
             write_sites(file := io.BytesIO(), start[first:stop])
             self.start_shards.append((tuple(range(first, stop)), file.getvalue()))
 
@@ -76,16 +78,8 @@ class Workload:
             program, self.truncation, request, start=start, on_gate=on_gate, on_point=self.points.append
         )
         if self.points[-1].gate_index < self.gate_count:  # It stopped early, but nodes may run ahead of that.
-            whole = Workload(
-                qubit_count,
-                places,
-                Request(start_bits=request.start_bits),
-                max_bond,
-                seed,
-                start,
-                (),
-                symmetry,
-            )
+            to_the_end = Request(start_bits=request.start_bits)
+            whole = Workload(qubit_count, places, to_the_end, max_bond, seed, start, symmetry=symmetry)
             self.digests, self._gate_indices = whole.digests, whole._gate_indices
         self.points = [untimed(point) for point in self.points]
 
@@ -97,6 +91,7 @@ class Workload:
         return site.clock < len(digests) and site_digest(site) == digests[site.clock]
 
     def clock_at(self, index, gate_index):
+        """How many gates this site has had, once the program has got to this gate."""
         return bisect_left(self._gate_indices[index], gate_index)
 
 
@@ -116,6 +111,7 @@ class LadderWorkload:
 
 
 def untimed(point):
+    """The point without its timings, which alone may differ from the reference's."""
     return replace(point, kernel_cpu_s=0.0, critical_path_s=0.0, reading_cpu_s=0.0)
 
 

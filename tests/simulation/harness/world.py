@@ -30,7 +30,7 @@ class World:
         self.seed, self.random = seed, Random(seed)
         self.now_s = 0.0
         self.trace = trace  # Takes each line of the story, if anyone wants it.
-        self.poisoned_sites = []  # Those at which some run harms its nodes: see harm.py.
+        self.poisoned_sites = []  # Those at which some run harms its nodes: see harm/poison.py.
         self.tally = Counter()  # What happened how often, to show that the seeds reach the hard cases.
         self.story_hash = 0  # Of all that was given to `note`.
         self._queue, self._order = [], count()
@@ -52,6 +52,7 @@ class World:
         self.now_s = end_s
 
     def say(self, who, what):
+        """Add a line to the story."""
         if self.trace:
             self.trace(f"{self.now_s:9.3f}  {who:<8} {what}")
 
@@ -67,7 +68,7 @@ class World:
         return self.random.random() < probability
 
     def between(self, low, high):
-        """Each order of magnitude is as likely as the next."""
+        """A random number in this range. Each order of magnitude is as likely as the next."""
         return low * math.exp(self.random.random() * math.log(high / low))
 
     def pick(self, *options):

@@ -1,102 +1,137 @@
 """Where every site is. In each attempt it is in exactly one place, and it has the reference's bits.
 
-A site leaves when its packet is first on the wire, and arrives when it turns up in a node's memory.
+A site leaves a node when its packet is first on the wire, and arrives when it turns up in a node's memory. In
+between it is *due* at the receiver, which must not acknowledge the packet before it has the site.
 """
 
 from collections import defaultdict
+from typing import NamedTuple
 
 from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Envelope, sites_in
 from tests.simulation.harness.world import require
 
 
-class _Attempt:
-    def __init__(self, plan, workload, gate_index):
-        self.workload = workload
-        self.due_at = {  # Where each site that no node holds must turn up next.
-            index: name
-            for name, participant in plan.participants.items()
-            for index in range(*participant.loads)
-        }
-        self.clocks = [workload.clock_at(index, gate_index) for index in range(workload.site_count)]
-        self.holders = {}
-        self.numbers_seen = defaultdict(int)  # By link.
-        self.on_links = defaultdict(dict)  # By link: the packet's number for each site under way.
-        self.link_of = {}
+class _Direction(NamedTuple):
+    """One way along a link. A node that leaves an attempt and joins it again has new links."""
+
+    sender: str
+    sender_joined: int
+    receiver: str
+    receiver_joined: int
 
 
 class Census:
     def __init__(self, world, ledger):
         self._world, self._ledger = world, ledger
-        self._attempts = {}
-        self._held = defaultdict(dict)  # By process, then by (run, attempt, joined), then by index.
+        self._attempts = {}  # By run and attempt.
+        self._held = defaultdict(dict)  # The sites in each process, by (run, attempt, when it joined).
 
     def begin(self, run, workload, gate_index):
-        self._attempts[run.id, run.plan.attempt] = _Attempt(run.plan, workload, gate_index)
+        self._attempts[run.id, run.plan.attempt] = _AttemptCensus(run.plan, workload, gate_index)
 
     def see_leave(self, run, names):
+        """These nodes are no longer participants, so no site may be with them or on its way to them."""
         attempt = self._attempts[run.id, run.plan.attempt]
         for index, name in (attempt.due_at | attempt.holders).items() if names else ():
             require(name not in names, "one place", f"{name} left {run.id} with site {index}")
         self._world.tally["nodes that left a running attempt"] += len(names)
 
     def see_step(self, process, effects):
-        before, now = self._held[process], {}
-        for run, part in process.core.run_shares.items():
-            if part.node_sites:
-                now[run, part.plan.attempt, part.joined] = [
-                    each.site for each in part.node_sites.tracked_sites()
-                ]
-        envelopes = [e.message for e in effects if type(e) is Send and type(e.message) is Envelope]
+        before, now = self._held[process], _sites_held_by(process)
+        messages = [effect.message for effect in effects if type(effect) is Send]
+        envelopes = [message for message in messages if type(message) is Envelope]
         if now == before and not envelopes:
             return
         self._held[process] = now
         for key, sites in now.items():
             own = [each for each in envelopes if (each.run, each.attempt, each.sender_joined) == key]
-            self._count(process.name, self._attempts[key[:2]], before.get(key, ()), sites, own)
-        for run, attempt, joined in before.keys() - now.keys():
-            plan = self._ledger.runs[run].plan if run in self._ledger.runs else None
-            is_live = plan is not None and plan.attempt == attempt
-            has_failed = run in process.core.run_shares and process.core.run_shares[run].joined == joined
-            dropped = is_live and before[run, attempt, joined] and not has_failed
-            require(not dropped, "one place", f"{process.name} dropped its sites of {run}")
+            self._attempts[key[:2]].see_step(process.name, before.get(key, ()), sites, own)
+        for key in before.keys() - now.keys():
+            if before[key]:
+                self._check_dropping(process, *key)
 
-    def _count(self, name, attempt, before, resting, envelopes):
-        leaving = []
-        for envelope in envelopes:
-            link = name, envelope.sender_joined, envelope.receiver, envelope.receiver_joined
-            if envelope.packet.number > attempt.numbers_seen[link]:
-                attempt.numbers_seen[link] = envelope.packet.number
-                for tracked in sites_in(envelope.packet.payload):
-                    leaving.append((tracked.site, link, envelope.packet.number))
-        held, sites = {site.index: site for site in before}, resting + [site for site, *_ in leaving]
+    def _check_dropping(self, process, run, attempt, joined):
+        """A node may drop its sites only once their attempt is over, or if it reports a failure."""
+        plan = self._ledger.runs[run].plan if run in self._ledger.runs else None
+        is_over = plan is None or plan.attempt != attempt
+        share = process.core.run_shares.get(run)
+        has_failed = share is not None and share.joined == joined
+        require(is_over or has_failed, "one place", f"{process.name} dropped its sites of {run}")
+
+
+def _sites_held_by(process):
+    held = {}
+    for run, share in process.core.run_shares.items():
+        if share.node_sites:
+            sites = [tracked.site for tracked in share.node_sites.tracked_sites()]
+            held[run, share.plan.attempt, share.joined] = sites
+    return held
+
+
+class _AttemptCensus:
+    """Sites are known by their index, and nodes by their name."""
+
+    def __init__(self, plan, workload, gate_index):
+        self.holders = {}
+        self.due_at = {}  # Where each site that no node holds must turn up next.
+        for name, participant in plan.participants.items():
+            self.due_at |= dict.fromkeys(range(*participant.loads), name)
+        self._workload = workload
+        self._clocks = [workload.clock_at(index, gate_index) for index in range(workload.site_count)]
+        self._last_numbers = defaultdict(int)  # Of the newest packet in each direction.
+        self._under_way = defaultdict(dict)  # In each direction: the number of the packet of each site.
+        self._directions = {}  # In which each site last set out.
+
+    def see_step(self, name, before, resting, envelopes):
+        """The node held the sites `before`. It now holds those `resting`, and has sent these envelopes."""
+        leaving = list(self._newly_sent(name, envelopes))
+        held = {site.index: site for site in before}
+        sites = resting + [site for site, _, _ in leaving]
         indices = {site.index for site in sites}
         require(len(indices) == len(sites), "one place", f"{name} has doubled a site")
         require(held.keys() <= indices, "one place", f"{name} has lost one of its sites")
-
         for site in sites:
-            index = site.index
-            if held.get(index) is site:
-                continue
-            if index not in held:
-                require(
-                    attempt.due_at.pop(index, None) == name, "one place", f"site {index} came from nowhere"
-                )
-                require(site.clock == attempt.clocks[index], "exactly once", f"site {index} skipped in time")
-                attempt.on_links[attempt.link_of.get(index)].pop(index, None)
-                attempt.holders[index] = name
-            require(site.clock >= attempt.clocks[index], "exactly once", f"site {index} went back in time")
-            require(attempt.workload.has_bits_of(site), "exactly once", f"site {index} has the wrong bits")
-            attempt.clocks[index] = site.clock
-        for site, link, number in leaving:
-            del attempt.holders[site.index]
-            attempt.due_at[site.index], attempt.link_of[site.index] = link[2], link
-            attempt.on_links[link][site.index] = number
-
+            if site.index not in held:
+                self._see_arrival(name, site)
+            if held.get(site.index) is not site:
+                self._see_new_value(site)
+        for site, direction, number in leaving:
+            self._see_departure(site.index, direction, number)
         for envelope in envelopes:
-            back = envelope.receiver, envelope.receiver_joined, name, envelope.sender_joined
-            for index, number in attempt.on_links[back].items():
-                is_acknowledged = (
-                    number <= envelope.packet.received or number in envelope.packet.also_received
-                )
-                require(not is_acknowledged, "one place", f"{name} acknowledged site {index}, and lost it")
+            self._check_acknowledgements(name, envelope)
+
+    def _newly_sent(self, name, envelopes):
+        """Each site, with its packet's direction and number. A packet that is sent again moves no site."""
+        for envelope in envelopes:
+            direction = _Direction(name, envelope.sender_joined, envelope.receiver, envelope.receiver_joined)
+            packet = envelope.packet
+            if packet.number > self._last_numbers[direction]:
+                self._last_numbers[direction] = packet.number
+                for tracked in sites_in(packet.payload):
+                    yield tracked.site, direction, packet.number
+
+    def _see_arrival(self, name, site):
+        index = site.index
+        require(self.due_at.pop(index, None) == name, "one place", f"site {index} came from nowhere")
+        require(site.clock == self._clocks[index], "exactly once", f"site {index} skipped in time")
+        self._under_way[self._directions.get(index)].pop(index, None)
+        self.holders[index] = name
+
+    def _see_new_value(self, site):
+        index = site.index
+        require(site.clock >= self._clocks[index], "exactly once", f"site {index} went back in time")
+        require(self._workload.has_bits_of(site), "exactly once", f"site {index} has the wrong bits")
+        self._clocks[index] = site.clock
+
+    def _see_departure(self, index, direction, number):
+        del self.holders[index]
+        self.due_at[index], self._directions[index] = direction.receiver, direction
+        self._under_way[direction][index] = number
+
+    def _check_acknowledgements(self, name, envelope):
+        packet = envelope.packet
+        inwards = _Direction(envelope.receiver, envelope.receiver_joined, name, envelope.sender_joined)
+        for index, number in self._under_way[inwards].items():
+            is_acknowledged = number <= packet.received or number in packet.also_received
+            require(not is_acknowledged, "one place", f"{name} acknowledged site {index}, and lost it")

@@ -1,7 +1,8 @@
 """The promises, checked after every step against what really is in memory, on the wire and on the disks.
 
 The observer believes no report, inventory or counter. Its yardsticks are the reference's tensors and the
-faults that it saw happen.
+faults that it saw happen. The cluster calls a `see_` method whenever something happens, and each `require`
+names the promise that it guards.
 """
 
 import io
@@ -37,10 +38,10 @@ class Observer:
         self.poisons = {}  # Of the runs that harm their nodes, by key.
         self._inflicted = set()  # The texts of the failures that faults have put into tasks.
         self._census = Census(self._world, self.ledger)
-        self._ids = {}  # By key.
+        self._ids = {}  # Of the runs, by the key that they were submitted under.
         self._plans, self._layouts = {}, {}  # All that were ever committed.
         self._written_off = set()  # Machines that an operator has declared gone, rightly or not.
-        self._sequence_numbers = {}
+        self._sequence_numbers = {}  # The last that each process has given to its orders, or has echoed.
         self._heard_s = defaultdict(dict)  # When each coordinator last heard each node, by its own clock.
         self._waits = Waits(cluster)
 
@@ -54,20 +55,21 @@ class Observer:
     def see_node_step(self, process, effects):
         self._census.see_step(process, effects)
         for effect in effects:
-            if type(effect) is Send and type(report := effect.message) is Report:
-                require(
-                    report.echo >= self._sequence_numbers.get(process, (0, 0)),
-                    "deposed leader",
-                    "it was obeyed",
-                )
-                self._sequence_numbers[process] = report.echo
-                for own in report.runs:
-                    if own.failure and own.failure.kind != "disk" and own.failure.text not in self._inflicted:
-                        raise Breach("assertion", f"{process.name}: {own.failure.text}")
-            elif type(effect) is LogBug:
+            if type(effect) is LogBug:
                 raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
-            elif type(effect) is Send and type(envelope := effect.message) is Envelope:
-                require((envelope.run, envelope.version) in self._plans, "committed first", envelope)
+            message = effect.message if type(effect) is Send else None
+            if type(message) is Report:
+                self._check_report(process, message)
+            elif type(message) is Envelope:
+                require((message.run, message.version) in self._plans, "committed first", message)
+
+    def _check_report(self, process, report):
+        is_in_order = report.echo >= self._sequence_numbers.get(process, (0, 0))
+        require(is_in_order, "deposed leader", "it was obeyed")
+        self._sequence_numbers[process] = report.echo
+        for own in report.runs:
+            if own.failure and own.failure.kind != "disk" and own.failure.text not in self._inflicted:
+                raise Breach("assertion", f"{process.name}: {own.failure.text}")
 
     def see_coordinator_step(self, process, event, effects):
         if type(event) is Report:
@@ -79,17 +81,17 @@ class Observer:
         for effect in effects:
             if type(effect) is LogBug and classify(effect.error).text not in self._inflicted:
                 raise Breach("assertion", f"{process.name}: {effect.error!r}") from effect.error
-            if type(effect) is Send and type(orders := effect.message) is Orders:
-                is_new = orders.sequence_number >= self._sequence_numbers.get(process, (0, 0))
-                require(
-                    is_new,
-                    "no needless rollback",
-                    f"nodes will ignore orders numbered {orders.sequence_number}",
-                )
-                self._sequence_numbers[process] = orders.sequence_number
-                for each in orders.assignments:
-                    known = each.plan is None or self._plans.get((each.run, each.plan.version)) == each.plan
-                    require(known, "committed first", each)
+            if type(effect) is Send and type(effect.message) is Orders:
+                self._check_orders(process, effect.message)
+
+    def _check_orders(self, process, orders):
+        number = orders.sequence_number
+        if number < self._sequence_numbers.get(process, (0, 0)):
+            raise Breach("no needless rollback", f"nodes will ignore orders numbered {number}")
+        self._sequence_numbers[process] = number
+        for each in orders.assignments:
+            is_committed = each.plan is None or self._plans.get((each.run, each.plan.version)) == each.plan
+            require(is_committed, "committed first", each)
 
     def see_removal(self, machine, name):
         saved = self.ledger.saved.get(name.partition("/")[0])
@@ -194,7 +196,10 @@ class Observer:
                 require(point.file in saved.copies, "two copies", point.file)
                 read = untimed(msgspec.msgpack.decode(self._read(point.file), type=Point))
                 require([read] == workload.points[number : number + 1], "right answer", f"point {number}")
+        self._check_losses(run, before, saved, events)
 
+    def _check_losses(self, run, before, saved, events):
+        """Only what a fault has destroyed may be given up, or a checkpoint that was waited for enough."""
         lost_points = [point for point in before.points if point not in saved.points]
         lost_inputs = [name for name in run.input_names if name in before.copies and name not in saved.copies]
         for name in [point.file for point in lost_points[:1]] + lost_inputs:
@@ -203,10 +208,11 @@ class Observer:
         newest = max((manifest.layer for manifest in saved.manifests), default=-1)
         for manifest in before.manifests:
             if manifest.layer > newest and run.phase not in ("done", "cancelled"):
-                is_gone = any(self._is_gone(shard.file, before.copies) for shard in manifest.shards)
-                is_gone |= any(point.layer <= manifest.layer for point in lost_points)
-                is_gone |= self._waits.was_waited_for(run.id, manifest)
-                require(is_gone, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
+                lacks_a_shard = any(self._is_gone(shard.file, before.copies) for shard in manifest.shards)
+                is_past_a_lost_point = any(point.layer <= manifest.layer for point in lost_points)
+                is_excused = lacks_a_shard or is_past_a_lost_point
+                is_excused |= self._waits.was_waited_for(run.id, manifest)
+                require(is_excused, "nothing saved is lost", f"gate index {manifest.gate_index} was retired")
                 require(manifest.gate_index in retired, "nothing saved is lost", "it was retired in silence")
 
     def _check_pending_checkpoint(self, run, saved):
@@ -215,7 +221,7 @@ class Observer:
             require(is_newer, "never backwards", f"{pending} is not beyond the newest manifest")
 
     def _check_copies(self, name, machines):
-        """A fault may strike between the last report and the commit, and nobody could know."""
+        """A copy that a fault has destroyed counts, since that may have happened after the last report."""
         holders = [self._cluster.machines[machine] for machine in set(machines)]
         volumes = [holder.volume for holder in holders if not holder.guest]
         durable = [each for each in volumes if each.holds(name) or content_of(name) in each.destroyed]
@@ -241,11 +247,8 @@ class Observer:
     def _check_plan(self, before, run):
         plan, workload, saved = run.plan, self._workload_of(run), self.ledger.saved[run.id]
         self._plans[run.id, plan.version] = plan
-        if (
-            plan.pending_checkpoint
-            and plan.pending_checkpoint.from_retained
-            and plan.pending_checkpoint.serial > before.checkpoint_serial
-        ):
+        pending = plan.pending_checkpoint
+        if pending and pending.from_retained and pending.serial > before.checkpoint_serial:
             self._world.tally["checkpoints named at a layer of retained values"] += 1
         owned = [site for part in plan.layout.ranges for site in range(part.start, part.stop)]
         require(owned == list(range(workload.site_count)), "one owner", plan.layout)
@@ -260,6 +263,7 @@ class Observer:
             self._census.see_leave(run, before.plan.participants.keys() - plan.participants.keys())
 
     def _is_gone(self, name, copies):
+        """Has every copy of this file been destroyed by a fault, or given up by an operator?"""
         return all(
             machine in self._written_off
             or content_of(name) in self._cluster.machines[machine].volume.destroyed

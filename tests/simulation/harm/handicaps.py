@@ -1,4 +1,7 @@
-"""Faults that are never healed. A cluster that has machines to spare must finish its runs all the same."""
+"""Faults that are never healed. A cluster that has machines to spare must finish its runs all the same.
+
+Each kind is given the cluster, the machine to cripple and one other machine. It returns what undoes the harm.
+"""
 
 
 def impose_handicap(cluster, begin_s, trouble_s):
@@ -37,43 +40,43 @@ def _is_needed(cluster, machine):
     )
 
 
-def no_power(cluster, machine, _):
+def no_power(cluster, machine, other):
     cluster.power_off(machine)
     return lambda: cluster.power_on(machine)
 
 
-def full_disk(_, machine, __):
+def full_disk(cluster, machine, other):
     return _afflict(machine.volume, "full")
 
 
-def broken_disk(_, machine, __):
+def broken_disk(cluster, machine, other):
     return _afflict(machine.volume, "broken")
 
 
-def hung_disk(_, machine, __):
+def hung_disk(cluster, machine, other):
     return _afflict(machine.volume, "hung")
 
 
-def slow_disks_everywhere(cluster, *_):
+def slow_disks_everywhere(cluster, machine, other):
     cluster.shape.disk_s = cluster.world.between(0.3, 1.2)
     return lambda: None
 
 
-def slow_store(cluster, *_):
+def slow_store(cluster, machine, other):
     cluster.shape.store_s = cluster.world.between(0.1, 0.4)
     return lambda: None
 
 
-def slow_network(cluster, *_):
+def slow_network(cluster, machine, other):
     cluster.network.latency_s = cluster.world.between(0.1, 0.5)
     return lambda: None
 
 
-def deafness(cluster, machine, _):
+def deafness(cluster, machine, other):
     return _cut(cluster, _all_but(machine), {machine.name})
 
 
-def muteness(cluster, machine, _):
+def muteness(cluster, machine, other):
     return _cut(cluster, {machine.name}, _all_but(machine))
 
 

@@ -1,5 +1,6 @@
 """All that can go wrong. Each fault is a generator that does its harm, waits, and undoes what can be undone.
 
+Every public method of Faults from `crash` on is a kind of fault, and every seed depends on their order.
 A seed uses only a few kinds, so that each is also seen without the others to mask it (Groce et al. 2012).
 """
 
@@ -7,12 +8,13 @@ from functools import partial
 
 from bondchain.protocol.leader.commands import Declare
 from bondchain.schemas.refusals import Refused
-from tests.simulation.harness.harm import DEPTH, HARMS, Poison, Poisoner
-from tests.simulation.harness.kept_runs import fail_over_with_kept_runs
+from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
+from tests.simulation.harm.poison import DEPTH, HARMS, Poison, Poisoner
 from tests.simulation.harness.people import insist
-from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.processes import Fuse, NodeProcess
 
-NODE_STEPS = [("disk", 12), ("disk", 12), ("Envelope", 10), ("Report", 3)]  # And how many may pass first.
+# The steps before which a process may be stopped, each with the most of them that a fuse may last.
+NODE_STEPS = [("disk", 12), ("disk", 12), ("Envelope", 10), ("Report", 3)]
 LEADER_STEPS = [("Orders", 20), ("Commit", 2), ("Committed", 2)]
 
 
@@ -26,9 +28,10 @@ class Faults:
         self._draining = []
         self._is_blipping = False
         self._poisoner_count = 0
-        self.under_way = 0
+        self.under_way = 0  # How many faults have yet to be undone.
 
     def strike(self, kinds, mean_gap_s):
+        """Inflict faults of these kinds at random times, until the healing."""
         while True:
             yield self._world.random.expovariate(1 / mean_gap_s)
             if self._healing:
@@ -66,23 +69,23 @@ class Faults:
                 partial(world.spawn, self._pause(process, self._a_while())),
             )
             step, most = world.pick(*(NODE_STEPS if isinstance(process, NodeProcess) else LEADER_STEPS))
-            process.fuse = [step, world.random.randint(1, most), harm]
+            process.fuse = Fuse(step, world.random.randint(1, most), harm)
 
     def leader_stops_in_a_commit(self):
         if leader := self._cluster.leader():
             pause = partial(self._world.spawn, self._pause(leader, self._a_while()))
-            leader.fuse = [self._world.pick("Commit", "Committed"), 1, pause]
+            leader.fuse = Fuse(self._world.pick("Commit", "Committed"), 1, pause)
 
     def holders_fail(self):
         """All machines that hold one saved file go down together, and some return without it."""
         saved = self._cluster.observer.ledger.saved
         if holders := [machines for each in saved.values() for machines in each.copies.values()]:
             leader = self._cluster.leader()
-            watched = [pair for pair in holders if not leader or leader.machine.name not in pair]
-            for name in self._world.pick(*watched or holders):
-                self._world.spawn(
-                    self._outage(self._cluster.machines[name], self._world.pick(None, None, {}))
-                )
+            # The leader should live to see it.
+            elsewhere = [pair for pair in holders if not leader or leader.machine.name not in pair]
+            for name in self._world.pick(*(elsewhere or holders)):
+                image = self._world.pick(None, None, {})
+                self._world.spawn(self._outage(self._cluster.machines[name], image))
 
     def pause(self):
         for process in self._victim():
@@ -125,9 +128,8 @@ class Faults:
         machine, machines = self._machine(), self._cluster.machines.values()
         has_peer = any(each is not machine and each.arithmetic == machine.arithmetic for each in machines)
         if has_peer and not any(each.sickness for each in machines):
-            yield from self._set(
-                machine, "sickness", self._world.pick("raises", "crashes", "is killed"), None
-            )
+            sickness = self._world.pick("raises", "crashes", "is killed")
+            yield from self._set(machine, "sickness", sickness, None)
 
     def harmful_run(self):
         """Somebody submits a run that harms whichever node gets to a certain gate, or to its reading."""
@@ -150,7 +152,7 @@ class Faults:
             self._spawn_outage(machine)
 
     def lost_rack(self):
-        """Where no racks are named, a stretch of neighbours."""
+        """Where no racks are named, up to a third of the machines go, and one more."""
         first, machines = self._machine(), list(self._cluster.machines.values())
         neighbours = machines[machines.index(first) :][: 1 + len(machines) // 3]
         rack = [each for each in machines if each.rack == first.rack] if first.rack else neighbours
@@ -187,7 +189,7 @@ class Faults:
         yield from self._outage(machine, image)
 
     def rot(self):
-        """Often every copy of one file, which chance alone would seldom hit."""
+        """A bit flips in a file: often in every copy of it, which chance alone would seldom do."""
         machine, world = self._machine(), self._world
         if names := list(machine.volume.entries):
             name = world.pick(*names)
@@ -212,6 +214,7 @@ class Faults:
         return self._partition(self._a_while())
 
     def storm(self):
+        """The network loses many of its messages, or most."""
         return self._set(self._network, "loss", self._world.between(0.2, 0.9), 0.0)
 
     def no_quorum(self):
@@ -228,6 +231,7 @@ class Faults:
             process.machine.wall_offset_s += self._world.pick(-1, 1) * self._world.between(1, 1e8)
 
     def join(self):
+        """A node or a whole machine is added. Some machines are guests, and some have other arithmetic."""
         cluster = self._cluster
         if cluster.shape.machine_count > 1 and self._world.chance(0.5):
             cluster.add_machine(self._world.pick("usual", "usual", "odd"), guest=self._world.chance(0.3))
@@ -275,7 +279,7 @@ class Faults:
                 yield from self._pause(leader, self._a_while())
 
     def leader_cut_from_nodes(self):
-        """For several grace periods, one way or both. It keeps its lease, for it still reaches the store."""
+        """It lasts several grace periods, one way or both. The leader still reaches the store."""
         if leader := self._cluster.leader():
             deaf, mute = self._network.deaf, self._network.mute
             cuts = self._world.pick([deaf, mute], [deaf], [mute])
@@ -306,6 +310,7 @@ class Faults:
             self._is_blipping = False
 
     def _pause(self, process, spell):
+        """A `spell` yields the seconds for which a fault lasts, as `_a_while` does."""
         self._world.say(process.name, "is paused")
         process.pauses += 1
         yield from spell
@@ -327,6 +332,7 @@ class Faults:
             self._network.mend(*cut)
 
     def _outage(self, machine, image=None):
+        """With an `image`, the machine comes back with those files in place of its own."""
         self._cluster.power_off(machine)
         if image is not None and machine not in self._destroyed:
             self._world.say(machine.name, f"gets a disk with {len(image)} files")
@@ -338,33 +344,31 @@ class Faults:
         self._world.spawn(self._outage(machine))
 
     def _set(self, thing, name, during, after):
+        """Change an attribute for a while."""
         setattr(thing, name, during)
         yield from self._a_while()
         setattr(thing, name, after)
 
     def _a_while(self):
-        """From a blip to well past the grace period, but not beyond the healing."""
+        """Wait for anything from a moment to several grace periods, but not beyond the healing."""
         end_s = self._world.now_s + self._world.between(0.2, 5 * self._cluster.shape.grace_s)
         while not self._healing and self._world.now_s < end_s:
             yield min(0.5, end_s - self._world.now_s + 1e-6)
 
     def _victim(self):
-        """One process, if any lives; often the leader."""
+        """A list of one process, which is often the leader. It is empty if none lives."""
         leader, living = self._cluster.leader(), self._cluster.living()
-        return (
-            [leader if leader and self._world.chance(0.25) else self._world.pick(*living)] if living else []
-        )
+        if not living:
+            return []
+        return [leader if leader and self._world.chance(0.25) else self._world.pick(*living)]
 
     def _machine(self):
         victims = self._victim()
         return victims[0].machine if victims else self._cluster.machines["m0"]
 
 
-KINDS = [
-    kind
-    for name, kind in vars(Faults).items()
-    if name[0] != "_" and name not in ("strike", "inflict", "heal", "failover_with_kept_runs")
-]
+NEVER_DRAWN = "strike", "inflict", "heal", "failover_with_kept_runs"
+KINDS = [kind for name, kind in vars(Faults).items() if not name.startswith("_") and name not in NEVER_DRAWN]
 ADDED_SINCE_FIRST_RELEASE = [
     *(Faults.task_raises, Faults.short_of_memory, Faults.sick_machine, Faults.harmful_run),
     *(Faults.lost_rack, Faults.holders_stay_away, Faults.leader_cut_from_nodes),

@@ -1,0 +1,104 @@
+"""All that the simulator changes in the code under test, beyond giving it a virtual network, disk and store.
+
+Its chance and its timings must come from the seed, its limits are small, and its layouts may be random.
+"""
+
+import math
+import sys
+from contextlib import ExitStack, contextmanager, nullcontext
+from functools import partial
+from itertools import pairwise
+from random import Random
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from bondchain.mps.gate import advance, single_threaded
+from bondchain.mps.tiles import TileLoop, TilePace
+from bondchain.protocol.layout import Layout, Range
+from bondchain.protocol.placement.balancer import Balancer, Move
+from tests.simulation.harness.limits import constants_set_to
+
+# The real ones would make a seed wait for too long.
+SHORT_WAITS = {"STAGING_LIMIT_S": 60.0, "HUNG_AFTER_S": 15.0, "SCRUB_EVERY_S": 5.0}
+
+
+@contextmanager
+def substitutes(world, limits=None, moves_per_s=None):
+    """With `moves_per_s`, the balancer makes about so many random moves in a second."""
+    is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
+    tile_random = world.separate_stream("tiles")
+
+    def timed(site):
+        """The kernel has put real CPU times into it, which would differ from one replay to the next."""
+        took_s = world.now_s * is_timed
+        return replace(site, cpu_s=took_s, path_s=took_s)
+
+    def seeded_advance(program, left, right, truncation, threads):
+        return [timed(site) for site in advance(program, left, right, truncation)]
+
+    class SeededLoop(TileLoop):
+        """Each task runs one gate or some dozens, in tiles of any size. No real clock plays a part."""
+
+        def advance(self, pace, spent, most_sites):
+            budget_s = 6e-4 * world.pick(0, 0, 0.01, 0.1)
+            tiles_s = sorted(budget_s * tile_random.choice([0, 0.2, 0.5]) for _ in range(2))
+            gather_s = tile_random.choice([0, math.inf])
+            sites = super().advance(TilePace(budget_s, *tiles_s, gather_s, 0), spent, most_sites)
+            spent.cpu_s = spent.modelled_s
+            # Poison is judged by the sites that a task returns, so those sites must not stay in the loop.
+            for index in world.poisoned_sites:
+                self.call_back(range(index, index + 1))
+                sites += self.take(sys.maxsize)
+            return sites
+
+        def take(self, most_sites):
+            return [timed(site) if site.clock else site for site in super().take(most_sites)]
+
+    constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
+    changes = {
+        "runtime.tasks.advance": seeded_advance,
+        "protocol.node.gates.TileLoop": SeededLoop,
+        "readout.reading.kernel.cpu_s": lambda: 0.0,
+        "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
+    }
+    if moves_per_s:
+        changes["protocol.run.controller.Balancer"] = partial(RestlessBalancer, world, moves_per_s)
+    with ExitStack() as stack, single_threaded(), constants_set_to(constants):
+        for name, value in changes.items():
+            stack.enter_context(patch(f"bondchain.{name}", value))
+        yield
+
+
+def overlapping_moves(moves_per_s):
+    """Forced moves do not wait for the one before. Real moves overlap too, but only when nodes must go."""
+    if not moves_per_s:
+        return nullcontext()
+    return patch("bondchain.protocol.run.controller._has_settled", lambda *_: True)
+
+
+class RestlessBalancer(Balancer):
+    """It proposes any nodes, in any order, with any cuts and any swings, at random times."""
+
+    def __init__(self, world, moves_per_s, program, *arguments):
+        super().__init__(program, *arguments)
+        self._world, self._moves_per_s, self._sites = world, moves_per_s, range(program.site_count)
+        self._next_s = 0.0
+
+    def useful_threads(self, chain):
+        return len(self._sites)
+
+    def propose(self, now_s, chain, workers, current):
+        names, random = [worker.name for worker in workers], self._world.random
+        may_stay = current and current.by_node.keys() <= set(names)
+        if may_stay and now_s < self._next_s:
+            return None
+        self._next_s = now_s + random.expovariate(self._moves_per_s)
+        most = min(len(names), len(self._sites))
+        count = max(random.randint(1, most), random.randint(most * 3 // 4, most))
+        names = random.sample(names, count)
+        cuts = [0, *sorted(random.sample(self._sites[1:], len(names) - 1)), len(self._sites)]
+        ranges = (Range(name, *ends) for name, ends in zip(names, pairwise(cuts), strict=True))
+        swing_random = Random(f"{now_s} {cuts}")  # Drawing from the world would change every seed's faults.
+        swings = tuple(swing_random.choice([0, 2, 3, 4, 6]) for _ in names[1:])
+        return Move(Layout(tuple(ranges), swings), "forced")

@@ -1,0 +1,80 @@
+"""What must come true some time after the faults are healed.
+
+Every researcher has an answer, every saved file has its copies again, and all that is dead has left the disks
+and the store. Each check here yields (promise, detail) for whatever is not so yet.
+"""
+
+from itertools import chain
+
+from bondchain.protocol.files import folder_of
+from bondchain.protocol.ledger import files_of
+from tests.simulation.harness.world import Breach
+
+FINISH_WITHIN_S = 600.0  # A task that spins is given ten times the patience, which may double.
+
+
+def finish(cluster, all_are_content):
+    """Let time pass until all is in order. Raises Breach if that takes too long."""
+    world = cluster.world
+    deadline_s = world.now_s + FINISH_WITHIN_S
+    while flaw := _first_flaw(cluster, all_are_content):
+        if world.now_s > deadline_s:
+            raise Breach(*flaw)
+        world.run_for(0.5)
+
+
+def _first_flaw(cluster, all_are_content):
+    if not all_are_content():
+        return "never stuck", _states(cluster)
+    return next(chain(_flaws_of_runs(cluster), _dead_folders(cluster), _dead_keys(cluster)), None)
+
+
+def _flaws_of_runs(cluster):
+    ledger = cluster.observer.ledger
+    for name, saved in ledger.saved.items():
+        if ledger.runs[name].phase in ("staging", "active"):
+            yield "never stuck", _states(cluster)
+        for file, machines in saved.copies.items():
+            if not all(_serves(cluster.machines[machine], file) for machine in machines):
+                yield "copies are made again", f"{file} on {machines}"
+            if _could_be_farther_apart(cluster, machines):
+                yield "two racks", f"{file} on {machines}"
+
+
+def _dead_folders(cluster):
+    for machine in (each for each in cluster.machines.values() if each not in cluster.crippled):
+        for folder in sorted({folder_of(file) for file in machine.volume.entries}):
+            if not _may_stay(cluster.observer.ledger, folder):
+                yield "disks do not fill up", f"{machine.name} still has {folder}"
+
+
+def _may_stay(ledger, folder):
+    name, _, kind = folder.partition("/")
+    if name.startswith("incoming"):  # Uploads are the service's to delete.
+        return True
+    if name not in ledger.runs:
+        return False
+    if kind in ("input", "points") or ledger.runs[name].phase == "failed":
+        return True
+    return folder in map(folder_of, files_of(ledger.saved[name].manifests))
+
+
+def _dead_keys(cluster):
+    owners = {key.split("/")[1] for key in cluster.store.keys if not key.startswith("ledger/")}
+    if not owners <= cluster.observer.ledger.runs.keys():
+        yield "the store does not fill up", owners
+
+
+def _could_be_farther_apart(cluster, holders):
+    """The copies share a rack, although every machine is well and another rack has one that is no guest."""
+    racks = {each.rack for each in cluster.machines.values() if not (each.guest or each.outages)}
+    used = {cluster.machines[name].rack for name in holders}
+    return len(used) < min(len(holders), len(racks)) and not cluster.crippled
+
+
+def _serves(machine, file):
+    return machine.volume.holds(file) and not machine.outages and machine.volume.lasting in (None, "full")
+
+
+def _states(cluster):
+    return "; ".join(f"{run.id} is {run.phase} {run.reason}" for run in cluster.observer.ledger.runs.values())
