@@ -10,7 +10,8 @@ import numpy as np
 from scipy.stats import unitary_group
 
 from bondchain.mps.cost import gate_cost_s
-from bondchain.mps.gate import Truncation, apply_gate, single_threaded
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.native import single_threaded
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import BlockTensor
 

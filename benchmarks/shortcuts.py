@@ -25,7 +25,8 @@ from benchmarks import workloads
 from benchmarks.free_fermions import exact_z
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
-from bondchain.mps.gate import Truncation, single_threaded
+from bondchain.mps.gate import Truncation
+from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program, write_program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import climb_reference

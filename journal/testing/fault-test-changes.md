@@ -150,3 +150,7 @@ The scenes went to `tests/faults/scenes/`, the campaign's faults to `tests/fault
 The limits are drawn in the same order, from the same values.
 One check changed: `test_check.py` lists the folders that the checker may import, and the numerics now lie in four. Since
 `system/` also holds code that was the cluster's, the test names the two files of it that were allowed before.
+
+## One more file that the checker may import (not yet checked)
+`test_check.py` now also allows `system/parser_race.py`. Its one function, which retries a parse, was in `reference/code_digest.py`, where the
+checker already loaded it. It imports nothing of the cluster.

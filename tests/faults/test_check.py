@@ -283,4 +283,8 @@ def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     rooms = {name.split(".")[1] for name in modules if name.startswith("bondchain.")}
     assert {"mps"} <= rooms <= {"mps", "readout", "results", "reference", "circuit", "errors", "system"}
     of_system = {name for name in loaded.stdout.split() if name.startswith("bondchain.system.")}
-    assert of_system <= {"bondchain.system.children", "bondchain.system.memory"}
+    assert of_system <= {
+        "bondchain.system.children",
+        "bondchain.system.memory",
+        "bondchain.system.parser_race",
+    }

@@ -10,7 +10,7 @@ from scipy.stats import unitary_group
 from bondchain.mps.native import kernel
 from bondchain.mps.site import SCALARS, Site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.readout.environment import Contractions, is_single
+from bondchain.readout.environment import Contractions
 
 
 def noise(rng, *shape):
@@ -86,7 +86,7 @@ def branching_state(angle):
 def matmul(a, b, threads=1):
     """The kernel's product of two matrices, as a reading makes it: in single precision if both are."""
     tensors, work = [BlockTensor.of_matrix(a), BlockTensor.of_matrix(b)], Contractions()
-    work.is_single = all(map(is_single, tensors))
+    work.is_single = all(tensor.is_single for tensor in tensors)
     product = work.left_half(*tensors)
     return work.run(threads).tensor(product).data.reshape(len(a), -1)
 

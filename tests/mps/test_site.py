@@ -15,6 +15,7 @@ from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.reference.code_digest import python_digest
 from bondchain.reference.fingerprint import PACKAGE, noise
+from bondchain.system.parser_race import despite_parser_race
 
 
 def shard_of(*sites: Site) -> io.BytesIO:
@@ -25,7 +26,7 @@ def shard_of(*sites: Site) -> io.BytesIO:
 USERS_OF_THE_PARSER = {
     "a shard": lambda: [site.index for site in read_sites(shard_of(zero_site(0), zero_site(1)))],
     "angles": lambda: Angles("a + b * pi, -c", version=2).names,
-    "the digest of code": lambda: python_digest(PACKAGE, "bondchain.errors"),
+    "the digest of code": lambda: despite_parser_race(lambda: python_digest(PACKAGE, "bondchain.errors")),
 }
 
 

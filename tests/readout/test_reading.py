@@ -18,12 +18,13 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.site import zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import reading
-from bondchain.readout.board import StepQueue, read
 from bondchain.readout.environment import Contractions
-from bondchain.readout.probes import PAIR_LETTERS, unpack
-from bondchain.readout.reading import Piece, Point, Reader, Request
-from bondchain.readout.steps import WalkState
-from bondchain.readout.walks import open_strings_for
+from bondchain.readout.pauli_strings import open_strings_for
+from bondchain.readout.point import PAIR_LETTERS, Point, unpack
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request
+from bondchain.readout.step_queue import StepQueue, read
+from bondchain.readout.steps import Piece, WalkState
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import brickwork, dense, mean, program_of, random_strings, schmidt_values, untimed
 from tests.mps.pairs import dense_site
@@ -228,7 +229,7 @@ def read_in_any_order(reader, layer, sites, seed, watch=lambda step: None):
             step_queue, step = under_way.pop(rng.randrange(len(under_way)))
             step_queue.finish(step, done := reader.run(step, threads=rng.choice([1, 3])))
             reading = reader.readings[step.piece.purpose]
-            progress[reading] += reading.progress(step, done.outcome)
+            progress[reading] += reading.progress(step, done)
             assert reading.cost_s(step) > 0
             if done.point:
                 assert all(each.is_empty for each in boards) and not on_links and not under_way

@@ -15,8 +15,9 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import environment, stretches, walks
 from bondchain.readout import reading as readout
-from bondchain.readout.board import read
-from bondchain.readout.reading import Reader, Request
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request
+from bondchain.readout.step_queue import read
 from bondchain.readout.steps import Purpose, SweepPass
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings, untimed

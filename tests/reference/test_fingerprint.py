@@ -27,9 +27,10 @@ AVX512_FEATURES = [name for name in __cpu_dispatch__ if re.search("512|V4", name
 READ_EVERYTHING = """
 import numpy as np
 
-from bondchain.readout.board import read
+from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import fingerprint, noise
-from bondchain.readout.reading import Reader, Request
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request
 from tests.mps.oracles import program_of, untimed
 from tests.mps.pairs import dense_site
 

@@ -69,6 +69,7 @@ def in_users_basis(site: Site, axis: Sequence[float]) -> Site:
 
 
 def _turned(site: Site, basis: Array) -> Site:
+    """The site with this 2x2 matrix applied to its qubit."""
     sums: dict[tuple[int, int, int], Array] = defaultdict(lambda: np.zeros((), complex))
     for left, stored, right, matrix in site.tensor.blocks():
         for qubit, factor in enumerate(basis[:, stored]):
@@ -87,10 +88,10 @@ def axis_of(site: Site) -> Axis | None:
     for left, qubit, right, matrix in site.tensor.blocks():
         rows.setdefault((left, right), np.zeros((2, matrix.shape[1]), complex))[qubit] = matrix[0]
     amplitudes = np.hstack(list(rows.values()))  # Each column points along the axis, or against it.
-    (a, b), (c, d) = amplitudes.real, amplitudes.imag
+    (a, b), (c, d) = amplitudes.real, amplitudes.imag  # The two amplitudes are a + ic and b + id.
     weights = a * a + c * c + b * b + d * d
     arrows = np.stack([2 * (a * b + c * d), 2 * (a * d - c * b), a * a + c * c - b * b - d * d], axis=1)
-    longest = arrows[weights.argmax()]
+    longest = arrows[weights.argmax()]  # The arrows are Bloch vectors, and must all be parallel.
     if not weights.max() > 0 or abs(np.cross(arrows, longest)).max() > ROUNDING * weights.max() ** 2:
         return None
     x, y, z = np.where(abs(longest) > ROUNDING * weights.max(), longest, 0).tolist()

@@ -37,12 +37,10 @@ class Symmetry(Struct, frozen=True):
 
 
 def name_of(charges: Sequence[Charge]) -> str:
-    """Gates that merge no charges keep every qubit's own, and so their sum too."""
+    """Such as "U(1)xU(1)" or "Z2^5". With no shared charge, each qubit keeps its own, and so their sum."""
     counts = sorted(Counter(charge.group for charge in charges).items())
-    return (
-        "x".join("x".join([group] * count) if count < 4 else f"{group}^{count}" for group, count in counts)
-        or "U(1)"
-    )
+    factors = ["x".join([group] * count) if count < 4 else f"{group}^{count}" for group, count in counts]
+    return "x".join(factors) or "U(1)"
 
 
 def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bond: int) -> list[str]:
@@ -76,4 +74,5 @@ def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bon
 
 
 def _ratio(bond: int, fill: float, better_fill: float) -> float:
+    """How many times as long a gate takes with the first fill as with the second."""
     return gate_cost_s(float(bond), float(bond), fill) / gate_cost_s(float(bond), float(bond), better_fill)

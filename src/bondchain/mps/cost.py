@@ -26,7 +26,7 @@ def gate_cost_s(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:
     Blocks cut the cubic work by the square of the fill. The root is a fit, as small blocks are wasteful.
     """
     constant_s, square_s, cube_s = COST_TERMS_S
-    smaller = (left_bond + right_bond - abs(left_bond - right_bond)) / 2
+    smaller = (left_bond + right_bond - abs(left_bond - right_bond)) / 2  # Their minimum, for arrays too.
     cost_s: T = constant_s + left_bond * right_bond * (square_s * fill**0.5 + cube_s * smaller * fill**2)
     return cost_s
 
@@ -39,7 +39,7 @@ def pair_cost_s(left: BlockTensor, right: BlockTensor) -> float:
 
 def precision_cost(tensor: BlockTensor) -> float:
     """What a site's next gate costs beside one in double precision, if it goes as the last one did."""
-    return SINGLE_PRECISION_COST if tensor.data.itemsize < 16 else 1.0
+    return SINGLE_PRECISION_COST if tensor.is_single else 1.0
 
 
 def speedup(cost_s: Array, threads: float) -> Array:

@@ -5,6 +5,8 @@ arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how
 """
 
 import struct
+from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -17,16 +19,15 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import RUNNING_TOTALS, Array, Site
 from bondchain.mps.tensor import BlockTensor
 
-__all__ = ["Truncation", "advance", "apply_gate", "single_threaded"]
+SitePair = tuple[Site, Site]
 
 # With "auto", a gate goes in single precision where the cap discards far more than that blurs: see update.py.
 PRECISIONS = ("auto", "double")
 # With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
 UPDATES = ("auto", "full")
 
-_RECORD = struct.Struct(
-    f"3Q{len(RUNNING_TOTALS)}d"
-)  # The fields of a Site after its arrays: kernel/batch.c's Record.
+# The fields of a Site that follow its arrays. This is the Record of kernel/batch.c.
+_RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
     4: (MemoryError, "no room for the gate on bond {}"),
@@ -45,31 +46,28 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
 
 def apply_gate(
     left: Site, right: Site, matrix: Array, layer: int, truncation: Truncation, threads: int = 1
-) -> tuple[Site, Site]:
+) -> SitePair:
     """Apply one gate with the inverse-free update, and advance both sites' clocks and histories."""
     if matrix.shape != (4, 4):
         raise ValueError(f"a gate's matrix is 4 by 4, not {matrix.shape}")
+    # The kernel takes gates from pages of a program, so make a page of one step: a layer, a bond, a slot.
     numbers = np.array((layer, left.index, 0), np.uint32)
     step = numbers[:1], numbers[1:2], numbers[2:], for_kernel(matrix, complex)[None]
     pages = Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
-    return _run(left, right, *pages, truncation, threads)
+    return _run(left, right, pages, truncation, threads)
 
 
-def advance(
-    program: Program, left: Site, right: Site, truncation: Truncation, threads: int = 1
-) -> tuple[Site, Site]:
+def advance(program: Program, left: Site, right: Site, truncation: Truncation, threads: int = 1) -> SitePair:
     """Apply the gate that is next in the program for both sites. Small gates are better run by tiles.py.
 
     `threads` is the size of the process's pool of cores (kernel/work.c). Those that are idle help.
     """
     pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
-    return _run(left, right, *pages, truncation, threads)
+    return _run(left, right, pages, truncation, threads)
 
 
-def _run(
-    left: Site, right: Site, left_page: Page, right_page: Page, truncation: Truncation, threads: int
-) -> tuple[Site, Site]:
-    pair = site_for_kernel(left, left_page), site_for_kernel(right, right_page)
+def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation, threads: int) -> SitePair:
+    pair = map(site_for_kernel, (left, right), pages)
     with single_threaded():
         new_left, new_right, failure = kernel.advance(*pair, settings_for_kernel(truncation, threads))
     raise_if_failed(failure, left.index)
@@ -102,7 +100,6 @@ def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     )  # fmt: skip
 
 
-def site_from_kernel(
-    index: int, tensor: tuple[tuple[int, int, int], bytes, Array], schmidt: bytes, record: bytes
-) -> Site:
+def site_from_kernel(index: int, tensor: tuple[Any, ...], schmidt: bytes, record: bytes) -> Site:
+    """From what `write_site` in kernel/module.c makes."""
     return Site(index, BlockTensor(*tensor), np.frombuffer(schmidt), *_RECORD.unpack(record))

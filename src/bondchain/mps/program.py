@@ -56,7 +56,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
     symmetry: Symmetry = Symmetry()
     final_axes: tuple[Axis, ...] = ()  # Of each site's last basis. Empty if no site leaves the user's basis.
-    every_barriers: int = 1  # Only every so-manyth barrier of the circuit was kept.
+    every_barriers: int = 1  # Only every nth barrier of the circuit was kept, for this n.
     is_compiled: bool = False  # Otherwise it was written gate by gate, and is its own circuit.
     # How fast errors travel: see travel.py.
     speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
@@ -67,7 +67,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
         return not self.is_compiled or layer in (0, self.depth) or layer in self.barrier_layers
 
     def name_of_layer(self, layer: int) -> str:
-        """What the user would call such a point."""
+        """What the user would call the point after so many of the program's layers."""
         if layer not in self.barrier_layers:
             return f"after {layer:,} of {self.depth:,} layers"
         number = self.barrier_layers.index(layer) + 1
@@ -90,7 +90,7 @@ class Program:
 
     def __init__(self, file: IO[bytes]) -> None:
         self._file, self._lock = file, threading.Lock()
-        self._pages: dict[int, Page] = {}
+        self._pages: dict[int, Page] = {}  # The one that each site last needed, oldest first.
         self._size = size = file.seek(0, 2)
         if size < len(MAGIC) + 8 or self._read(0, len(MAGIC)) != MAGIC:
             raise Corrupt("not a bondchain program")
@@ -107,17 +107,20 @@ class Program:
         self.site_count, self.depth = index.header.site_count, index.header.depth
         self._census, self.page_steps = index.census, index.page_steps
         self._first_pages = np.concatenate([[0], np.cumsum(self.step_counts // self.page_steps + 1)])
-        if not (
-            len(self.step_counts) == self.site_count == max(2, self.header.qubit_count)
-            and self.step_counts.min() >= 0
-            and self.step_counts.max() <= self.depth == len(self.layer_starts) - 1
-            and len(self._page_offsets) == self._first_pages[-1] + 1
-            and len(self.header.final_axes) in (0, self.site_count)
-            and len(self.header.start_axes) in (0, len(self.header.final_axes))
-            and self.header.wiring.fits(self.header.qubit_count)
-        ):
+        if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
+
+    def _is_consistent(self) -> bool:
+        header, step_counts = self.header, self.step_counts
+        return (
+            len(step_counts) == self.site_count == max(2, header.qubit_count)
+            and 0 <= step_counts.min() <= step_counts.max() <= self.depth == len(self.layer_starts) - 1
+            and len(self._page_offsets) == self._first_pages[-1] + 1
+            and len(header.final_axes) in (0, self.site_count)
+            and len(header.start_axes) in (0, len(header.final_axes))
+            and header.wiring.fits(header.qubit_count)
+        )
 
     def close(self) -> None:
         self._file.close()

@@ -4,6 +4,8 @@ Error and history travel inside the site, so they migrate and roll back with it 
 
 The floats at the end of a site are its *running totals*: what the gates on its left bond have added up to.
 To add one, list it here and in kernel/batch.c: shards, readings and saved states follow this class.
+
+A *shard* is a file of sites. Checkpoints and saved states are made of them, and this module has their format.
 """
 
 import math
@@ -15,7 +17,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.mps.tensor import TABLE_TYPE, BlockTensor
-from bondchain.reference.code_digest import despite_parser_race
+from bondchain.system.parser_race import despite_parser_race
 
 Array = np.ndarray
 
@@ -61,7 +63,7 @@ _STORED_AS = {int: "<u8", float: "<f8"}
 _SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if kind in _STORED_AS}
 SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
 RUNNING_TOTALS = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
-# Only these outlast their run.
+# The running totals that a run takes over from the saved state that it starts from.
 ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred")
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 _SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
@@ -81,9 +83,7 @@ def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
 def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
     """Write a shard: a NumPy .npz archive, described in docs/formats.md."""
     table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
-    arrays = {
-        f"{name}_{site.index}": array for site in sites for name, array in stored_arrays(site.tensor).items()
-    }
+    arrays = {f"{name}_{s.index}": array for s in sites for name, array in stored_arrays(s.tensor).items()}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
@@ -99,7 +99,8 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
 
 
 def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
-    index, schmidt = scalars["index"], _read_array(shard, f"schmidt_{scalars['index']}", ["<f8"], 1)
+    index = scalars["index"]
+    schmidt = _read_array(shard, f"schmidt_{index}", ["<f8"], 1)
     if f"tensor_{index}.npy" in shard.NameToInfo:
         tensor = BlockTensor.from_dense(_read_array(shard, f"tensor_{index}", _ENTRY_TYPES, 3))
     else:

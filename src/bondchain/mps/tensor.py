@@ -1,6 +1,6 @@
 """A site's tensor B[left, 2, right], stored without the blocks that a symmetry makes exactly zero.
 
-Each bond's index is cut into contiguous *sectors*, and the two sites on a bond agree on them. A *block* is
+Each bond's index is split into contiguous *sectors*, and the two sites on a bond agree on them. A *block* is
 the part of B in one left sector, one value of the qubit and one right sector. Where a charge is conserved,
 each sector has one value of it, and only the blocks in which the charges add up are there:
 
@@ -134,6 +134,10 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
     @property
     def nbytes(self) -> int:
         return self.data.nbytes
+
+    @property
+    def is_single(self) -> bool:
+        return self.data.itemsize == 8
 
     @property
     def fill(self) -> float:

@@ -15,7 +15,7 @@ from collections.abc import Sequence
 
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation
-from bondchain.mps.native import kernel
+from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Array, Site
 
@@ -23,7 +23,7 @@ LAST_RANK = 255
 
 
 class TilePace(ctypes.Structure):
-    """How one thread works in the loop. The first three are in the seconds of cost.py, the rest real ones."""
+    """How one thread works in the loop. Three times as cost.py models them, and then two by the clock."""
 
     _fields_ = (
         ("budget_s", ctypes.c_double),  # It returns once it has run gates worth this much.
@@ -80,7 +80,7 @@ class TileLoop:
 
     def advance(self, pace: TilePace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
-        with gate.single_threaded():
+        with single_threaded():
             kernel.run_tiles(self._address, ctypes.byref(pace), ctypes.byref(spent))
         gate.raise_if_failed(spent.failure, spent.failed_bond)
         return self.take(most_sites)

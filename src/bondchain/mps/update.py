@@ -94,9 +94,7 @@ def components(pair: Array) -> list[tuple[Array, Array]]:
     links = csr_array(pair != 0)
     count, labels = connected_components(bmat([[None, links], [links.T, None]]))
     of_rows, of_columns = np.split(labels, [len(pair)])
-    parts = [
-        (np.flatnonzero(of_rows == label), np.flatnonzero(of_columns == label)) for label in range(count)
-    ]
+    parts = [(np.flatnonzero(of_rows == each), np.flatnonzero(of_columns == each)) for each in range(count)]
     return [(rows, columns) for rows, columns in parts if len(rows) and len(columns)]
 
 
@@ -120,9 +118,8 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
 
     will_overflow = np.sum(weights > 2e-4 / max_bond) * effective_rank(matrix) > 1.1 * max_bond
-    return bool(
-        can_overflow and fills_registers and not has_failed_often and (has_overflowed or will_overflow)
-    )
+    is_worth_trying = can_overflow and fills_registers and not has_failed_often
+    return bool(is_worth_trying and (has_overflowed or will_overflow))
 
 
 def stands_in_single(found: Update, right: Site, max_bond: int) -> bool:
@@ -138,10 +135,8 @@ def strength(matrix: Array) -> float:
 
 def may_be_warm(right: Site, matrix: Array, max_bond: int) -> bool:
     """Whether a gate is tried warm. The bond's caution doubles at a failed try, and fades with each gate."""
-    is_weak, is_cautious = (
-        strength(matrix) <= STRONGEST_WARM,
-        0.96 * right.warm_caution * strength(matrix) > 1,
-    )
+    is_weak = strength(matrix) <= STRONGEST_WARM
+    is_cautious = 0.96 * right.warm_caution * strength(matrix) > 1
     return is_weak and 8 <= len(right.schmidt) <= max_bond and not is_cautious
 
 

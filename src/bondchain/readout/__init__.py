@@ -1,15 +1,27 @@
 """Reading observables, entropies, amplitudes and samples from the state, in steps that any node can run.
 
-    request.py      what the researcher wants to read, and when
-    point.py        all that was read at one layer, and the plan for finding it
-    steps.py        the plain data that a reading is made of
-    reading.py      carrying out those steps
-    board.py        which step can run next on one node
-    environment.py  the contraction of one side of the chain
-    stretches.py    carrying environments along all stretches of the chain at once
-    survey.py       what is read from one site or two
-    walks.py        longer Pauli strings, amplitudes and samples
-    probes.py       what is recorded for error bars
+A *reading* turns the sites at one layer into a *point*. docs/method.md has the equations.
+
+    What is read
+    request.py        what the researcher wants, and when
+    point.py          the values of one reading
+    plan.py           which of the three files below finds each value, and how they make a point
+
+    How it is computed
+    local.py          all that one site or two can tell: short Pauli strings, entropies, the errors so far
+    pauli_strings.py  longer Pauli strings, sums of strings, and correlation tables
+    walks.py          what is carried along the chain from site to site: samples and amplitudes
+    stretches.py      the two environments that all of those need, found on all stretches of the chain at once
+    environment.py    an environment, and the products that the kernel makes of it
+
+    How it is spread over threads and nodes, whatever is read
+    steps.py          the plain data that goes from step to step
+    reading.py        what each step does
+    step_queue.py     which step can run next on one node
+
+**To add a kind of reading,** give it a field in `Request` and one in `Point`. Then write a `Walk` for it in
+walks.py, as `AmplitudeWalk` is written, and add it to `vector_walks` there. The reference and every cluster
+now compute it, in any layout. To show it to the researcher, copy it into the `Result` in results/result.py.
 
 It may import mps/ and system/.
 """

@@ -35,27 +35,28 @@ LEAST_WEIGHT = 1e-12
 SMALLEST_SECTORS = 8  # If a bond's sectors are smaller on average, Python's overhead outweighs their gain.
 OUTERMOST = BlockTensor.of_matrix(np.ones((1, 1)))  # The environment beyond an end of the chain.
 
-# These are as in kernel/kernel.h.
-_ADJOINT_A, _ADJOINT_B, _HERMITIAN, _RESCALED, _SINGLE, _TRACED, _FILLED = 1, 2, 4, 8, 16, 32, 64
-_DRAWN, _LAST_USE_OF_A = 128, 256
+# How a contraction is done. These flags, and the layout of `_pack_contraction`, are as in kernel/kernel.h.
+_ADJOINT_A, _ADJOINT_B = 1, 2  # That factor is taken as its adjoint.
+_HERMITIAN, _RESCALED, _SINGLE = 4, 8, 16  # The result is Hermitian; gets trace 1; is in single precision.
+_TRACED, _FILLED = 32, 64  # Only the traces of the product are wanted; or all of its blocks, zeros too.
+_DRAWN, _LAST_USE_OF_A = 128, 256  # It is no product but a draw of samples; its first factor can be freed.
 _OUT_OF_MEMORY = 4
-_pack_contraction = struct.Struct("4id128s").pack
+_pack_contraction = struct.Struct("4id128s").pack  # a, b, how, where its further numbers are, factor, weights
 _NUMBERS = 8  # Doubles that each contraction may write, beside its tensor.
 
 
 def weights_of(first: Any, second: Any = 0) -> bytes:
-    """How a product treats the middle legs: for each value of its own, a 2x2 matrix between its factors'."""
+    """How a product treats the qubits: out[u] is the sum of weights[u][s][t] A[s] B[t], for u = 0 and 1."""
     return np.array(np.broadcast_arrays(first, second), complex).tobytes()
 
 
 IDENTITY = weights_of(np.eye(2))
 EACH_VALUE = weights_of([[1, 0], [0, 0]], [[0, 0], [0, 1]])  # |0><0| and |1><1|, side by side.
-UPPER_ENTRY = weights_of([[0, 1], [0, 0]])
-LOWER_ENTRY = weights_of([[0, 0], [1, 0]])
+FLIPS = weights_of([[0, 1], [0, 0]]), weights_of([[0, 0], [1, 0]])  # To close a left half, and a right one.
 UPPER_TRIANGLE = weights_of([[1, 1], [0, 1]])
 _ALL_ENTRIES = weights_of(np.ones((2, 2)))
-_LEG_OF_SECOND = weights_of([[1, 0], [0, 0]], [[0, 1], [0, 0]])
-_LEG_OF_FIRST = weights_of([[1, 0], [0, 0]], [[0, 0], [1, 0]])
+_LEG_OF_SECOND = weights_of([[1, 0], [0, 0]], [[0, 1], [0, 0]])  # For an environment times a site,
+_LEG_OF_FIRST = weights_of([[1, 0], [0, 0]], [[0, 0], [1, 0]])  # and for a site times an environment.
 
 
 def turning_weights(basis: Array) -> bytes:
@@ -66,7 +67,7 @@ def turning_weights(basis: Array) -> bytes:
 class Contracted(NamedTuple):
     """The results of a list of contractions, by their numbers."""
 
-    made: list[Any]
+    made: list[Any]  # The fields of each one's tensor, or None.
     numbers: Array  # complex[:, 2, 2]: a join's traces. A rescaled environment has its factor in the first.
     more: Array  # The diagonals that joins asked for, and the bits of draws, one after another.
 
@@ -80,7 +81,7 @@ class Contractions:
     def __init__(self) -> None:
         self.is_single = False  # The precision of the products that are added from now on.
         self._given: list[tuple[bytes, Array, bool]] = []
-        self._list: list[list[Any]] = []
+        self._list: list[list[Any]] = []  # The fields of each, for `_pack_contraction`.
         self._more: dict[int, Array] = {}  # By contraction: its further numbers, as they are to begin.
 
     def left_half(self, left: Operand, site: BlockTensor) -> int:
@@ -144,8 +145,9 @@ class Contractions:
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists."""
         size = end = _NUMBERS * len(self._list)
-        for number, more in self._more.items():
-            self._list[number][3], end = end - _NUMBERS * number, end + len(more)
+        for number, more in self._more.items():  # Further numbers follow all others. Say how far away.
+            self._list[number][3] = end - _NUMBERS * number
+            end += len(more)
         numbers = np.concatenate([np.zeros(size), *self._more.values()])
         packed = b"".join([_pack_contraction(*fields) for fields in self._list])
         made, failure = kernel.contract(self._given, packed, numbers, threads) if packed else ([], 0)
@@ -156,10 +158,10 @@ class Contractions:
         return Contracted(made, numbers[:size].view(complex).reshape(-1, 2, 2), numbers[size:])
 
     def _is_single(self, operand: Operand) -> bool:
-        return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else is_single(operand)
+        return bool(self._list[operand][2] & _SINGLE) if isinstance(operand, int) else operand.is_single
 
     def _closing(self, operator: bytes, rescale: bool) -> int:
-        is_hermitian = operator is not UPPER_ENTRY and operator is not LOWER_ENTRY
+        is_hermitian = operator is not FLIPS[0] and operator is not FLIPS[1]
         return _HERMITIAN * is_hermitian | _RESCALED * rescale | _SINGLE * self.is_single
 
     def _add(self, a: Operand, b: Operand, how: int, weights: bytes, factor: float = 1.0) -> int:
@@ -169,21 +171,16 @@ class Contractions:
         return len(self._list) - 1
 
     def _give(self, tensor: BlockTensor) -> int:
+        """Tensors that come from outside the list are numbered from -1 downwards."""
         self._given.append(tensor_for_kernel(tensor))
         return -len(self._given)
-
-
-def is_single(tensor: BlockTensor) -> bool:
-    return tensor.data.itemsize == 8
 
 
 def diagonal(weights: Array, sizes: Sequence[int]) -> Environment:
     """The environment with this diagonal, rescaled to trace 1."""
     weights = weights * inverse(math.fsum(weights.tolist()))
-    parts = enumerate(sector_slices(sizes))
-    return BlockTensor.from_blocks(
-        sizes, sizes, [Block(at, 0, at, np.diag(weights[part])) for at, part in parts]
-    )
+    blocks = [Block(at, 0, at, np.diag(weights[part])) for at, part in enumerate(sector_slices(sizes))]
+    return BlockTensor.from_blocks(sizes, sizes, blocks)
 
 
 def inverse(weight: float) -> float:
@@ -196,26 +193,20 @@ def distance(first: Environment, second: Environment, schmidt: Array | None = No
 
     With `schmidt`, each of the bond's states is first weighted by its Schmidt value, and both get trace 1.
     """
-    one, other = (_blocks(each) if schmidt is None else _weighted(each, schmidt) for each in (first, second))
+    one, other = _blocks(first, schmidt), _blocks(second, schmidt)
     keys = sorted(one.keys() | other.keys())
-    difference = math.fsum(_squared_norm(one.get(key, _ZERO) - other.get(key, _ZERO)) for key in keys)
+    difference = math.fsum(_squared_norm(one.get(key, 0) - other.get(key, 0)) for key in keys)
     size = max(math.fsum(map(_squared_norm, each.values())) for each in (one, other))
     return math.sqrt(difference / size) if size else 0.0
 
 
-_ZERO = np.zeros(())
-
-
-def _blocks(environment: Environment) -> dict[tuple[int, int], Array]:
+def _blocks(environment: Environment, schmidt: Array | None = None) -> dict[tuple[int, int], Any]:
     """Copies, in double precision. NumPy rounds differently in a strided or unaligned array."""
-    return {(a, b): np.array(matrix, complex, order="C") for a, _, b, matrix in environment.blocks()}
-
-
-def _weighted(environment: Environment, schmidt: Array) -> dict[tuple[int, int], Array]:
+    blocks = {(a, b): np.array(matrix, complex, order="C") for a, _, b, matrix in environment.blocks()}
+    if schmidt is None:
+        return blocks
     values = [schmidt[part] for part in sector_slices(environment.pattern.left_sizes)]
-    blocks = {
-        (a, b): block * np.outer(values[a], values[b]) for (a, b), block in _blocks(environment).items()
-    }
+    blocks = {(a, b): block * np.outer(values[a], values[b]) for (a, b), block in blocks.items()}
     trace = math.fsum(x for (a, b), block in blocks.items() if a == b for x in block.diagonal().real.tolist())
     return {key: block * (1 / trace) for key, block in blocks.items()} if trace > 0 else blocks
 
@@ -232,7 +223,8 @@ def schmidt_values(left: Environment, right: Environment) -> Array:
     """
     places = left.pattern.places + right.pattern.places
     has_small_sectors = left.shape[0] < SMALLEST_SECTORS * len(left.pattern.left_sizes)
-    if has_small_sectors or any(row != column for row, _, column in places):
+    is_block_diagonal = all(row == column for row, _, column in places)
+    if has_small_sectors or not is_block_diagonal:
         problems = [(left.dense()[:, 0].copy(), right.dense()[:, 0].copy())]
     else:
         lefts, rights = _blocks(left), _blocks(right)

@@ -2,92 +2,41 @@
 
     left     o--->o--->o    o--->o--->o      The two environments, on all stretches at once (stretches.py).
     right    o<---o<---o    o<---o<---o
-    local    o----o----o    o----o----o      What one site or two can tell (survey.py).
-    walk     o--->o    o--->o--->o--->o      Longer Pauli strings, amplitudes and samples (walks.py).
+    local    o----o----o    o----o----o      What one site or two can tell (local.py).
+    walks    o--->o    o--->o--->o--->o      Longer Pauli strings, amplitudes and samples (walks.py).
     point    o<-----------------------'      Partial results go to site 0, whose last step makes the point.
 
-This module says what each step does, and board.py when it runs.
+This module says what each step does, and step_queue.py when it runs.
 
-A run that may stop early must learn the fidelity before it knows what to read. So it first has a reading of
-the fidelity alone, whose sites stay until its choice comes and names the reading that is to follow.
+A run that may stop early must learn the fidelity before it knows what to read. So it first has an *undecided*
+reading, of the fidelity alone. Its sites stay where they are until word comes of which reading is to follow.
 """
 
 import math
 from collections import defaultdict
-from typing import NamedTuple
 
 import numpy as np
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.native import kernel
-from bondchain.mps.program import Header, Program
+from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.readout import stretches
+from bondchain.readout import steps, stretches
 from bondchain.readout.environment import product_cost_s
-from bondchain.readout.point import Point, ReadoutPlan
-from bondchain.readout.request import (
-    FIDELITY_CHECK_LAYERS,
-    FIDELITY_CHECKS,
-    Quantities,
-    Request,
-    parse_request,
-    series_layers,
-)
-from bondchain.readout.steps import (
-    LEFT,
-    RIGHT,
-    Crossed,
-    LocalReading,
-    OpenPair,
-    Outcome,
-    PartialResult,
-    PartialResults,
-    Piece,
-    PieceBody,
-    Purpose,
-    ReadingChoice,
-    Resting,
-    Step,
-    SweepPass,
-    Topic,
-    WalkState,
-)
-from bondchain.readout.stretches import Shortcuts, Sweep
+from bondchain.readout.plan import ReadoutPlan
+from bondchain.readout.point import Point
+from bondchain.readout.request import Quantities, Request, parse_request, reading_layers, series_layers
+from bondchain.readout.steps import LEFT, RIGHT, Piece, Purpose, Resting, Step, StepDone, SweepPass, WalkState
 
-__all__ = ["Piece", "Point", "Reader", "Request"]
-
-WINDOW_SITES = 64  # No step takes more sites. The local reading begins at every so-manyth.
+WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this cannot pile up, and so need not wait their turn.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
-PROBE_CHECKS = 16  # In a run with probes, to say from which layer on it has not converged.
 # Guessing shortens the wait but adds arithmetic. Below these bonds the exact sweep is the better bargain:
 # it takes a fraction of a second, and the sweeps of a series follow one another behind the gates.
 LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
 
-_NOT_YET_CROSSED, _NEVER_CROSSED = Crossed(), Crossed(is_settled=True)
-
-
-def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
-    """Where to read, ascending. The last is the depth. It is quick however much the request asks for."""
-    layers = {*series_layers(request, header), header.depth}
-    if request.stop_below_fidelity is not None and header.is_compiled:  # Any reading may become the last.
-        stride = math.ceil(len(header.barrier_layers) / FIDELITY_CHECKS) or 1
-        layers.update(header.barrier_layers[stride - 1 :: stride])
-    elif request.stop_below_fidelity is not None or request.probes:
-        check_count = PROBE_CHECKS if request.stop_below_fidelity is None else FIDELITY_CHECKS
-        gap = max(FIDELITY_CHECK_LAYERS, math.ceil(header.depth / check_count))
-        layers.update(range(gap, header.depth, gap))
-    return tuple(sorted(layers))
-
-
-class StepDone(NamedTuple):
-    """The end of a step."""
-
-    outcome: Outcome
-    pieces: list[Piece]  # The outcome's moving pieces, and the first pieces of any reading that it begins.
-    cpu_s: float
-    point: Point | None = None
+_NOT_YET_CROSSED, _NEVER_CROSSED = steps.Crossed(), steps.Crossed(is_settled=True)
 
 
 class Reader:
@@ -99,12 +48,12 @@ class Reader:
     def __init__(self, program: Program, request: Request) -> None:
         self.request, self.site_count = request, program.site_count
         quantities = parse_request(request, program.header)
-        self._depth, self._threshold = program.depth, request.stop_below_fidelity
+        self._depth, self._least_fidelity = program.depth, request.stop_below_fidelity
         self._series_layers = series_layers(request, program.header)
         wanted = {Purpose.FINAL: (request, quantities)}
         if self._series_layers:
             wanted[Purpose.SERIES] = replace(request, shots=0), quantities
-        if self._threshold is not None or request.probes:
+        if self._least_fidelity is not None or request.probes:
             wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = Request(), Quantities()
         self.readings = {purpose: Reading(purpose, program, *each) for purpose, each in wanted.items()}
         self.layers = reading_layers(request, program.header)
@@ -112,173 +61,143 @@ class Reader:
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The first pieces, from a site that has had exactly its gates below `layer`. Takes little time."""
-        may_stop = self._threshold is not None and layer < self._depth
-        return self.readings[Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)].begin(
-            layer, site
-        )
+        may_stop = self._least_fidelity is not None and layer < self._depth
+        purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
+        return self.readings[purpose].begin(layer, site)
 
     def run(self, step: Step, threads: int = 1) -> StepDone:
         """Run one step. It changes nothing, so it may be tried again. Its bits do not depend on `threads`."""
-        began_s, layer, purpose = kernel.cpu_s(), step.piece.layer, step.piece.purpose
-        reading, body, point, pieces = self.readings[purpose], step.piece.body, None, []
-        if isinstance(body, ReadingChoice):
-            outcome, chosen = Outcome(visits=[1] * len(step.sites)), self.readings[body.purpose]
-            pieces = [piece for resting in step.sites for piece in chosen.begin(layer, resting.site)]
-        elif not isinstance(body, PartialResults):
-            outcome = reading.walk(step, threads)
-        elif purpose == Purpose.UNDECIDED:
-            outcome = self._decide(reading.plan.point(layer, body))
-        else:
-            outcome, point = Outcome(), reading.plan.point(layer, body)
-            point = replace(point, reading_cpu_s=body.cpu_s + kernel.cpu_s() - began_s)
-        pieces += [
-            Piece(layer, purpose, index, moving_piece) for index, moving_piece in outcome.moving_pieces
-        ]
-        return StepDone(outcome, pieces, kernel.cpu_s() - began_s, point)
+        began_s, layer, reading = kernel.cpu_s(), step.piece.layer, self.readings[step.piece.purpose]
+        match step.piece.body:
+            case steps.ReadingChoice(chosen):
+                done = StepDone(visits=[1] * len(step.sites))
+                for resting in step.sites:
+                    done.begun += self.readings[chosen].begin(layer, resting.site)
+            case steps.PartialResults(found) if reading.purpose == Purpose.UNDECIDED:
+                done = self._decide(reading.plan.point(layer, found))
+            case steps.PartialResults(found, earlier_s):
+                point = reading.plan.point(layer, found)
+                done = StepDone(point=replace(point, reading_cpu_s=earlier_s + kernel.cpu_s() - began_s))
+            case _:
+                done = reading.move(step, threads)
+        done.cpu_s = kernel.cpu_s() - began_s
+        return done
 
     def _planned_purpose(self, layer: int) -> Purpose:
         if layer == self._depth:
             return Purpose.FINAL
         return Purpose.SERIES if layer in self._series_layers else Purpose.FIDELITY
 
-    def _decide(self, point: Point) -> Outcome:
-        assert self._threshold is not None and point.log_fidelity_pessimistic is not None
-        stops = point.log_fidelity_pessimistic < math.log(self._threshold)
-        choice = ReadingChoice(Purpose.FINAL if stops else self._planned_purpose(point.layer))
-        return Outcome([(index, choice) for index in range(0, self.site_count, WINDOW_SITES)])
+    def _decide(self, point: Point) -> StepDone:
+        assert self._least_fidelity is not None and point.log_fidelity_pessimistic is not None
+        stops = point.log_fidelity_pessimistic < math.log(self._least_fidelity)
+        choice = steps.ReadingChoice(Purpose.FINAL if stops else self._planned_purpose(point.layer))
+        return StepDone([(index, choice) for index in range(0, self.site_count, WINDOW_SITES)])
 
 
 class Reading:
-    """The steps that read one set of quantities, at any layer."""
+    """The steps that carry out one plan, at any layer."""
 
     def __init__(self, purpose: Purpose, program: Program, request: Request, quantities: Quantities) -> None:
-        self.purpose, self._program = purpose, program
+        self.purpose, self._program, site_count = purpose, program, program.site_count
         self.plan = plan = ReadoutPlan(program, request, quantities, is_final=purpose == Purpose.FINAL)
-        site_count, is_exact = program.site_count, request.exact_readout
+        least_guessed_bond = LEAST_GUESSED_BOND.get(purpose, math.inf)
+        self._sweeps = [stretches.Sweep(side, plan, least_guessed_bond) for side in (LEFT, RIGHT)]
 
+        # Short walks begin at once. Long ones take turns, because each may carry much memory a long way.
         self._long_walks: list[int] = []
         self._short_walks_from: dict[int, list[int]] = defaultdict(list)
-        visits = np.array([plan.local_reader.visits(index) for index in range(site_count)])
+        visits = np.array([plan.local.visits(index) for index in range(site_count)])
         for number, walk in enumerate(plan.walks):
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
             (self._long_walks if is_long else self._short_walks_from[walk.sites[0]]).append(number)
             visits[walk.sites.start : walk.sites.stop] += 1
-        self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()
         self._turns = {number: turn for turn, number in enumerate(self._long_walks)}
+        self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()  # The choice is one more visit.
 
-        may_guess = not is_exact and site_count >= stretches.FEWEST_STRETCHES * stretches.STRETCH_SITES
-        least_bond = LEAST_GUESSED_BOND.get(purpose, math.inf) if may_guess else math.inf
-        # Single precision would bury small Schmidt values and small correlations.
-        single_precision = not (is_exact or plan.cut_bonds or plan.correlated_sites)
-        shortcuts = Shortcuts(least_bond, single_precision, exact_boundaries=plan.correlated_sites)
-        needed = plan.read_sites | plan.cut_bonds  # An environment goes no further than it is needed.
-        rightwards = range(max(needed, default=-1) + 1)
-        leftwards = range(site_count - 1, min(needed, default=site_count) - 1, -1)
-        self._sweeps = [
-            Sweep(side, sites, shortcuts, plan.read_sites, plan.cut_bonds)
-            for side, sites in ((LEFT, rightwards), (RIGHT, leftwards))
-        ]
-
-        self.item_count = plan.local_reader.item_count(site_count) + len(plan.walks) + 2 * bool(needed)
-        self._work = len(rightwards) + len(leftwards) + sum(self._visits)
-        # A reading's size, over the state's. Halves wait for the other environment. Both wait if they may yet
-        # be replaced, or for a walk's turn.
-        both_wait = may_guess or bool(self._long_walks)
-        self.memory_factor = 1 + both_wait + len(plan.cut_bonds) / site_count / (1 if may_guess else 2)
+        # The point can be made once the partial results have so many items. A sweep reports its mismatch.
+        self.item_count = plan.local.item_count + len(plan.walks) + sum(bool(s.sites) for s in self._sweeps)
+        self._site_steps = sum(len(sweep.sites) for sweep in self._sweeps) + sum(self._visits)
+        # The reading's size, over the state's. A site's first half waits for the other environment. Both wait
+        # if they may yet be replaced, or for a walk's turn. So do the environments that give Schmidt values.
+        may_guess = stretches.may_guess(plan)
+        for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
+        self.memory_factor = (2 if may_guess or self._long_walks else 1) + for_schmidt_values
 
     def begin(self, layer: int, site: Site) -> list[Piece]:
-        index = site.index
-        crossed = [_NOT_YET_CROSSED if index in each.sites else _NEVER_CROSSED for each in self._sweeps]
-        axis = self._program.axis(index, site.clock)
-        bodies: list[PieceBody] = [Resting(site, axis, self._visits[index], crossed, [None, None])]
-        bodies += [sweep_pass for each in self._sweeps if (sweep_pass := each.first_pass(site))]
+        """The site at rest, and the moving pieces that start from it."""
+        index, axis = site.index, self._program.axis(site.index, site.clock)
+        crossed = [_NOT_YET_CROSSED if index in sweep.sites else _NEVER_CROSSED for sweep in self._sweeps]
+        bodies: list[steps.PieceBody] = [Resting(site, axis, self._visits[index], crossed, [None, None])]
+        bodies += [first for sweep in self._sweeps if (first := sweep.first_pass(site))]
         bodies += map(WalkState, self._short_walks_from.get(index, ()))
         if index % WINDOW_SITES == 0:
-            bodies.append(LocalReading())
+            bodies.append(steps.LocalReading())
         return [Piece(layer, self.purpose, index, body) for body in bodies]
 
-    def may_begin(self, piece: Piece, resting: Resting) -> bool:
-        """Is the site ready for a moving piece that has come to it?"""
-        sweep_pass = piece.body
-        return (
-            self._sweeps[sweep_pass.side].is_next(sweep_pass, resting)
-            if isinstance(sweep_pass, SweepPass)
-            else resting.is_settled
-        )
-
-    def may_go_on(self, piece: Piece, resting: Resting) -> bool:
-        """Can the moving piece's step, which began at an earlier site, take in this one too?"""
-        sweep_pass = piece.body
-        return (
-            self._sweeps[sweep_pass.side].may_go_on(sweep_pass, resting)
-            if isinstance(sweep_pass, SweepPass)
-            else resting.is_settled
-        )
+    def is_ready(self, piece: Piece, resting: Resting) -> bool:
+        """Can the moving piece's next step take in this site, which is its own or a later one?"""
+        if isinstance(moving := piece.body, SweepPass):
+            return self._sweeps[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
+        return resting.is_settled
 
     def reach(self, piece: Piece, resting: Resting) -> range:
         """The most sites that the moving piece could cover in one step, in order."""
         index = piece.site
         match piece.body:
-            case SweepPass(side) as sweep_pass if not self._sweeps[side].is_for_boundary(sweep_pass, resting):
+            case SweepPass(side) as moving if not self._sweeps[side].is_for_boundary(moving, resting):
                 sites = self._sweeps[side].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case WalkState(walk):
                 return range(index, self.plan.walks[walk].sites.stop)[:WINDOW_SITES]
-            case LocalReading() | ReadingChoice():
+            case steps.LocalReading() | steps.ReadingChoice():
                 return range(index, self._program.site_count)[: WINDOW_SITES - index % WINDOW_SITES]
             case _:
                 return range(index, index + 1)
 
-    def walk(self, step: Step, threads: int) -> Outcome:
+    def move(self, step: Step, threads: int) -> StepDone:
+        """Take the step's piece over its sites."""
         match step.piece.body:
-            case SweepPass(side) as sweep_pass if self._sweeps[side].is_for_boundary(
-                sweep_pass, step.sites[0]
-            ):
-                return self._sweeps[side].join(sweep_pass, step.sites[0])
-            case SweepPass() as sweep_pass:
-                return self._sweep(sweep_pass, step, threads)
-            case WalkState() as walk_state:
-                return self._follow_walk(walk_state, step, threads)
-            case OpenPair() as pair:
-                return self.plan.local_reader.close_pair(pair, step.sites[0], threads)
+            case SweepPass(side) as moving if self._sweeps[side].is_for_boundary(moving, step.sites[0]):
+                return self._sweeps[side].join(moving, step.sites[0])
+            case SweepPass() as moving:
+                return self._sweep(moving, step, threads)
+            case WalkState() as state:
+                return self._walk(state, step, threads)
+            case steps.OpenPair() as pair:
+                return self.plan.local.close_pair(pair, step.sites[0], threads)
             case _:
-                return self.plan.local_reader.read(step.sites, threads)
+                return self.plan.local.read(step.sites, threads)
 
-    def _sweep(self, sweep_pass: SweepPass, step: Step, threads: int) -> Outcome:
-        outcome, sweep_pass = self._sweeps[sweep_pass.side].cross(sweep_pass, step.sites, threads)
-        if sweep_pass.is_settled and step.sites[-1].site.index == self._sweeps[sweep_pass.side].sites[-1]:
-            outcome.partial_results.append(
-                PartialResult(Topic.MISMATCH, sweep_pass.side, 1, msgpack.encode(sweep_pass.worst_mismatch))
-            )
-            outcome.moving_pieces += (
-                self._start_long_walks(sweep_pass.widest_bond) if sweep_pass.side == LEFT else ()
-            )
-        return outcome
+    def _sweep(self, moving: SweepPass, step: Step, threads: int) -> StepDone:
+        sweep = self._sweeps[moving.side]
+        done, moving = sweep.cross(moving, step.sites, threads)
+        if moving.is_settled and step.sites[-1].site.index == sweep.sites[-1]:
+            mismatch = msgpack.encode(moving.worst_mismatch)
+            done.found.append(steps.PartialResult(steps.Topic.MISMATCH, moving.side, 1, mismatch))
+            if moving.side == LEFT:  # Only now is the widest bond known, and so the size of a walk.
+                done.onward += self._start_long_walks(moving.widest_bond)
+        return done
 
-    def _start_long_walks(self, widest_bond: int) -> list[tuple[int, PieceBody]]:
+    def _start_long_walks(self, widest_bond: int) -> list[tuple[int, steps.PieceBody]]:
         """As many as fit in memory, should they meet on one node. Each starts another when it ends."""
         sizes = (self.plan.walks[number].state_bytes(widest_bond) for number in self._long_walks)
-        stride = max(1, LONG_WALKS_BYTES // max(sizes, default=1))
-        return [self._start_walk(number, stride) for number in self._long_walks[:stride]]
+        at_once = max(1, LONG_WALKS_BYTES // max(sizes, default=1))
+        return [self._start_walk(number, at_once) for number in self._long_walks[:at_once]]
 
-    def _start_walk(self, number: int, stride: int) -> tuple[int, PieceBody]:
+    def _start_walk(self, number: int, stride: int) -> tuple[int, steps.PieceBody]:
         return self.plan.walks[number].sites[0], WalkState(number, stride)
 
-    def _follow_walk(self, walk_state: WalkState, step: Step, threads: int) -> Outcome:
-        walk, following = self.plan.walks[walk_state.walk], step.sites[-1].site.index + 1
-        walk_state, outcome = (
-            walk.cross(step.sites, walk_state, threads),
-            Outcome(visits=[1] * len(step.sites)),
-        )
+    def _walk(self, state: WalkState, step: Step, threads: int) -> StepDone:
+        walk, following = self.plan.walks[state.walk], step.sites[-1].site.index + 1
+        state, done = walk.cross(step.sites, state, threads), StepDone(visits=[1] * len(step.sites))
         if following in walk.sites:
-            outcome.moving_pieces.append((following, walk_state))
-            return outcome
-        outcome.partial_results.append(PartialResult(Topic.WALK, walk_state.walk, 1, walk.finish(walk_state)))
-        if walk_state.stride and (turn := self._turns[walk_state.walk] + walk_state.stride) < len(
-            self._long_walks
-        ):
-            outcome.moving_pieces.append(self._start_walk(self._long_walks[turn], walk_state.stride))
-        return outcome
+            done.onward.append((following, state))
+            return done
+        done.found.append(steps.PartialResult(steps.Topic.WALK, state.walk, 1, walk.finish(state)))
+        if state.stride and (turn := self._turns[state.walk] + state.stride) < len(self._long_walks):
+            done.onward.append(self._start_walk(self._long_walks[turn], state.stride))
+        return done
 
     def cost_s(self, step: Step) -> float:
         """A rough model of the step's time on a typical core. It errs on the long side."""
@@ -288,7 +207,7 @@ class Reading:
         body, site_s = step.piece.body, 2 * product_cost_s(step.widest_bond, largest)
         if isinstance(body, WalkState):
             site_s = self.plan.walks[body.walk].cost_s(largest)
-        elif isinstance(body, LocalReading) and self.plan.cut_bonds:
+        elif isinstance(body, steps.LocalReading) and self.plan.local.schmidt_bonds:
             site_s += 2.5e-9 * step.widest_bond**3
         return len(step.sites) * site_s
 
@@ -299,19 +218,18 @@ class Reading:
                 return 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
             case WalkState(walk):
                 return self.plan.walks[walk].workspace_bytes(step)
-            case PartialResults() as partial_results:
-                return 4 * partial_results.nbytes
+            case steps.PartialResults():
+                return 4 * step.piece.nbytes
             case _:
-                return self.plan.local_reader.workspace_bytes(step)
+                return self.plan.local.workspace_bytes(step)
 
-    def progress(self, step: Step, outcome: Outcome) -> float:
+    def progress(self, step: Step, done: StepDone) -> float:
         """The step's share of the reading. All steps' shares add up to 1.
 
-        How many passes a site will need is not known, so each is taken to do half of what is left.
+        How many passes a site will need is not known. So each does half of what is left, and the settled one
+        does all of it.
         """
-        sweep_pass = step.piece.body
-        if isinstance(sweep_pass, SweepPass):
-            return float(
-                len(outcome.crossed) * 0.5 ** (sweep_pass.number + (not sweep_pass.is_settled)) / self._work
-            )
-        return sum(outcome.visits) / self._work
+        if isinstance(moving := step.piece.body, SweepPass):
+            halvings = moving.number + (not moving.is_settled)
+            return float(len(done.crossed) * 0.5**halvings / self._site_steps)
+        return sum(done.visits) / self._site_steps

@@ -16,8 +16,9 @@ from bondchain.mps.gate import PRECISIONS, UPDATES, Truncation
 from bondchain.mps.program import Header
 
 MAX_POINTS = 4096
-FIDELITY_CHECKS = 128  # In a run that may stop early, but no closer than:
-FIDELITY_CHECK_LAYERS = 8
+FIDELITY_CHECKS = 128  # How often the fidelity is read in a run that may stop early,
+PROBE_CHECKS = 16  # and in a run with probes, to say from which layer on it has not converged.
+FIDELITY_CHECK_LAYERS = 8  # Such readings are at least so many layers apart.
 MAX_TEXT = 2**22  # Characters in a request. Every node parses all of them.
 MAX_TERMS = 2**17  # In all observables together.
 MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
@@ -45,7 +46,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
     exact_readout: bool = False  # Sweep the whole chain in turn, and not all its stretches at once.
-    probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see probes.py.
+    probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
 
     @property
     def wants_series(self) -> bool:
@@ -77,14 +78,19 @@ class Quantities(Struct, frozen=True):
     observables: dict[str, PauliSum] = {}
     correlations: dict[str, Table] = {}
 
+    def pauli_strings(self) -> set[PauliString]:
+        """Those in the observables, but for the identity."""
+        return {string for terms in self.observables.values() for _, string in terms if string}
+
 
 def parse_request(request: Request, header: Header) -> Quantities:
+    """Raises BadInput if any part of the request is malformed, too large, or unfit for the program."""
     qubit_count = header.qubit_count
     if request.text_length > MAX_TEXT:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
-    for bits in request.amplitudes + (request.start_bits,) * bool(request.start_bits):
+    for bits in (*request.amplitudes, *filter(None, [request.start_bits])):
         check_bits(bits, qubit_count)
 
     tables, _ = _parse_tables(request, header)
@@ -103,19 +109,37 @@ def _bits_per_shot(header: Header) -> int:
 
 
 def _parse_tables(request: Request, header: Header) -> tuple[dict[str, Table], int]:
-    """And count the numbers in the whole result. Parsing stops as soon as they are too many."""
+    """The tables, and how many numbers the whole result has. Parsing stops as soon as those are too many."""
     qubit_count, length = header.qubit_count, request.text_length
     number_count = (len(request.observables) or qubit_count) + 2 * qubit_count + 4 * len(request.amplitudes)
     number_count += length // 8 + 128 * len(request.spectra)  # Each point has the keys; spectra are a guess.
-    number_count += 4 * qubit_count * request.probes  # They are packed, and take the room of so many.
+    number_count += 4 * qubit_count * request.probes  # Probes are packed, and take the room of so many.
     point_count = len({*series_layers(request, header), header.depth})
     tables = {}
     for text in request.correlations:
-        _check_size(number_count, point_count)
-        tables[text] = parse_table(text, qubit_count)
-        number_count += len(tables[text].qubits) ** 2
-    _check_size(number_count, point_count)
+        if number_count * point_count <= MAX_NUMBERS:
+            tables[text] = parse_table(text, qubit_count)
+            number_count += len(tables[text].qubits) ** 2
+    if number_count * point_count > MAX_NUMBERS:
+        raise BadInput(
+            f"the result would hold more than {MAX_NUMBERS:,} numbers.",
+            "ask for smaller correlation tables, fewer observables or fewer points in time.",
+        )
     return tables, number_count * point_count
+
+
+def reading_layers(request: Request, header: Header) -> tuple[int, ...]:
+    """Where to read, ascending. The last is the depth. It is quick however much the request asks for."""
+    layers = {*series_layers(request, header), header.depth}
+    may_stop = request.stop_below_fidelity is not None
+    if may_stop and header.is_compiled:  # Any reading may become the last, so each must be at a barrier.
+        stride = math.ceil(len(header.barrier_layers) / FIDELITY_CHECKS) or 1
+        layers.update(header.barrier_layers[stride - 1 :: stride])
+    elif may_stop or request.probes:
+        check_count = FIDELITY_CHECKS if may_stop else PROBE_CHECKS
+        gap = max(FIDELITY_CHECK_LAYERS, math.ceil(header.depth / check_count))
+        layers.update(range(gap, header.depth, gap))
+    return tuple(sorted(layers))
 
 
 def series_layers(request: Request, header: Header) -> set[int]:
@@ -169,7 +193,7 @@ def parse_observable(text: str, qubit_count: int, most_terms: int = MAX_TERMS) -
     """Parse a real weighted sum of Pauli strings."""
     name, terms, at = f"observable {_quote(text)}", PauliSum(), 0
     while at < len(text):
-        term = _TERM.match(text, at)
+        term = _TERM.match(text, at)  # It needs a weight or a factor; and a sign, unless it is the first.
         if not term or not (term["weight"] or term["factors"]) or (terms and not term["sign"]):
             raise BadInput(f"{name} makes no sense from {_quote(text[at:])} on.", _OBSERVABLE_FIX)
         if len(terms) == most_terms:
@@ -263,14 +287,6 @@ def _check_settings(request: Request, qubit_count: int) -> None:
                 f"a circuit of {qubit_count} qubits has no bond {bond}, and so no Schmidt values there.",
                 "bond i joins qubits i and i+1, and both count from 0.",
             )
-
-
-def _check_size(number_count: int, point_count: int) -> None:
-    if number_count * point_count > MAX_NUMBERS:
-        raise BadInput(
-            f"the result would hold more than {MAX_NUMBERS:,} numbers.",
-            "ask for smaller correlation tables, fewer observables or fewer points in time.",
-        )
 
 
 def _check_qubits(name: str, qubits: list[int], qubit_count: int) -> None:

@@ -3,6 +3,13 @@
 Each site of the state *rests* with its owner until the reading has done with it. Everything else *moves* from
 site to site: environments, Pauli strings, samples. Both are *pieces*, and change nodes when the cuts do. A
 *step* takes one moving piece over as many resting sites as are at hand. No bit depends on how many those are.
+
+    Piece: a layer, a purpose, a site, and one of these bodies
+      Resting                                     the site itself, with what the sweeps have made of it
+      SweepPass                                   an environment on its way
+      LocalReading, OpenPair, WalkState           what reads the sites, once both sweeps have settled
+      PartialResults                              what has been read, on its way to site 0
+      ReadingChoice                               which reading follows an undecided one
 """
 
 import math
@@ -15,6 +22,7 @@ from bondchain.mps.basis import Axis
 from bondchain.mps.site import Array, Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout.environment import Environment
+from bondchain.readout.point import Point
 
 LEFT, RIGHT = 0, 1  # The two *sides*: where an environment comes from.
 
@@ -45,8 +53,8 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
     """What a sweep remembers at the bond where one stretch ends and the next begins."""
 
-    passes_seen: int = 0  # From the stretch before.
-    passes: int = 0  # Over the next stretch.
+    passes_seen: int = 0  # How many have come from the stretch before.
+    passes: int = 0  # How many have been started over the next stretch.
     assumed: Environment | None = None  # What the newest of those started from, unless that was the guess.
     better: Environment | None = None  # What the stretch before has ended with since, if it is too different.
     mismatch: float = math.inf  # Between what was assumed and the newest end of the stretch before.
@@ -61,12 +69,12 @@ class _Body(Struct, eq=False, tag=True, array_like=True, gc=False):
 
 
 class Resting(_Body):
-    """A site as it was at the reading's layer. Only board.py changes it."""
+    """A site as it was at the reading's layer. Only step_queue.py changes it."""
 
     site: Site
     axis: Axis  # Of the basis that it is stored in.
     visits: int  # How many moving pieces have yet to come, not counting passes.
-    crossed: list[Crossed]  # This and the next are by side.
+    crossed: list[Crossed]  # This and the next have an entry for each side.
     boundaries: list[StretchBoundary | None]  # Where the site is the first of a stretch.
     steps_under_way: int = 0
 
@@ -83,9 +91,7 @@ class Resting(_Body):
     @property
     def nbytes(self) -> int:
         kept = sum(_size_bytes(each.half, each.on_right_bond) for each in self.crossed)
-        at_boundaries = sum(
-            _size_bytes(boundary.assumed, boundary.better) for boundary in self.boundaries if boundary
-        )
+        at_boundaries = sum(_size_bytes(each.assumed, each.better) for each in self.boundaries if each)
         return self.site.tensor.nbytes + kept + at_boundaries
 
 
@@ -97,8 +103,8 @@ class SweepPass(_Body):
     is_settled: bool  # No other pass will follow.
     number: int = 0  # How many passes the stretch has had before this one.
     is_at_boundary: bool = False  # It has come to the end of its stretch.
-    schmidt: Array | None = None  # Those of that boundary, if it comes from the right.
-    discarded: float = 0.0  # A fading mean over the bonds that it has just crossed.
+    schmidt: Array | None = None  # The Schmidt values of that boundary, if it comes from the right.
+    discarded: float = 0.0  # A fading mean of the weight discarded on the bonds that it has just crossed.
     widest_bond: int = 1  # This and the next cover all stretches so far, if the pass is settled.
     worst_mismatch: float = 0.0
 
@@ -108,7 +114,7 @@ class SweepPass(_Body):
 
 
 class LocalReading(_Body):
-    """Reads what is local, from its site to the end of that site's window. See survey.py."""
+    """Reads what is local, from its site to the end of that site's window. See local.py."""
 
 
 class OpenPair(_Body):
@@ -141,11 +147,13 @@ class ReadingChoice(_Body):
 
 
 class Topic(IntEnum):
+    """What a partial result is about. All but the last two come from the local reading."""
+
     SUMMARIES = 0
     DIGESTS = 1
     QUBITS = 2
     PAIRS = 3
-    CUT = 4
+    SCHMIDT_VALUES = 4
     WALK = 5
     MISMATCH = 6
 
@@ -167,7 +175,7 @@ class PartialResults(_Body):
 
     @property
     def nbytes(self) -> int:
-        return sum(len(partial_result.data) for partial_result in self.found)
+        return sum(len(each.data) for each in self.found)
 
 
 PieceBody = Resting | SweepPass | LocalReading | OpenPair | WalkState | ReadingChoice | PartialResults
@@ -186,17 +194,22 @@ class Piece(Struct, frozen=True, eq=False, gc=False):
 
 
 class Step(Struct, frozen=True, eq=False):
+    """One moving piece, and the sites that it is to cross."""
+
     piece: Piece
-    sites: Sequence[Resting]  # In the order of the walk. The step that makes the point has none.
+    sites: Sequence[Resting]  # In the order of crossing. The step that makes the point has none.
     widest_bond: int = 1
     bond_squares: int = 0  # The sum of the square of each site's wider bond.
 
 
-class Outcome(Struct, eq=False):
-    """What a step has made. The last three say how its sites are to change."""
+class StepDone(Struct, eq=False):
+    """What a step has made. A step changes nothing itself: the step queue acts on this."""
 
-    moving_pieces: list[tuple[int, PieceBody]] = []  # Each with the site that it goes to.
-    partial_results: list[PartialResult] = []
-    visits: Sequence[int] = ()  # How many of each site's visits the step has made.
-    crossed: Sequence[Crossed] = ()
-    boundary: StretchBoundary | None = None
+    onward: list[tuple[int, PieceBody]] = []  # Moving pieces, each with the site that it goes to.
+    found: list[PartialResult] = []
+    visits: Sequence[int] = ()  # For each of the step's sites, how many of its visits it has had,
+    crossed: Sequence[Crossed] = ()  # or what a pass has made of it.
+    boundary: StretchBoundary | None = None  # The new state of the boundary before its one site.
+    begun: list[Piece] = []  # The first pieces of another reading.
+    point: Point | None = None
+    cpu_s: float = 0.0

@@ -8,13 +8,9 @@ setup.py uses this file before the package is built, so it may import only the s
 import ast
 import hashlib
 import re
-from collections.abc import Callable, Container, Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
-from typing import TypeVar
-
-T = TypeVar("T")
 
 _PROSE = re.compile(r"[A-Za-z][a-z]+[,.:;]? [a-z]+[,.:;]? [a-z]{2}")
 _C_COMMENT = r"/\*.*?\*/|//[^\n]*"
@@ -37,7 +33,7 @@ def python_digest(package: Path, root: str, ignored: Container[str] = ()) -> str
     while wanted:
         name = wanted.pop()
         if name not in trees and (path := _path_of(package, name)):
-            trees[name] = despite_parser_race(partial(ast.parse, path.read_bytes()))
+            trees[name] = ast.parse(path.read_bytes())
             wanted += _imports(trees[name], package, path)
     assert root in trees, f"there is no module {root}"
     return _digest(_python_code(tree) for name, tree in sorted(trees.items()) if name not in ignored)
@@ -49,7 +45,7 @@ def cached_python_digest(package: Path, root: str, ignored: Iterable[str]) -> st
     texts = (f"{path.relative_to(package)} {path.read_text('utf-8')}" for path in package.rglob("*.py"))
     key, cache = _digest([root, *ignored, *sorted(texts)]), package / "__pycache__" / "code_digest"
     with suppress(OSError, ValueError):
-        digest, seal = cache.read_text().split()
+        digest, seal = cache.read_text().split()  # The seal ties the digest to these very files.
         if seal == _digest([key, digest]):
             return digest
     digest = python_digest(package, root, ignored)
@@ -57,20 +53,6 @@ def cached_python_digest(package: Path, root: str, ignored: Iterable[str]) -> st
         cache.parent.mkdir(exist_ok=True)
         cache.write_text(f"{digest} {_digest([key, digest])}")
     return digest
-
-
-def despite_parser_race(parse: Callable[[], T]) -> T:
-    """Call a function that uses Python's own parser, and call it again if another thread disturbed it.
-
-    Python 3.11 keeps that parser's depth in one counter for all threads, and raises SystemError if another
-    parse began meanwhile. A lock would not do, since libraries parse too: printing a traceback does.
-    """
-    while True:
-        try:
-            return parse()
-        except SystemError as error:
-            if "recursion depth mismatch" not in str(error):
-                raise
 
 
 def _digest(parts: Iterable[str]) -> str:
@@ -102,7 +84,7 @@ def _imports(tree: ast.Module, package: Path, path: Path) -> Iterator[str]:
         if isinstance(node, ast.Import):
             yield from (alias.name for alias in node.names)
         elif isinstance(node, ast.ImportFrom):
-            parents = path.relative_to(package.parent).parts[: -node.level]  # None, unless it is relative.
+            parents = path.relative_to(package.parent).parts[: -node.level]  # Empty unless it is relative.
             source = ".".join([*parents, *filter(None, [node.module])])
             for alias in node.names:
                 submodule = f"{source}.{alias.name}"

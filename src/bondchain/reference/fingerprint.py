@@ -10,6 +10,7 @@ fingerprint has three parts, each for one thing that bits depend on:
 
 import math
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -21,6 +22,7 @@ from bondchain.mps.site import Array, Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import environment
 from bondchain.reference.code_digest import cached_python_digest
+from bondchain.system.parser_race import despite_parser_race
 
 PACKAGE = Path(__file__).parents[__name__.count(".") - 1]
 # Every run must end with the bits that this module gives, so it imports all the code that decides them.
@@ -31,6 +33,7 @@ MODULES_WITHOUT_ARITHMETIC = {
     "bondchain.system.files",
     "bondchain.mps.cost",
     "bondchain.system.memory",
+    "bondchain.system.parser_race",
     "bondchain.results.result",
     "bondchain.results.tables",
 }
@@ -40,8 +43,8 @@ SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40
 
 def fingerprint() -> str:
     """A hash of this installation's arithmetic on this machine."""
-    python_digest = cached_python_digest(PACKAGE, REFERENCE_MODULE, MODULES_WITHOUT_ARITHMETIC)
-    names = kernel.source_digest(), python_digest, np.__version__, *blas_versions()
+    python_digest = partial(cached_python_digest, PACKAGE, REFERENCE_MODULE, MODULES_WITHOUT_ARITHMETIC)
+    names = kernel.source_digest(), despite_parser_race(python_digest), np.__version__, *blas_versions()
     digest = xxhash.xxh3_64(" ".join(names).encode())
     with single_threaded():
         for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):

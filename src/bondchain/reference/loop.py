@@ -14,12 +14,14 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.cost import workspace_bytes
-from bondchain.mps.gate import Truncation, apply_gate, single_threaded
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, zero_site
-from bondchain.readout.board import read
-from bondchain.readout.reading import Point, Reader
+from bondchain.readout.point import Point
+from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
+from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.results.ladder import Climb, Climber, Ladder, is_shared, join_rungs
 from bondchain.results.result import Result, Timing, assemble
@@ -156,7 +158,7 @@ class _Loop:
                 point = read(reader, reading, sites, on_step=on_step)
                 point = replace(point, layer=whole_layers, gate_index=gate_index)
                 is_withheld = gate_index == self._until and not self._has_values
-                points.append(_without_values(point) if is_withheld else point)
+                points.append(point.without_values() if is_withheld else point)
                 self._readout_s += time.perf_counter() - reading_began_s
             yield points[-1]
 
@@ -177,12 +179,6 @@ def is_users_state(program: Program, gate_index: int) -> bool:
     layer = int(np.searchsorted(program.layer_starts, gate_index, "right")) - 1
     is_whole_layer = program.layer_starts.item(layer) == gate_index
     return program.header.has_users_state(layer) and (is_whole_layer or not program.header.is_compiled)
-
-
-def _without_values(point: Point) -> Point:
-    return replace(
-        point, observables={}, correlations={}, entropies=[], spectra={}, amplitudes={}, samples=[]
-    )
 
 
 def _stops(program: Program, reader: Reader, until: int) -> list[tuple[int, int, int]]:

@@ -1,6 +1,8 @@
 """Saved states: a folder of shards that NumPy alone can read. The format is in docs/formats.md.
 
 A state that is read back is treated as hostile: it may come from anywhere, and a new run will start from it.
+So it is checked three times over: each shard by itself (`read_start_shard`), whether the shards make one
+chain (`ChainCheck`), and whether that chain is near enough to canonical form (`FormCheck`).
 """
 
 import math
@@ -26,7 +28,7 @@ from bondchain.system.memory import ensure_room
 
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
 _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
-_LARGEST_TABLE_BYTES = 2**19 + 128  # With its header. Enough for a bond of 16,384 in sectors of size 1.
+_LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
 _OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
@@ -80,6 +82,25 @@ def load_state(folder: Path, header: Header | None = None) -> list[Site]:
     return sorted(sites, key=lambda site: site.index)
 
 
+def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Site]]:
+    """The state, a shard at a time. It is known to be whole only when the iterator ends without BadInput."""
+    paths = sorted(path for path in folder.glob("*.npz") if path.is_file())
+    if not paths:
+        raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
+    return _checked_shards({str(path): path for path in paths}, str(folder), header)
+
+
+def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
+    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds."""
+    named = {f"shard {number} of the saved state": path for number, path in enumerate(paths)}
+    shard_sites = []
+    for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
+        with path.open("wb") as file:
+            write_sites(file, _in_start_bases(sites, header))
+        shard_sites.append(tuple(site.index for site in sites))
+    return shard_sites
+
+
 def start_axes(paths: Iterable[Path]) -> tuple[Axis, ...]:
     """The bases in which these shards have their blocks. Empty for the user's basis, or for a dense state.
 
@@ -102,25 +123,6 @@ def check_needs_no_state(header: Header) -> None:
 def _in_start_bases(sites: list[Site], header: Header | None) -> list[Site]:
     axes = header.start_axes if header else ()
     return [in_basis(site, axes[site.index]) if site.index < len(axes) else site for site in sites]
-
-
-def stream_state(folder: Path, header: Header | None = None) -> Iterator[list[Site]]:
-    """The state, a shard at a time. It is known to be whole only when the iterator ends without BadInput."""
-    paths = sorted(path for path in folder.glob("*.npz") if path.is_file())
-    if not paths:
-        raise BadInput(f"{folder} is not a saved state: it holds no .npz files.", _FIX)
-    return _checked_shards({str(path): path for path in paths}, str(folder), header)
-
-
-def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
-    """Check uploaded shards, replace each by one that we wrote ourselves, and say which sites each holds."""
-    named = {f"shard {number} of the saved state": path for number, path in enumerate(paths)}
-    shard_sites = []
-    for sites, path in zip(_checked_shards(named, "the saved state", header), paths, strict=True):
-        with path.open("wb") as file:
-            write_sites(file, _in_start_bases(sites, header))
-        shard_sites.append(tuple(site.index for site in sites))
-    return shard_sites
 
 
 def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) -> Iterator[list[Site]]:
@@ -153,9 +155,7 @@ def read_start_shard(file: IO[bytes], name: str) -> list[Site]:
             arrays = archive.infolist()
         if any(each.compress_type for each in arrays) or sum(each.file_size for each in arrays) > size:
             raise ValueError("it is compressed, and so could unpack to any size")
-        if any(
-            each.filename.startswith("table_") and each.file_size > _LARGEST_TABLE_BYTES for each in arrays
-        ):
+        if any(each.file_size > _LARGEST_TABLE_BYTES for each in arrays if "table_" in each.filename):
             raise ValueError("it lists more blocks than any state has")
         return [_as_start(site) for site in read_sites(file)]
     except BadInput as error:
@@ -191,6 +191,7 @@ class ChainCheck:
             if site.index in self._sectors:
                 raise BadInput(f"{self._name} holds site {site.index} twice.", _FIX)
             self._sectors[site.index] = site.tensor.pattern[:2]
+            # A circuit on one qubit has a spare site, which must be in |0>.
             is_spare = self._header and self._header.qubit_count <= site.index < self._header.site_count
             if is_spare and (len(site.schmidt) > 1 or abs(site.tensor.dense()[:, 1]).max() > 1e-12):
                 raise BadInput(f"{self._name} is a state of more qubits than the circuit has.")
@@ -200,9 +201,10 @@ class ChainCheck:
         for index in range(count):
             if index not in self._sectors:
                 raise BadInput(f"{self._name} lacks site {index}.", _FIX)
-            if self._sectors[index][0] != bond:
+            left_bond, right_bond = self._sectors[index]
+            if left_bond != bond:
                 raise BadInput(f"in {self._name}, site {index} does not fit the bond on its left.", _FIX)
-            bond = self._sectors[index][1]
+            bond = right_bond
         if bond != _OUTER_BOND or count < 2:
             raise BadInput(f"{self._name} lacks site {count}.", _FIX)
         if self._header and count != self._header.site_count:
@@ -246,6 +248,7 @@ class FormCheck:
         weights, rows = site.schmidt**2, tensor.reshape(a, 2 * b)
         weighted = site.schmidt[:, None, None] * tensor
         wide, tall = weighted.reshape(a, 2 * b), weighted.reshape(2 * a, b)
+        # The first condition, weighted by Λ. The second is checked where the two ends of a bond meet.
         self._note_stray(site.index, wide @ _adjoint_times(wide, _probe(a)) - weights * _probe(a))
         self._meet(site.index, _BondEnd(weights * _probe(a), rows @ _probe(2 * b)))
         self._meet(site.index + 1, _BondEnd(_adjoint_times(tall, tall @ _probe(b)), _probe(2 * a, 1) @ tall))

@@ -13,7 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from bondchain.mps.site import Array
-from bondchain.readout.probes import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
+from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
 from bondchain.results.losses import Carried, Losses, Nearby, losses_over_time, spread
 from bondchain.results.result import Result
@@ -41,7 +41,7 @@ class Evidence:
     cutoff_weight: Array  # How much of `weight` may be due to the cutoff.
     cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
     least_weight: Array  # The smallest weight that the larger cap has kept on a full bond nearby.
-    reweighting: Array  # How far a bond's true weights are from its Schmidt values: see probes.py.
+    reweighting: Array  # How far a bond's true weights are from its Schmidt values: see point.py.
     smaller_reweighting: Array  # The same at the smaller cap.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from bondchain.mps.site import Array
-from bondchain.readout.probes import Probes, unpack
+from bondchain.readout.point import Probes, unpack
 
 WEIGHT_REACH = 4.0  # A bond's discarded weight counts e times less for a string so many bonds away.
 

@@ -28,10 +28,8 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
 from bondchain.mps.wiring import count_outcomes, sample_bits, wiring_warnings
-from bondchain.readout.point import Correlations, Point
-from bondchain.readout.probes import Probes, pack, unpack
+from bondchain.readout.point import Amplitude, Correlations, Point, Probes, pack, unpack
 from bondchain.readout.request import Request, observable_name
-from bondchain.readout.walks import Amplitude
 
 SHOWN_ROWS = 12  # Of each table, when Python prints a result.
 

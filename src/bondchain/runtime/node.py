@@ -18,8 +18,7 @@ from typing import NoReturn
 from bondchain.config.cluster import Config, MachineConfig, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
-from bondchain.mps.gate import single_threaded
-from bondchain.mps.native import kernel
+from bondchain.mps.native import kernel, single_threaded
 from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders

@@ -15,7 +15,8 @@ from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import Listing, checkpoint_folder, work_name
 from bondchain.readout.point import Point
-from bondchain.readout.reading import Reader, Request
+from bondchain.readout.reading import Reader
+from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
 
 

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.mps.site import Site, write_sites, zero_site
+from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
-from bondchain.readout.survey import site_digest
 from bondchain.reference.loop import climb_reference, run_reference
 from bondchain.results.ladder import Ladder
 from tests.mps.symmetries import KINDS, symmetric_matrix

@@ -11,7 +11,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 
 from bondchain.mps.site import Array
-from bondchain.reference.code_digest import despite_parser_race
+from bondchain.system.parser_race import despite_parser_race
 
 INTEGER, REAL = "\x01", "\x02"  # What the scanner leaves where a number was.
 

@@ -55,8 +55,7 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.timeline import decode_frames, encode_frames
 from bondchain.protocol.tasks import JudgeLadder, OpenProgram, Task, TaskDone
-from bondchain.readout.reading import reading_layers
-from bondchain.readout.request import Request
+from bondchain.readout.request import Request, reading_layers
 from bondchain.results.ladder import Climber
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.schemas.shards import content_of

@@ -1,6 +1,6 @@
 """The readings of one attempt on one node: their steps as tasks, and their pieces as payloads.
 
-A piece goes to the owner of its site. readout/board.py decides all the rest, as it does for the reference.
+A piece goes to the owner of its site. The step queue decides all the rest, as it does for the reference.
 """
 
 import math
@@ -15,8 +15,8 @@ from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.tasks import RunReadingStep
 from bondchain.readout import reading
-from bondchain.readout.board import StepQueue
-from bondchain.readout.steps import Piece, Purpose, Step
+from bondchain.readout.step_queue import StepQueue
+from bondchain.readout.steps import Piece, Purpose, Step, StepDone
 
 READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpreter.
 
@@ -88,12 +88,12 @@ class Readings:
             cost_s=reading.cost_s(step),
         )
 
-    def finish(self, step: Step, done: reading.StepDone) -> None:
+    def finish(self, step: Step, done: StepDone) -> None:
         self._running_tasks -= 1
         self.step_queue.finish(step, done)
         self._send_off()
         if step.piece.purpose == Purpose.FINAL:
-            self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done.outcome)
+            self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done)
 
     def _send_off(self) -> None:
         if leaving := self.step_queue.leaving:

@@ -1,0 +1,236 @@
+"""The local reading: all that one site, or two neighbours, can tell once both sweeps have settled there.
+
+Every Pauli string on one qubit follows from that qubit's density matrix, which its two halves give at once.
+For a pair, each site is closed with the *parts* |0><0|, |1><1| and |0><1| on its qubit:
+
+    +--[ B ]--   --[ B ]--+
+    L  |s><t|     |u><v|  R          The trace of each left part with each right part is an entry of the
+    +--[ B*]--   --[ B*]--+          pair's density matrix. The part |1><0| is the adjoint of |0><1|.
+
+So all 15 strings on a pair cost little more than one. The steps only collect these small matrices. They are
+turned into Pauli strings once, for the whole chain, where the point is made.
+
+The same steps collect each site's running totals and digest, and find the Schmidt values of its right bond.
+"""
+
+import struct
+from collections.abc import Iterable, Sequence
+from operator import attrgetter
+
+import numpy as np
+import xxhash
+from msgspec import msgpack
+
+from bondchain.mps.basis import basis_rotations
+from bondchain.mps.program import Header
+from bondchain.mps.site import RUNNING_TOTALS, Array, Site, stored_arrays
+from bondchain.readout import environment
+from bondchain.readout.environment import EACH_VALUE, IDENTITY, UPPER_TRIANGLE, Contractions, Operand
+from bondchain.readout.point import probed_bonds
+from bondchain.readout.request import PauliString, Quantities, Request
+from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Resting, Step, StepDone, Topic
+
+LETTERS = "IXYZ"
+_SUMMARY_COLUMNS = ("left_bond", "least_schmidt", *RUNNING_TOTALS)  # What every point knows of each site.
+_QUBIT_ROW = np.dtype([("density", complex, (2, 2)), ("axis", float, 3), ("reweighting", float)])
+_running_totals_of = attrgetter(*RUNNING_TOTALS)
+
+
+def is_local(string: PauliString) -> bool:
+    (first_qubit, _), (last_qubit, _) = string[0], string[-1]
+    return last_qubit - first_qubit < 2
+
+
+class LocalReader:
+    """The steps of the local reading, at any layer. A pair is named by its left qubit, as its bond is."""
+
+    def __init__(self, header: Header, request: Request, quantities: Quantities, takes_digests: bool) -> None:
+        strings = set(filter(is_local, quantities.pauli_strings()))
+        self._probed_bonds = probed_bonds(quantities, header.qubit_count) if request.probes else []
+        pairs = {string[0][0] for string in strings if len(string) == 2}.union(self._probed_bonds)
+        qubits = {string[0][0] for string in strings}.union(pairs, (left + 1 for left in pairs))
+        self._pairs = {left: row for row, left in enumerate(sorted(pairs))}
+        self.qubits = {qubit: row for row, qubit in enumerate(sorted(qubits))}
+        self.mean_count = 4 * len(qubits) + 16 * len(pairs)
+
+        self._entropy_bonds = range(header.qubit_count - 1 if request.entropies else 0)
+        self._spectrum_bonds = set(request.spectra)
+        self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
+        self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
+        # Strings of Z alone need only the diagonal of a density matrix. X and Y flip their qubit.
+        flipping_lengths = {len(string) for string in strings if any(letter != "Z" for _, letter in string)}
+        self._flips_qubits = self._has_bases or 1 in flipping_lengths
+        self._flips_pairs = self._has_bases or 2 in flipping_lengths or bool(self._probed_bonds)
+        # How many items its partial results have between them.
+        of_each_site = header.site_count * (1 + takes_digests)
+        self.item_count = of_each_site + len(qubits) + len(pairs) + len(self.schmidt_bonds)
+
+    def visits(self, index: int) -> int:
+        """A site is read once, and once more if it closes a pair."""
+        return 1 + (index - 1 in self._pairs)
+
+    def workspace_bytes(self, step: Step) -> int:
+        """Three parts on each side of a site; and the kernel's scratch, or LAPACK's."""
+        parts = 6 * step.bond_squares if self._pairs else 0
+        return 16 * (parts + (10 if self.schmidt_bonds else 6) * step.widest_bond**2)
+
+    def read(self, sites: Sequence[Resting], threads: int) -> StepDone:
+        """Read some consecutive sites. If the last begins a pair, its parts go on to the next site."""
+        start, stop, work = sites[0].site.index, sites[-1].site.index + 1, Contractions()
+        qubits = [resting for resting in sites if resting.site.index in self.qubits]
+        wanted, is_probed = UPPER_TRIANGLE if self._flips_qubits else IDENTITY, bool(self._probed_bonds)
+        densities = [work.join_halves(*q.halves, wanted, is_probed * len(q.site.schmidt)) for q in qubits]
+        pair_joins, left_parts = [], list[int]()
+        for resting in qubits:
+            if left_parts:
+                pair_joins.append(_join_parts(work, left_parts, self._parts(work, resting, RIGHT)))
+            left_parts = self._parts(work, resting, LEFT) if resting.site.index in self._pairs else []
+        results = work.run(threads)
+
+        done = StepDone(found=self._describe([resting.site for resting in sites]))
+        done.visits = [1, *map(self.visits, range(start + 1, stop))]  # The first's pair is closed separately.
+        if qubits:
+            rows = np.zeros(len(qubits), _QUBIT_ROW)
+            rows["density"], rows["axis"] = results.numbers[densities], [each.axis for each in qubits]
+            rows["reweighting"] = _reweightings(qubits, results.more) if is_probed else 0
+            done.found.append(PartialResult(Topic.QUBITS, start, len(qubits), rows.tobytes()))
+        if pair_joins:
+            joined = results.numbers[np.array(pair_joins)]
+            done.found.append(PartialResult(Topic.PAIRS, start, len(joined), joined.tobytes()))
+        if left_parts:
+            done.onward.append((stop, OpenPair(tuple(map(results.tensor, left_parts)))))
+        done.found += [self._schmidt_values(each) for each in sites if each.site.index in self.schmidt_bonds]
+        return done
+
+    def close_pair(self, pair: OpenPair, resting: Resting, threads: int) -> StepDone:
+        """Finish a pair whose left site was read in another step."""
+        work = Contractions()
+        joins = _join_parts(work, pair.parts, self._parts(work, resting, RIGHT))
+        joined = work.run(threads).numbers[joins].tobytes()
+        return StepDone(found=[PartialResult(Topic.PAIRS, resting.site.index - 1, 1, joined)], visits=[1])
+
+    def _parts(self, work: Contractions, resting: Resting, side: int) -> list[int]:
+        half = resting.halves[side]
+        work.is_single = half.is_single
+        close = work.close_left if side == LEFT else work.close_right
+        operators = (EACH_VALUE, environment.FLIPS[side]) if self._flips_pairs else (EACH_VALUE,)
+        return [close(half, resting.site.tensor, operator) for operator in operators]
+
+    def _describe(self, sites: Sequence[Site]) -> list[PartialResult]:
+        is_probed, start = bool(self._probed_bonds), sites[0].index
+        rows = [(len(s.schmidt), s.schmidt.min() if is_probed else 0, *_running_totals_of(s)) for s in sites]
+        found = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
+        if self._takes_digests:
+            found.append(PartialResult(Topic.DIGESTS, start, len(sites), b"".join(map(site_digest, sites))))
+        return found
+
+    def _schmidt_values(self, resting: Resting) -> PartialResult:
+        """The entropy of the site's right bond, and its Schmidt values if they are wanted."""
+        bond, (left, right) = resting.site.index, (crossed.on_right_bond for crossed in resting.crossed)
+        assert left and right
+        values = environment.schmidt_values(left, right)
+        found = environment.entropy_bits(values), values.tolist() if bond in self._spectrum_bonds else []
+        return PartialResult(Topic.SCHMIDT_VALUES, bond, 1, msgpack.encode(found))
+
+    # The rest runs where the point is made. It gets the data of all partial results on a topic, in order.
+
+    def entropies_and_spectra(self, found: list[bytes]) -> tuple[list[float], dict[int, list[float]]]:
+        by_bond = dict(zip(sorted(self.schmidt_bonds), map(msgpack.decode, found), strict=True))
+        spectra = {bond: by_bond[bond][1] for bond in sorted(self._spectrum_bonds)}
+        return [by_bond[bond][0] for bond in self._entropy_bonds], spectra
+
+    def means(self, of_qubits: list[bytes], of_pairs: list[bytes]) -> tuple[Array, Array]:
+        """The means of all four letters on each qubit and then of all 16 on each pair; and the probes."""
+        rows = np.frombuffer(b"".join(of_qubits), _QUBIT_ROW)
+        joins = np.frombuffer(b"".join(of_pairs), complex).reshape(-1, 5 if self._flips_pairs else 1, 2, 2)
+        singles, pairs = one_qubit_paulis(rows["density"]), _pair_paulis(joins)
+        if self._has_bases:
+            axes, lefts = rows["axis"], self._rows_of(self._pairs)
+            singles, pairs = in_users_bases(singles, axes), in_users_bases(pairs, axes[lefts])
+            pairs = in_users_bases(pairs.swapaxes(1, 2), axes[lefts + 1]).swapaxes(1, 2)
+        singles, pairs = _normalised(singles), _normalised(pairs.reshape(-1, 16))
+        probed_pairs = pairs[[self._pairs[bond] for bond in self._probed_bonds], 1:]
+        probed = np.column_stack([probed_pairs, rows["reweighting"][self._rows_of(self._probed_bonds) + 1]])
+        return np.concatenate([singles.ravel(), pairs.ravel()]), np.nan_to_num(probed).ravel()
+
+    def position_of(self, string: PauliString) -> int:
+        """Where a local string's value is among those `means`."""
+        first, letters = string[0][0], [LETTERS.index(letter) for _, letter in string]
+        if len(letters) == 1:
+            return 4 * self.qubits[first] + letters[0]
+        return 4 * len(self.qubits) + 16 * self._pairs[first] + 4 * letters[0] + letters[1]
+
+    def _rows_of(self, qubits: Iterable[int]) -> Array:
+        return np.array([self.qubits[qubit] for qubit in qubits], int)
+
+
+def summary_columns(found: list[bytes]) -> dict[str, list[float]]:
+    """By name, a number for each site: its left bond, its least Schmidt value, and its running totals."""
+    rows = np.frombuffer(b"".join(found)).reshape(-1, len(_SUMMARY_COLUMNS))
+    return dict(zip(_SUMMARY_COLUMNS, rows.T.tolist(), strict=True))
+
+
+def site_digest(site: Site) -> bytes:
+    """A hash of the site's arrays, its history and its truncation error, as docs/formats.md lays down."""
+    counts = site.index, site.clock, site.layer, site.history, *site.tensor.shape
+    digest = xxhash.xxh3_128(struct.pack("<7Q2d", *counts, site.discarded, site.log_fidelity))
+    for array in stored_arrays(site.tensor).values():
+        digest.update(np.ascontiguousarray(array).data)
+    digest.update(np.ascontiguousarray(site.schmidt, "<f8").data)
+    return digest.digest()
+
+
+def one_qubit_paulis(densities: Array) -> Array:
+    """The traces with I, X, Y and Z of density matrices, of which only the upper triangles are given."""
+    up, down, flip = densities[:, 0, 0].real, densities[:, 1, 1].real, densities[:, 0, 1]
+    paulis = np.stack([up + down, 2 * flip.real, -2 * flip.imag, up - down], axis=1)
+    return np.asarray(paulis + 0.0)  # A change of basis would drop the sign of a zero, so none may have one.
+
+
+def in_users_bases(paulis: Array, axes: Array) -> Array:
+    """From [qubit, stored letter, ...] to [qubit, the user's letter, ...]. BLAS would round as it likes."""
+    rotations = basis_rotations(axes).reshape(-1, 4, 4, *[1] * (paulis.ndim - 2))
+    turned = np.zeros_like(paulis)
+    for stored in range(4):
+        turned += rotations[:, :, stored] * paulis[:, None, stored]
+    return turned
+
+
+def _join_parts(work: Contractions, left: Sequence[Operand], right: Sequence[Operand]) -> list[int]:
+    """Each side has |0><0| and |1><1| in one tensor, and perhaps |0><1| in a second: one join, or five."""
+    joins = [work.join(first, second) for first in left for second in right]
+    return [*joins, work.join(left[1], right[1], is_adjoint=False)] if len(left) > 1 else joins
+
+
+def _pair_paulis(joins: Array) -> Array:
+    """From the joins of `_join_parts` to [pair, left letter, right letter]."""
+    means = np.zeros((len(joins), 4, 4), complex)  # Of the parts 00, 11, 01 and 10, on each of the two.
+    means[:, :2, :2] = joins[:, 0]
+    if joins.shape[1] > 1:
+        means[:, :2, 3], means[:, 2, :2] = joins[:, 1, :, 0], joins[:, 2, 0]
+        means[:, 2, 3], means[:, 2, 2] = joins[:, 3, 0, 0], joins[:, 4, 0, 0]
+        means[:, :2, 2] = means[:, :2, 3].conj()  # The density matrix is Hermitian, which gives the rest.
+        means[:, 3] = means[:, 2, [0, 1, 3, 2]].conj()
+    for axis in (1, 2):  # From parts to I, X, Y and Z, on one qubit and then on the other.
+        up, down, upper, lower = np.moveaxis(means, axis, 0)
+        means = np.stack([up + down, upper + lower, 1j * (lower - upper), up - down], axis=axis)
+    return np.asarray(means.real + 0.0)
+
+
+def _normalised(rows: Array) -> Array:
+    """Each row divided by its first entry, which is <psi|psi>. NaN where the state has vanished."""
+    norms = np.where(rows[:, :1] > environment.LEAST_WEIGHT, rows[:, :1], np.nan)
+    return np.asarray(np.clip(rows / norms, -1, 1))
+
+
+def _reweightings(sites: Sequence[Resting], weights: Array) -> Array:
+    """For each site, the share of the weight that truncations elsewhere have moved within its left bond.
+
+    The Schmidt values give the weights of its states as of the bond's last gate. `weights` are the true ones.
+    """
+    schmidts = [resting.site.schmidt for resting in sites]
+    bonds = np.array([len(schmidt) for schmidt in schmidts])
+    starts = bonds.cumsum() - bonds
+    factors = np.array([environment.inverse(norm) for norm in np.add.reduceat(weights, starts).tolist()])
+    moved = abs(weights * factors.repeat(bonds) - np.concatenate(schmidts) ** 2)
+    return np.asarray(np.add.reduceat(moved, starts) / 2)

@@ -1,0 +1,232 @@
+"""Pauli strings that span more than two sites, and the observables and tables that are made of strings.
+
+An *open string* is a left environment with Pauli letters inside it. It serves every string that begins with
+those letters, because the last letter of a string, its *closing*, costs a trace and no product:
+
+    X0 Z1 X2  and  X0 Z1 Z2 Y3           +--[ ]--[ ]--[ ]--[ ]
+                                         L   X    Z    Z   :          the open string
+                                         +--[ ]--[ ]--[ ]--[ ]
+                                                       X    Y         its closings
+
+A row of a correlation table is one open string, with a closing on every later qubit.
+"""
+
+import math
+from bisect import bisect_left
+from collections.abc import Iterable, Sequence
+from functools import lru_cache
+from itertools import accumulate, pairwise
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.mps.basis import USERS_AXIS, Axis, basis_rotations
+from bondchain.mps.tensor import Array, BlockTensor
+from bondchain.readout import environment
+from bondchain.readout.environment import IDENTITY, UPPER_TRIANGLE, Contractions, Environment, Operand
+from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
+from bondchain.readout.point import Correlations
+from bondchain.readout.request import PauliString, Quantities, Table
+from bondchain.readout.steps import LEFT, Resting, Step, WalkState
+
+OPEN_STRINGS_PER_WALK = 8  # Enough to hide a step's overhead, and few enough to spread over many cores.
+NEAR_SITES = 8  # Letters that are further apart make a string a long-range correlation.
+ROUNDING = 1e-15  # A smaller term in a turned Pauli matrix would only fill blocks that should be absent.
+
+
+class OpenString(Struct, frozen=True, eq=False):
+    letters: dict[int, str]  # By site, ascending. All of them lie before the last closing.
+    closing_sites: Sequence[int]  # Ascending.
+    closing_letters: str
+
+    @property
+    def first(self) -> int:
+        return next(iter(self.letters))
+
+    @property
+    def last(self) -> int:
+        return self.closing_sites[-1]
+
+    def closings_in(self, sites: range) -> slice:
+        closings = self.closing_sites
+        return slice(bisect_left(closings, sites.start), bisect_left(closings, sites.stop))
+
+
+class PauliMeans:
+    """Says where each string's mean is in one row of them all: the local ones first, then each walk's."""
+
+    def __init__(self, quantities: Quantities, local: LocalReader) -> None:
+        self._quantities, strings = quantities, quantities.pauli_strings()
+        positions = {string: local.position_of(string) for string in strings if is_local(string)}
+        served = open_strings_for(strings - positions.keys())
+        self._table_rows = {key: _open_strings_for_table(t) for key, t in quantities.correlations.items()}
+        self.walks = _share_walks([*served, *(row for rows in self._table_rows.values() for row in rows)])
+
+        self._spans, stop = dict[OpenString, slice](), local.mean_count
+        for each in (each for walk in self.walks for each in walk.open_strings):
+            start, stop = stop, stop + len(each.closing_sites)
+            self._spans[each] = slice(start, stop)
+        for each, group in served.items():
+            positions |= {string: at for at, string in enumerate(group, self._spans[each].start)}
+        positions[()] = stop  # `observables` puts a 1 there, for the identity.
+
+        terms = [term for observable in quantities.observables.values() for term in observable]
+        self._term_positions = np.array([positions[string] for _, string in terms], int)
+        self._term_weights = np.array([weight for weight, _ in terms], float)
+        self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
+
+    def long_range_spans(self) -> set[range]:
+        """The sites, but for its first, of each open string that has a wide gap between two letters."""
+        return {
+            range(each.first + 1, each.last + 1)
+            for each in self._spans
+            if any(right - left > NEAR_SITES for left, right in pairwise([*each.letters, each.last]))
+        }
+
+    def observables(self, means: Array) -> dict[str, float]:
+        terms = (self._term_weights * np.append(means, 1.0)[self._term_positions]).tolist()
+        sums = [math.fsum(terms[start:stop]) for start, stop in pairwise(self._term_edges)]
+        return dict(zip(self._quantities.observables, sums, strict=True))
+
+    def correlations(self, means: Array) -> dict[str, Correlations]:
+        """The diagonal of a table is the real part of <P_i Q_i>, which is 1 or 0."""
+        correlations = {}
+        for key, table in self._quantities.correlations.items():
+            size, lines = len(table.qubits), [means[self._spans[row]] for row in self._table_rows[key]]
+            filled = np.eye(size) * (table.paulis[0] == table.paulis[1])
+            for at in range(size - 1):  # With equal letters, the columns are the rows once more.
+                filled[at, at + 1 :], filled[at + 1 :, at] = lines[at], lines[at - (size - 1)]
+            correlations[key] = Correlations(table.qubits, filled.tolist())
+        return correlations
+
+
+def open_strings_for(strings: Iterable[PauliString]) -> dict[OpenString, list[PauliString]]:
+    """Open strings that serve these strings, each with the strings that its closings read."""
+    groups: list[list[PauliString]] = []
+    # In this order, the string that can serve a group comes first, and the rest of the group follows it.
+    for string in sorted(strings, key=lambda string: (string[:-1], string[-1]), reverse=True):
+        if groups and _can_serve(groups[-1][0], string):
+            groups[-1].append(string)
+        else:
+            groups.append([string])
+    served = {}
+    for group in groups:
+        letters = dict(group[0][:-1])
+        group.sort(key=lambda string: string[-1])
+        closing_sites, closing_letters = zip(*(string[-1] for string in group), strict=True)
+        served[OpenString(letters, closing_sites, "".join(closing_letters))] = group
+    return served
+
+
+def _can_serve(longest: PauliString, string: PauliString) -> bool:
+    """Do the two begin alike, and has `longest` no further letter before the other's closing?"""
+    count, (closing_site, _) = len(string) - 1, string[-1]
+    return len(longest) > count and longest[:count] == string[:count] and longest[count][0] >= closing_site
+
+
+def _open_strings_for_table(table: Table) -> list[OpenString]:
+    """The rows of the upper triangle; then, if the two letters differ, the columns of the lower."""
+    qubits = np.array(table.qubits).data  # Slices of a memoryview share their memory.
+    return [
+        OpenString({qubits[row]: first}, qubits[row + 1 :], second * (len(qubits) - row - 1))
+        for first, second in dict.fromkeys([tuple(table.paulis), tuple(table.paulis[::-1])])
+        for row in range(len(qubits) - 1)
+    ]
+
+
+def _share_walks(open_strings: Iterable[OpenString]) -> list["PauliWalk"]:
+    """A few open strings that begin close together share each walk."""
+    groups: list[list[OpenString]] = []
+    for each in sorted(open_strings, key=lambda each: each.first):
+        group = groups[-1] if groups else []
+        if 0 < len(group) < OPEN_STRINGS_PER_WALK and each.first - group[0].first < OPEN_STRINGS_PER_WALK:
+            group.append(each)
+        else:
+            groups.append([each])
+    return [PauliWalk(group) for group in groups]
+
+
+class PauliWalk:
+    """A walk (walks.py) that carries, for each open string, its environment and the means found so far."""
+
+    def __init__(self, open_strings: Sequence[OpenString]) -> None:
+        self.open_strings = open_strings
+        self.sites = range(open_strings[0].first, max(each.last for each in open_strings) + 1)
+
+    def cross(self, sites: Sequence[Resting], state: WalkState, threads: int) -> WalkState:
+        found = list(state.arrays or [np.empty(0)] * len(self.open_strings))
+        environments = list(state.environments or [None] * len(self.open_strings))
+        start, stop = sites[0].site.index, sites[-1].site.index + 1
+        norms = self._norms(sites, threads)
+        for at, each in enumerate(self.open_strings):
+            # Each open string has a call of its own, so that the halves of only one are in memory.
+            if covered := range(max(start, each.first), min(stop, each.last + 1)):
+                own = sites[covered.start - start : covered.stop - start]
+                values, environments[at] = _follow(each, environments[at], own, threads)
+                closed_at = np.array(each.closing_sites[each.closings_in(covered)], int) - start
+                found[at] = np.concatenate([found[at], values / norms[closed_at]])
+        return replace(state, arrays=tuple(found), environments=tuple(environments))
+
+    def _norms(self, sites: Sequence[Resting], threads: int) -> Array:
+        """<psi|psi> at each site that has a closing. It is NaN where the state has vanished."""
+        here, work = range(sites[0].site.index, sites[-1].site.index + 1), Contractions()
+        closed = {site for each in self.open_strings for site in each.closing_sites[each.closings_in(here)]}
+        closed_at = [site - here.start for site in sorted(closed)]
+        for at in closed_at:
+            work.join_halves(*sites[at].halves, IDENTITY)
+        norms = np.zeros(len(sites))
+        norms[closed_at] = one_qubit_paulis(work.run(threads).numbers)[:, 0]
+        return np.where(norms > environment.LEAST_WEIGHT, norms, math.nan)
+
+    def finish(self, state: WalkState) -> bytes:
+        return bytes(np.clip(np.concatenate(state.arrays), -1, 1))
+
+    def cost_s(self, tensor: BlockTensor) -> float:
+        return 2 * len(self.open_strings) * environment.product_cost_s(tensor.shape[0], tensor)
+
+    def state_bytes(self, bond: int) -> int:
+        return 16 * bond**2 * len(self.open_strings)
+
+    def workspace_bytes(self, step: Step) -> int:
+        """One open string's half and environment at each site, the kernel's scratch, and what goes on."""
+        return 16 * (3 * step.bond_squares + 6 * step.widest_bond**2) + self.state_bytes(step.widest_bond)
+
+
+def _follow(
+    string: OpenString, carried: Operand | None, sites: Sequence[Resting], threads: int
+) -> tuple[Array, Environment | None]:
+    """The closings on these sites, not yet divided by the norm; and the environment, if the string goes on.
+
+    `carried` is the environment that the string arrives with, or None if it begins at the first site.
+    """
+    closings = string.closings_in(range(sites[0].site.index, sites[-1].site.index + 1))
+    closing_sites, letters = string.closing_sites[closings], string.closing_letters[closings]
+    is_turned = any(resting.axis != USERS_AXIS for resting in sites)
+    wanted = UPPER_TRIANGLE if is_turned or letters.strip("Z") else IDENTITY  # Z needs only the diagonal.
+    work, closed, last, joins = Contractions(), set(closing_sites), string.last, {}
+    for resting in sites:
+        index, tensor, (bare_half, right_half) = resting.site.index, resting.site.tensor, resting.halves
+        work.is_single = bare_half.is_single
+        half = bare_half if carried is None else work.left_half(carried, tensor)
+        if index in closed:
+            joins[index] = work.join_halves(half, right_half, wanted)
+        if index < last:  # Rescaled as the sweep was here, so that the same norms serve.
+            letter = string.letters.get(index)
+            operator = _stored_pauli(letter, resting.axis) if letter else IDENTITY
+            carried = work.close_left(half, tensor, operator, resting.crossed[LEFT].factor)
+
+    results, start = work.run(threads), sites[0].site.index
+    paulis = one_qubit_paulis(results.numbers[[joins[index] for index in closing_sites]])
+    if is_turned and letters:
+        paulis = in_users_bases(paulis, np.array([sites[index - start].axis for index in closing_sites]))
+    values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
+    return values, results.tensor(-1) if sites[-1].site.index < last else None
+
+
+@lru_cache(maxsize=1024)
+def _stored_pauli(letter: str, axis: Axis) -> bytes:
+    """The user's Pauli matrix as an operator on a qubit that is stored in the basis with this axis."""
+    terms = basis_rotations(np.array([axis]))[0, LETTERS.index(letter), 1:].tolist()
+    x, y, z = (term if abs(term) > ROUNDING else 0.0 for term in terms)
+    return environment.weights_of([[z, complex(x, -y)], [complex(x, y), -z]])

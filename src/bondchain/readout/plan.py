@@ -1,0 +1,101 @@
+"""The plan of a reading: which sites and walks find the values that are wanted, and how those make a point.
+
+It follows from the request and the program alone, so every node makes the same plan for itself.
+"""
+
+from collections.abc import Iterable
+from functools import reduce
+from operator import add
+
+import numpy as np
+import xxhash
+from msgspec import msgpack
+
+from bondchain.errors import BadInput
+from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log
+from bondchain.mps.program import Program
+from bondchain.mps.site import same_from_cap
+from bondchain.readout.local import LocalReader, summary_columns
+from bondchain.readout.pauli_strings import PauliMeans
+from bondchain.readout.point import Point, pack
+from bondchain.readout.request import Quantities, Request
+from bondchain.readout.steps import PartialResult, Topic
+from bondchain.readout.walks import Walk, vector_walks
+
+MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500 qubits takes 142,000.
+
+
+class ReadoutPlan:
+    def __init__(self, program: Program, request: Request, quantities: Quantities, is_final: bool) -> None:
+        self._program, self._is_final = program, is_final
+        self.site_count, self.is_exact = program.site_count, request.exact_readout
+        self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
+        self._paulis = PauliMeans(quantities, self.local)
+        self._vector_walks = vector_walks(request, program.header)
+        self.walks: list[Walk] = [*self._paulis.walks, *self._vector_walks]
+        if sum(len(walk.sites) for walk in self.walks) > MAX_WALK_STEPS:
+            raise BadInput(
+                "the request has too many Pauli strings that span many qubits.",
+                "ask for fewer or shorter ones, or save the state and read it in several runs.",
+            )
+        self.read_sites = self._covered(walk.sites for walk in self.walks) | set(self.local.qubits)
+        # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
+        # boundary between its ends, so sweeps must not guess at the left bond of these sites.
+        self.correlated_sites = self._covered(self._paulis.long_range_spans())
+
+    def _covered(self, spans: Iterable[range]) -> set[int]:
+        is_covered = np.zeros(self.site_count, bool)
+        for span in spans:
+            is_covered[span.start : span.stop] = True
+        return set(np.flatnonzero(is_covered).tolist())
+
+    def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
+        found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}
+        for each in sorted(partial_results, key=lambda each: each.first):
+            found[each.topic].append(each.data)
+        of_sites, pauli_count = summary_columns(found[Topic.SUMMARIES]), len(self._paulis.walks)
+        of_bonds = {name: column[1 : self._program.header.qubit_count] for name, column in of_sites.items()}
+        local_means, probed = self.local.means(found[Topic.QUBITS], found[Topic.PAIRS])
+        means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.WALK][:pauli_count])])
+        entropies, spectra = self.local.entropies_and_spectra(found[Topic.SCHMIDT_VALUES])
+
+        # A mean is NaN where the state has vanished. If no gate has met that loss yet, only we have seen it.
+        wiped_out = any(of_sites["wipeouts"]) or bool(np.isnan(means).any())
+        highest_log = LOG_OF_NOTHING if wiped_out else 0.0
+        means, is_final = np.nan_to_num(means), self._is_final
+        pessimistic_logs = map(pessimistic_log, of_sites["discarded_amplitude"], of_sites["log_fidelity"])
+        point = Point(
+            layer,
+            is_final,
+            gate_index=int(self._program.layer_starts[layer]),
+            truncation_error=_total(of_sites["discarded"]),
+            log_fidelity_estimate=min(highest_log, _total(of_sites["log_fidelity"])),
+            log_fidelity_pessimistic=min(highest_log, _total(pessimistic_logs)),
+            wiped_out=wiped_out,
+            bond_dimensions=list(map(int, of_bonds["left_bond"])),
+            discarded_weights=of_bonds["discarded"],
+            discarded_amplitudes=of_bonds["discarded_amplitude"],
+            block_gates=list(map(int, of_bonds["block_gates"])),
+            last_block_layers=[int(after) - 1 for after in of_bonds["last_block_layer"]],
+            single_precision_gates=int(_total(of_sites["single_precision_gates"])),
+            warm_gates=int(_total(of_sites["warm_gates"])),
+            same_from_cap=same_from_cap(of_sites["same_from_cap"]),
+            readout_mismatch=max(map(msgpack.decode, found[Topic.MISMATCH]), default=0.0),
+            observables=self._paulis.observables(means),
+            correlations=self._paulis.correlations(means),
+            entropies=entropies,
+            spectra=spectra,
+            probed=pack(probed),
+            least_weights=pack(np.square(of_bonds["least_schmidt"] if len(probed) else [])),
+            state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
+            kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
+            critical_path_s=max(of_sites["path_s"]) if is_final else 0.0,
+        )
+        for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
+            walk.record(data, point)
+        return point
+
+
+def _total(numbers: Iterable[float]) -> float:
+    """Add in order. The built-in `sum` rounds differently from one version of Python to the next."""
+    return reduce(add, numbers, 0.0)

@@ -1,0 +1,228 @@
+"""The pieces of readings that are on one node: which step can run next, and what must go to other nodes.
+
+A site rests here once, with its two halves, however many moving pieces are to read it. So when a cut moves,
+the site moves once. A moving piece waits at its site until that is ready for it, and then takes all the ready
+sites that follow, within limits. Large sites therefore go one to a step, and small ones by the dozen.
+
+The queue does no arithmetic, and one thread at a time may use it. Steps may run on any threads meanwhile.
+"""
+
+import heapq
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from itertools import count
+
+from msgspec.structs import replace
+
+from bondchain.mps.site import Site
+from bondchain.readout import steps
+from bondchain.readout.point import Point
+from bondchain.readout.reading import Reader, Reading
+from bondchain.readout.steps import PartialResults, Piece, Purpose, Resting, Step, StepDone, SweepPass
+
+# The sum of the squares of a step's bonds: 64 sites at bond 64, and one from 512 on. Steps then take a
+# millisecond or more, which hides their overhead, and hold little memory.
+MOST_BOND_SQUARES = 2**18
+
+
+@dataclass(slots=True)
+class _Held:
+    """What this node holds of one reading."""
+
+    layer: int
+    reading: Reading
+    resting: dict[int, Resting] = field(default_factory=dict)
+    waiting: dict[int, list[Piece]] = field(default_factory=dict)  # Moving pieces, by their site.
+    results: PartialResults = field(default_factory=lambda: PartialResults([]))
+    item_count: int = 0  # In those partial results.
+    step_count: int = 0  # Ready or under way.
+
+    def take_results(self) -> Piece:
+        results, self.results, self.item_count = self.results, PartialResults([]), 0
+        return Piece(self.layer, self.reading.purpose, 0, results)
+
+
+class StepQueue:
+    def __init__(self, reader: Reader, owned: range) -> None:
+        self._reader, self._owned = reader, owned
+        self._held: dict[tuple[int, Purpose], _Held] = {}  # By the reading's layer and purpose.
+        self._ready: list[tuple[int, int, int, Piece]] = []  # A heap, by layer, rank and age.
+        self._serials = count()
+        self.leaving: list[Piece] = []  # The caller takes these, and sends each to the owner of its site.
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._held
+
+    @property
+    def ready_count(self) -> int:
+        return len(self._ready)
+
+    @property
+    def next_layer(self) -> int:
+        """That of the step which `take` would give."""
+        return self._ready[0][0]
+
+    def held_bytes(self) -> int:
+        size_bytes = sum(piece.nbytes for *_, piece in self._ready)
+        for held in self._held.values():
+            size_bytes += sum(resting.nbytes for resting in held.resting.values()) + held.results.nbytes
+            size_bytes += sum(piece.nbytes for pieces in held.waiting.values() for piece in pieces)
+        return size_bytes
+
+    def add(self, pieces: Iterable[Piece]) -> None:
+        for piece in pieces:
+            if piece.site not in self._owned:
+                self.leaving.append(piece)
+                continue
+            held, body = self._held_for(piece), piece.body
+            if isinstance(body, Resting):
+                assert piece.site not in held.resting, f"site {piece.site} is here twice in one reading"
+                held.resting[piece.site] = body
+                self._wake_waiting(held, piece.site)
+            elif isinstance(body, PartialResults):
+                self._collect(held, body)
+            else:
+                self._run_or_wait(held, piece)
+
+    def adopt(self, owned: range) -> None:
+        """Hand on what is no longer ours. A site that a step is reading moves when the step ends."""
+        if owned == self._owned:
+            return
+        moving = [piece for *_, piece in sorted(self._ready)]
+        self._owned, self._ready = owned, []
+        for piece in moving:
+            self._held_for(piece).step_count -= 1
+        for held in self._held.values():
+            for index in list(held.resting):
+                self._release(held, index)
+            for index in [index for index in held.waiting if index not in owned]:
+                moving += held.waiting.pop(index)
+        self.add(moving)
+        for held in list(self._held.values()):
+            self._tidy(held)
+
+    def take(self, one_site_only: bool = False) -> Step:
+        """The most urgent of the steps that are ready. Report its end with `finish`."""
+        piece = heapq.heappop(self._ready)[-1]
+        if isinstance(piece.body, PartialResults):
+            return Step(piece, ())
+        held = self._held_for(piece)
+        reach = held.reading.reach(piece, held.resting[piece.site])
+        sites, widest_bond, bond_squares = list[Resting](), 0, 0
+        for resting in self._ready_sites(held, piece, reach[:1] if one_site_only else reach):
+            bond = max(resting.site.tensor.shape)
+            if sites and bond_squares + bond**2 > MOST_BOND_SQUARES:
+                break
+            sites.append(resting)
+            resting.steps_under_way += 1
+            widest_bond, bond_squares = max(widest_bond, bond), bond_squares + bond**2
+        carries_nothing = isinstance(piece.body, steps.LocalReading | steps.ReadingChoice)
+        if carries_nothing and len(sites) < len(reach):  # Then the rest of its window need not wait for it.
+            self.add([replace(piece, site=reach[len(sites)], cpu_s=0.0)])
+        return Step(piece, sites, widest_bond, bond_squares)
+
+    def finish(self, step: Step, done: StepDone) -> None:
+        piece, held = step.piece, self._held_for(step.piece)
+        if isinstance(piece.body, SweepPass):
+            if done.boundary:
+                step.sites[0].boundaries[piece.body.side] = done.boundary
+            for resting, crossed in zip(step.sites, done.crossed, strict=False):
+                resting.crossed[piece.body.side] = crossed
+        for resting, visits in zip(step.sites, done.visits, strict=False):
+            resting.visits -= visits
+        for resting in step.sites:
+            resting.steps_under_way -= 1
+            self._release(held, resting.site.index)
+            self._wake_waiting(held, resting.site.index)
+        onward = [Piece(piece.layer, piece.purpose, site, body) for site, body in done.onward]
+        cpu_s = piece.cpu_s + done.cpu_s
+        if onward and not done.found:  # This node may have nothing more to report, so the time travels on.
+            onward[0], cpu_s = replace(onward[0], cpu_s=cpu_s), 0.0
+        self.add(done.begun + onward)
+        self._collect(held, PartialResults(done.found, cpu_s))
+        held.step_count -= 1
+        self._tidy(held)
+
+    def _held_for(self, piece: Piece) -> _Held:
+        key = piece.layer, piece.purpose
+        if key not in self._held:
+            self._held[key] = _Held(piece.layer, self._reader.readings[piece.purpose])
+        return self._held[key]
+
+    def _ready_sites(self, held: _Held, piece: Piece, reach: range) -> Iterator[Resting]:
+        """The piece's own site, and as many of the following ones as are here and ready for it."""
+        yield held.resting[piece.site]
+        for index in reach[1:]:
+            resting = held.resting.get(index)
+            if resting is None or index not in self._owned or not held.reading.is_ready(piece, resting):
+                return
+            yield resting
+
+    def _run_or_wait(self, held: _Held, piece: Piece) -> None:
+        resting = held.resting.get(piece.site)
+        if resting is not None and held.reading.is_ready(piece, resting):
+            self._make_ready(held, piece)
+        else:
+            held.waiting.setdefault(piece.site, []).append(piece)
+
+    def _wake_waiting(self, held: _Held, index: int) -> None:
+        for piece in held.waiting.pop(index, ()):
+            self._run_or_wait(held, piece)
+
+    def _make_ready(self, held: _Held, piece: Piece) -> None:
+        held.step_count += 1
+        heapq.heappush(self._ready, (piece.layer, _rank(piece.body), next(self._serials), piece))
+
+    def _release(self, held: _Held, index: int) -> None:
+        """Drop the site if it has had all its visits, or else send it off if it is no longer ours."""
+        resting = held.resting[index]
+        if not resting.steps_under_way and (not resting.visits or index not in self._owned):
+            del held.resting[index]
+            if resting.visits:
+                self.leaving.append(Piece(held.layer, held.reading.purpose, index, resting))
+
+    def _collect(self, held: _Held, results: PartialResults) -> None:
+        """The owner of site 0 makes the point once it has every item."""
+        held.results.found += results.found
+        held.results.cpu_s += results.cpu_s
+        held.item_count += sum(each.count for each in results.found)
+        if 0 in self._owned and held.item_count == held.reading.item_count:
+            self._make_ready(held, held.take_results())
+
+    def _tidy(self, held: _Held) -> None:
+        """Partial results leave when the node has no more to do for now, so that few messages carry them."""
+        if held.step_count:
+            return
+        if held.item_count and 0 not in self._owned:
+            self.leaving.append(held.take_results())
+        if not (held.resting or held.waiting or held.item_count):
+            del self._held[held.layer, held.reading.purpose]
+
+
+def _rank(body: steps.PieceBody) -> int:
+    """Passes go first, as all else waits for them. Walks go in order, so that some soon move on."""
+    if isinstance(body, steps.WalkState):
+        return 2 + body.walk
+    return 0 if isinstance(body, SweepPass) else 1
+
+
+def read(
+    reader: Reader,
+    layer: int,
+    sites: Iterable[Site],
+    threads: int = 1,
+    on_step: Callable[[float], None] | None = None,
+) -> Point:
+    """Run a whole reading in this thread. `on_step` gets each step's share of it."""
+    queue = StepQueue(reader, range(reader.site_count))
+    queue.add(piece for site in sites for piece in reader.begin(layer, site))
+    while True:
+        step = queue.take()
+        done = reader.run(step, threads)
+        queue.finish(step, done)
+        if on_step:
+            on_step(reader.readings[step.piece.purpose].progress(step, done))
+        if done.point:
+            assert queue.is_empty, "a step was left out of the point"
+            return done.point
