@@ -114,7 +114,7 @@ class _Layers:
         return np.asarray(ends + closing_count * has_gap)
 
     def _has_only_whole_kicks(self) -> bool:
-        """Is there no one-qubit gate inside a layer, and have all gaps that are not empty one shape?"""
+        """Do all one-qubit gates lie in gaps, and have all gaps that are not empty the same shape?"""
         if np.sum(self._ends - self._starts) > np.sum(self.rows[:, 1] != NONE):
             return False
         lengths = self._starts[1:] - self._ends[:-1]
@@ -144,7 +144,7 @@ class _Layers:
         """
         gaps = self.rows[gap_starts[:, None] + np.arange(length)]
         opening, closing = self.rows[: self._starts[0]], self.rows[self._ends[-1] :]
-        for is_exact in True, False:
+        for is_exact in True, False:  # The count is known if its upper and lower bounds meet.
             most = self._shared_length(gaps, closing, is_exact)
             least = length - self._shared_length(gaps[:, ::-1], opening[::-1], is_exact)
             is_like_the_end = is_exact and most == len(closing) == length

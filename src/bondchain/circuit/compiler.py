@@ -1,17 +1,23 @@
-"""From a circuit to a program: read, fuse, route, fuse again, sort into layers, find a symmetry.
+"""From a circuit to a program, in these passes:
+
+    read       a file or a QuantumCircuit becomes arrays of operations      readers/
+    barriers   mark the places where the state will be read                 barriers.py
+    fuse       each run of gates on one pair of qubits becomes one gate     operations.py
+    route      swaps bring distant qubits together; then fuse again         routing.py
+    symmetry   choose bases in which a conserved charge shows as zeros      symmetry/
+    layers     each gate goes into the lowest layer that it can             operations.py
 
 The program depends on the circuit and the options alone. Qiskit is imported only if the source needs it.
 """
 
 from pathlib import Path
-from typing import IO, TYPE_CHECKING
+from typing import IO, TYPE_CHECKING, Any
 
 import numpy as np
-from msgspec.structs import replace
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
-from bondchain.circuit.operations import NONE, Operations, RoutedGates, fuse, join
+from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, partial_path
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.readers.qasm import read_qasm
@@ -49,24 +55,13 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Compile
 def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileOptions) -> Header:
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
-        return _with_cuts_as_asked(copy_program(data, file), options)
-    if data is None or data.startswith(b"QISKIT"):
-        from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
-
-        circuit = source if data is None else load_qpy(data)
-        qubit_count, pieces, wiring, standard_names = read_circuit(circuit, options)
-        if not options.keep_layout:
-            wiring = replace(wiring, final_layout=())
-    else:
-        qubit_count, pieces, wiring, standard_names = read_qasm(
-            data, source.parent if options.allow_includes else None, options
-        )
+        return _with_barriers_as_asked(copy_program(data, file), options)
+    qubit_count, batches, wiring, standard_names = _read_circuit(source, data, options)
     if qubit_count == 0:
-        raise Refusal(
-            "the circuit has no qubits.", "declare a register, and check that the file is complete."
-        )
-    operations = join(pieces)
-    del data, pieces  # With millions of different gates, each copy is a gigabyte.
+        fix = "declare a register, and check that the file is complete."
+        raise Refusal("the circuit has no qubits.", fix)
+    operations = join(batches)
+    del data, batches  # With millions of different gates, each copy is a gigabyte.
 
     site_count = max(2, qubit_count)
     operations, every_layers, every_barriers = place_barriers(operations, options)
@@ -80,23 +75,22 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
-    return write_program(
-        file,
-        qubit_count,
-        *arrays,
-        swap_count,
-        barrier_layers,
-        bases,
-        wiring=wiring,
-        symmetry=symmetry,
-        every_layers=every_layers,
-        every_barriers=every_barriers,
-        is_compiled=True,
-    )
+    facts: dict[str, Any] = {"wiring": wiring, "symmetry": symmetry, "is_compiled": True}
+    facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
+    return write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
 
 
-def _with_cuts_as_asked(header: Header, options: CompileOptions) -> Header:
-    """A program no longer knows the order in which its circuit was written, so it cannot be cut anew."""
+def _read_circuit(source: "Path | QuantumCircuit", data: bytes | None, options: CompileOptions) -> Parsed:
+    """`data` is the content of `source`, if that is a file."""
+    if data is not None and not data.startswith(b"QISKIT"):
+        return read_qasm(data, source.parent if options.allow_includes else None, options)
+    from bondchain.circuit.readers.qiskit import load_qpy, read_circuit
+
+    return read_circuit(source if data is None else load_qpy(data), options)
+
+
+def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
+    """A program no longer knows the order in which its circuit was written, so it cannot get new barriers."""
     if options.counts_layers and not header.is_compiled:
         raise Refusal("this program does not say where it may be read.", "give the circuit itself.")
     if options.counts_layers and not (header.every_layers or header.barrier_layers or options.every_layers):
@@ -140,6 +134,5 @@ def _without_lone_qubits(operations: Operations, site_count: int) -> Operations:
         return operations
     bonds = np.minimum(rows[lone, 0] // 2 * 2, site_count - 2)  # Even bonds: two lone neighbours share one.
     carriers = np.stack([bonds, bonds + 1, np.full_like(bonds, len(operations.matrices))], axis=1)
-    return Operations(
-        np.insert(rows, lone + 1, carriers, axis=0), np.concatenate([operations.matrices, [np.eye(4)]])
-    )
+    matrices = np.concatenate([operations.matrices, [np.eye(4)]])
+    return Operations(np.insert(rows, lone + 1, carriers, axis=0), matrices)

@@ -78,6 +78,7 @@ _HALF = math.sqrt(0.5)
 _SX = np.array([[1 + 1j, 1 - 1j], [1 - 1j, 1 + 1j]]) / 2
 SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 
+# For the gates on one qubit, and then on two: how many angles each takes, and what makes its matrices.
 _SINGLES: dict[str, tuple[int, Build]] = {
     "id": (0, _fixed(np.eye(2))),
     "x": (0, _fixed(_X)),
@@ -120,21 +121,5 @@ GATES |= {alias: GATES[name] for alias, name in _ALIASES.items()}
 GLOBAL_PHASE = matrix_gate(1, 1, lambda angle: np.eye(2) * turn(angle)[:, None, None])  # On any qubit.
 
 # A circuit that uses no other standard gates is taken to come from a transpiler.
-HARDWARE_GATES = {
-    "rz",
-    "sx",
-    "x",
-    "s",
-    "id",
-    "u",
-    "U",
-    "u1",
-    "u2",
-    "u3",
-    "p",
-    "r",
-    "cx",
-    "cz",
-    "ecr",
-    "gphase",
-}
+HARDWARE_GATES = {"rz", "sx", "x", "s", "id", "u", "U", "u1", "u2", "u3", "p", "r"}
+HARDWARE_GATES |= {"cx", "cz", "ecr", "gphase"}

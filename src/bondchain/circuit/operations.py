@@ -2,16 +2,20 @@
 
 Nothing here loops over gates in Python: a reader gathers all the calls of one gate, `place` turns them into
 rows, `weave` puts the rows of all gates back in circuit order, and `fuse` multiplies them together.
+
+    rz(a) q[0];  cx q[0],q[1];  rz(b) q[1];       the calls of rz, and those of cx, are placed at once
+    [0, -, 0]    [0, 1, 2]      [1, -, 1]         woven rows: first qubit, second qubit, number of a matrix
+                 [0, 1, 3]                        fused
 """
 
 import os
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 
 from bondchain.circuit import loops
-from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import Wiring
@@ -26,8 +30,13 @@ class Operations(Struct, frozen=True):
     matrices: Array  # complex128[:, 4, 4], the first qubit most significant. One qubit: the top left corner.
 
 
-# The number of qubits, the circuit in fused pieces, its wiring, and the names of the standard gates in it.
-Parsed = tuple[int, list[Operations], Wiring, set[str]]
+class Parsed(NamedTuple):
+    """What a reader makes of a circuit."""
+
+    qubit_count: int
+    batches: list[Operations]
+    wiring: Wiring
+    standard_names: set[str]  # Of the standard gates that it uses. They tell whether it was transpiled.
 
 
 class RoutedGates(Struct, frozen=True):
@@ -51,9 +60,8 @@ class RoutedGates(Struct, frozen=True):
 
     def only(self, is_kept: Array) -> "RoutedGates":
         barriers = np.append(0, np.cumsum(is_kept))[self.barriers]
-        return RoutedGates(
-            self.bonds[is_kept], self.numbers[is_kept], self.matrices, barriers
-        ).with_used_matrices()
+        kept = RoutedGates(self.bonds[is_kept], self.numbers[is_kept], self.matrices, barriers)
+        return kept.with_used_matrices()
 
     def with_used_matrices(self) -> "RoutedGates":
         """With a copy of the matrices, less those that no gate uses."""
@@ -90,19 +98,23 @@ class RoutedGates(Struct, frozen=True):
         return is_fresh
 
 
+# From angles[call, angle] to rows[call, step, 3] on qubits 0, 1, ... Only the matrices differ by call.
+Unfold = Callable[[Array], Operations]
+
+
 class Gate(Struct, frozen=True, eq=False):
+    """A standard gate or a definition, such as `rz`, before it is called with angles and qubits."""
+
     angle_count: int
     qubit_count: int
-    # From angles[call, angle] to rows[call, step, 3] on qubits 0, 1, ... Only the matrices differ by call.
-    unfold: Callable[[Array], Operations]
+    unfold: Unfold
     size: int = 1  # How many standard gates it stands for.
 
 
 NO_MATRICES = np.empty((0, 4, 4), complex)
 NOTHING = Operations(np.empty((0, 3), np.int32), NO_MATRICES)
-BARRIER = Gate(
-    0, 0, lambda _: Operations(np.array([[[NONE, NONE, 0]]], np.int32), np.zeros((1, 4, 4), complex))
-)
+ONE_BLANK_MATRIX = np.zeros((1, 4, 4), complex)  # For rows that are no gates, such as barriers.
+BARRIER = Gate(0, 0, lambda _: Operations(np.array([[[NONE, NONE, 0]]], np.int32), ONE_BLANK_MATRIX))
 
 
 def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array]) -> Gate:
@@ -119,25 +131,21 @@ def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array])
     return Gate(angle_count, qubit_count, unfold)
 
 
-def composite_gate(
-    angle_count: int,
-    qubit_count: int,
-    unfold: Callable[[Array], Operations],
-    size: int,
-    options: CompileOptions,
-) -> Gate:
+def composite_gate(angle_count: int, qubit_count: int, unfold: Unfold, size: int, is_layered: bool) -> Gate:
     """A gate whose steps are fused before they are placed; just once, if it takes no angles.
 
-    A gate on more than two qubits may hold many layers. If those are to be counted, its steps stay apart.
+    A gate on more than two qubits may hold many layers. If those are to be counted (`is_layered`), its steps
+    stay apart.
     """
     remembered: list[Operations] = []
-    keeps_steps = options.counts_layers and qubit_count > 2
+    keeps_steps = is_layered and qubit_count > 2
 
     def unfold_and_fuse(angles: Array) -> Operations:
         if remembered:
             return remembered[0]
         steps = unfold(angles)
         calls = len(steps.rows)
+        # Give each call qubits of its own, so that one pass fuses them all, and then move them back.
         apart = _relabel(steps.rows, np.arange(calls * qubit_count).reshape(calls, qubit_count))
         flat = Operations(apart.reshape(-1, 3), steps.matrices)
         fused = tidy(flat if keeps_steps else fuse(flat, calls * qubit_count))
@@ -202,9 +210,24 @@ def adjoint(matrices: Array) -> Array:
     return np.asarray(matrices.conj().swapaxes(-1, -2))
 
 
-def shrink(batch: Operations, qubit_count: int, options: CompileOptions) -> Operations:
+def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
+    """The default leaves room for matrices that were printed with eight digits."""
+    for first in range(0, len(matrices), 2**10):  # Few enough to stay in the cache.
+        # With the matrices along the last axis, NumPy's inner loops are long instead of 4 entries each.
+        rows = np.ascontiguousarray(matrices[first : first + 2**10].transpose(1, 2, 0))
+        conjugates = rows.conj()
+        for number, row in enumerate(rows):
+            with np.errstate(all="ignore"):
+                overlaps = (row * conjugates[number:]).sum(axis=1)  # With itself and with the later rows.
+                overlaps[0] -= 1
+                if not np.abs(overlaps).max() <= tolerance:  # Written so that NaN fails too.
+                    return False
+    return True
+
+
+def shrink(batch: Operations, qubit_count: int, is_layered: bool) -> Operations:
     """Make a batch as small as it may be. Fusing reorders gates, so it waits if layers are to be counted."""
-    return tidy(batch if options.counts_layers else fuse(batch, qubit_count))
+    return tidy(batch if is_layered else fuse(batch, qubit_count))
 
 
 def tidy(operations: Operations) -> Operations:
@@ -216,6 +239,15 @@ def tidy(operations: Operations) -> Operations:
     rows = operations.rows.copy()
     rows[:, 2] = which[np.cumsum(used) - 1][rows[:, 2]] if len(rows) else 0
     return Operations(rows, matrices if len(kept) == len(matrices) else matrices[kept])
+
+
+def distinct(records: Array) -> tuple[Array, Array]:
+    """As np.unique, by bytes and unsorted: which records to keep, and which of those each record equals."""
+    if len(records) == 1 or records.size == 0:
+        return np.arange(min(1, len(records))), np.zeros(len(records), np.intp)
+    firsts = first_equal(records)
+    is_first = firsts == np.arange(len(records))
+    return np.flatnonzero(is_first), (np.cumsum(is_first) - 1)[firsts]
 
 
 def first_equal(records: Array) -> Array:
@@ -239,7 +271,7 @@ def first_equal(records: Array) -> Array:
 
 
 def _first_with_same_hash(words: Array) -> Array:
-    # They are drawn anew, so that no file can be made to collide. What first_equal returns does not vary.
+    # The factors are drawn anew, so that no file can be made to collide. No result varies with them.
     factors = np.frombuffer(os.urandom(8 * words.shape[1]), np.uint64)
     hashes = np.einsum("rw,w->r", words, factors, dtype=np.uint64)
     # With the index in the low bits, one plain sort does for a stable argsort, at a tenth of its time.
@@ -261,30 +293,6 @@ def _differing(words: Array, these: Array, those: Array) -> Array:
         if differs.any():
             found.append(some[differs.any(axis=1)])
     return np.concatenate(found)
-
-
-def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
-    """The default leaves room for matrices that were printed with eight digits."""
-    for first in range(0, len(matrices), 2**10):  # Few enough to stay in the cache.
-        # With the matrices along the last axis, NumPy's inner loops are long instead of 4 entries each.
-        rows = np.ascontiguousarray(matrices[first : first + 2**10].transpose(1, 2, 0))
-        conjugates = rows.conj()
-        for number, row in enumerate(rows):
-            with np.errstate(all="ignore"):
-                overlaps = (row * conjugates[number:]).sum(axis=1)  # With itself and with the later rows.
-                overlaps[0] -= 1
-                if not np.abs(overlaps).max() <= tolerance:  # Written so that NaN fails too.
-                    return False
-    return True
-
-
-def distinct(records: Array) -> tuple[Array, Array]:
-    """Which records to keep, and which of those each record equals."""
-    if len(records) == 1 or records.size == 0:
-        return np.arange(min(1, len(records))), np.zeros(len(records), np.intp)
-    firsts = first_equal(records)
-    is_first = firsts == np.arange(len(records))
-    return np.flatnonzero(is_first), (np.cumsum(is_first) - 1)[firsts]
 
 
 def _relabel(rows: Array, qubits: Array) -> Array:

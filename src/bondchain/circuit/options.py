@@ -6,14 +6,11 @@ from msgspec import Struct
 
 
 class CompileOptions(Struct, frozen=True, kw_only=True):
-    keep_barriers: bool = False  # Make each barrier a cut through the whole program, rather than ignore it.
-    # Also cut the circuit after every so many of its layers. See barriers.py.
-    every_layers: int | None = None
+    keep_barriers: bool = False  # Let no gate cross a barrier, so that the state can be read there.
+    every_layers: int | None = None  # Add a barrier after every so many layers. See barriers.py.
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
     start_axes: tuple[tuple[float, float, float], ...] = ()  # Of a saved start state: see state.start_axes.
-    max_bond: int | None = (
-        None  # If it is known. A slow search for symmetry is given up where bonds are small.
-    )
+    max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.

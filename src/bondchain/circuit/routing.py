@@ -23,48 +23,49 @@ def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:
     is_distant = rows[:, 1] - rows[:, 0] > 1
     if not is_distant.any():
         return operations, 0
-    travellers = _choose_travellers(rows, is_distant)
-    chain = _QubitOrder(qubit_count).run(rows, travellers, True, refusals.MAX_GATES)
-    half = chain.swap_count // 2
-    if (untethered := _QubitOrder(qubit_count).run(rows, travellers, False, half)).swap_count <= half:
-        chain = untethered
-    refusals.check_gate_count(chain.swap_count + len(rows))
-    routed = _spell_out(np.frombuffer(chain.rows, np.int32).reshape(-1, 3), swap=len(operations.matrices))
-    return Operations(routed, np.concatenate([operations.matrices, [library.SWAP]])), chain.swap_count
+    movers = _choose_movers(rows, is_distant)
+    best = _QubitOrder(qubit_count).run(rows, movers, tethered=True, max_swaps=refusals.MAX_GATES)
+    half = best.swap_count // 2
+    untethered = _QubitOrder(qubit_count).run(rows, movers, tethered=False, max_swaps=half)
+    if untethered.swap_count <= half:
+        best = untethered
+    refusals.check_gate_count(best.swap_count + len(rows))
+    routed = _spell_out(np.frombuffer(best.rows, np.int32).reshape(-1, 3), swap=len(operations.matrices))
+    return Operations(routed, np.concatenate([operations.matrices, [library.SWAP]])), best.swap_count
 
 
-def _choose_travellers(rows: Array, is_distant: Array) -> Array:
-    """A gate's first qubit, unless its second is also in the next distant gate, as in a fan-out."""
-    pairs = rows[is_distant, :2]
-    travellers = rows[:, 0].copy()
-    travellers[is_distant] = np.where(
-        (pairs[:, 1:] == np.roll(pairs, -1, 0)).any(1), pairs[:, 1], pairs[:, 0]
-    )
-    return travellers
+def _choose_movers(rows: Array, is_distant: Array) -> Array:
+    """The qubit that travels: a gate's first, unless its second is in the next distant gate (a fan-out)."""
+    pairs, movers = rows[is_distant, :2], rows[:, 0].copy()
+    second_goes_on = (pairs[:, 1:] == np.roll(pairs, -1, axis=0)).any(axis=1)
+    movers[is_distant] = np.where(second_goes_on, pairs[:, 1], pairs[:, 0])
+    return movers
 
 
 class _QubitOrder:
+    """Which qubit is on which site, as the circuit goes on. It writes the routed rows to `rows`."""
+
     def __init__(self, qubit_count: int) -> None:
         self.rows, self.swap_count = array("i"), 0
         self._qubit_at = list(range(qubit_count))
         self._site_of = [*range(qubit_count), NONE]  # So that NONE stays NONE.
 
-    def run(self, rows: Array, travellers: Array, tethered: bool, max_swaps: int) -> "_QubitOrder":
+    def run(self, rows: Array, movers: Array, tethered: bool, max_swaps: int) -> "_QubitOrder":
         """Gives up once it has used more than `max_swaps`."""
         site_of, away = self._site_of, NONE  # `away` is the one tethered qubit that may not be at home.
-        for first, second, number, traveller in zip(*(c.data for c in (*rows.T, travellers)), strict=True):
-            if first == NONE:
+        for first, second, number, mover in zip(*(c.data for c in (*rows.T, movers)), strict=True):
+            if first == NONE:  # A barrier.
                 self._all_home()
             elif second != NONE:
                 if away in (first, second):
-                    traveller = away
+                    mover = away
                 elif away != NONE and (second - first > 1 or self._displaces(away, first, second)):
                     self._move(away, away)
                     away = NONE
-                start, goal = site_of[traveller], site_of[first + second - traveller]
+                start, goal = site_of[mover], site_of[first + second - mover]
                 if abs(goal - start) > 1:
-                    self._move(traveller, goal - 1 if start < goal else goal + 1)
-                    away = traveller if tethered else NONE
+                    self._move(mover, goal - 1 if start < goal else goal + 1)
+                    away = mover if tethered else NONE
                     if self.swap_count > max_swaps:
                         return self
             self.rows.extend((site_of[first], site_of[second], number))
@@ -72,16 +73,17 @@ class _QubitOrder:
         return self
 
     def _displaces(self, qubit: int, first: int, second: int) -> bool:
+        """Does a gate on these neighbours touch the sites between the qubit and its home?"""
         site = self._site_of[qubit]
         return min(qubit, site) <= second and first <= max(qubit, site)
 
     def _move(self, qubit: int, goal: int) -> None:
         start = self._site_of[qubit]
         low, high = min(start, goal), max(start, goal)
-        stretch = self._qubit_at[low : high + 1]
-        stretch.insert(goal - low, stretch.pop(start - low))
-        self._qubit_at[low : high + 1] = stretch
-        for site, moved in enumerate(stretch, low):
+        passed = self._qubit_at[low : high + 1]
+        passed.insert(goal - low, passed.pop(start - low))
+        self._qubit_at[low : high + 1] = passed
+        for site, moved in enumerate(passed, low):
             self._site_of[moved] = site
         self.rows.extend((start, goal, _MOVE))
         self.swap_count += high - low

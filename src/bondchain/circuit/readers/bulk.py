@@ -11,22 +11,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from bondchain.circuit import library, loops, refusals
-from bondchain.circuit.operations import (
-    BARRIER,
-    BATCH,
-    NO_MATRICES,
-    NONE,
-    NOTHING,
-    Gate,
-    Operations,
-    Parsed,
-    composite_gate,
-    join,
-    place,
-    shrink,
-    weave,
-)
+from bondchain.circuit import library, loops, operations, refusals
+from bondchain.circuit.operations import BARRIER, BATCH, NONE, ONE_BLANK_MATRIX, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
 from bondchain.mps.site import Array
@@ -53,9 +39,7 @@ _BRAKET_NAMES = {  # Amazon Braket writes OpenQASM 3 with no include, and has it
 }
 _KEYWORDS = {"barrier", "measure", "reset", "if", "while", "gphase", "gate", "qubit", "bit", "pi"}
 _MEASURED = -2  # A measurement into classical bit b has _MEASURED - b in place of a second qubit.
-_MEASURE = Gate(
-    0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), np.zeros((1, 4, 4), complex))
-)
+_MEASURE = Gate(0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), ONE_BLANK_MATRIX))
 
 
 class NotPlain(Exception):
@@ -81,12 +65,13 @@ class _BodyCall(NamedTuple):
 
 
 def read_plain(text: bytes, version: int, options: CompileOptions) -> Parsed:
-    reader, pieces, row_count = _BulkReader(text, version, options), [NOTHING], 0
+    reader, batches, row_count = _BulkReader(text, version, options), [operations.NOTHING], 0
     for shapes, statements, numbers in loops.scan(text, BATCH):
         batch = reader.read(shapes, statements, numbers)
-        pieces.append(shrink(batch, reader.qubit_count, options))
-        refusals.check_gate_count(row_count := row_count + len(batch.rows))
-    return reader.qubit_count, pieces, reader.wiring(), reader.standard_names
+        batches.append(operations.shrink(batch, reader.qubit_count, options.counts_layers))
+        row_count += len(batch.rows)
+        refusals.check_gate_count(row_count)
+    return Parsed(reader.qubit_count, batches, reader.wiring(), reader.standard_names)
 
 
 class _BulkReader:
@@ -109,7 +94,10 @@ class _BulkReader:
         return Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
 
     def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> Operations:
-        """Read one batch. Shapes come in order of first appearance, so declarations precede their uses."""
+        """Read one batch. Shapes come in order of first appearance, so declarations precede their uses.
+
+        `statements` is the table of loops.scan: shape, first number, and start and stop in the text.
+        """
         order = np.argsort(statements[:, 0].astype(np.min_scalar_type(len(shapes))), kind="stable")
         edges = np.cumsum([0, *np.bincount(statements[:, 0])])
         groups, row_count = [], 0
@@ -119,20 +107,21 @@ class _BulkReader:
             try:
                 if self._declare(text, columns):
                     self._declarations.append(tuple(statements[positions[0], 2:].tolist()))
-                    if len(positions) > 1:
+                    if len(positions) > 1:  # The same name is declared twice.
                         raise Unusual(1)
                 elif text != ";" and (group := self._apply(text, columns)):
                     groups.append((positions, group))
                     refusals.check_gate_count(row_count := row_count + group.rows.size // 3)
             except Unusual as unusual:
                 raise self._stop_at(statements[positions[unusual.call]]) from None
-        batch, ends = weave(groups, len(statements))
+        batch, ends = operations.weave(groups, len(statements))
+
+        def statement_of(row: int) -> Array:
+            return np.asarray(statements[np.searchsorted(ends, row, "right")])
 
         is_finite = np.isfinite(batch.matrices).all(axis=(1, 2))
         if not is_finite.all():
-            raise self._stop_at(
-                statements[np.searchsorted(ends, is_finite[batch.rows[:, 2]].argmin(), "right")]
-            )
+            raise self._stop_at(statement_of(int(is_finite[batch.rows[:, 2]].argmin())))
         is_measurement = batch.rows[:, 1] <= _MEASURED
         if not (is_measurement.any() or self._measured.any()):
             return batch
@@ -140,11 +129,11 @@ class _BulkReader:
         self._qubit_of_bit.update(zip((_MEASURED - marks).tolist(), qubits.tolist(), strict=True))
         batch.rows[is_measurement, 1] = NONE
         if late := self._first_after_measurement(batch.rows, is_measurement):
-            statement = statements[np.searchsorted(ends, late[0], "right")]
+            statement, qubit = statement_of(late[0]), late[1]
             name = re.split(r"\W", shapes[statement[0]].decode())[0]
-            if name == "gphase":
+            if name == "gphase":  # It only stands on qubit 0 for want of another place.
                 raise self._stop_at(statement)
-            raise refusals.measured_early(name, late[1], refusals.line_at(self._text, statement[2]))
+            raise refusals.measured_early(name, qubit, refusals.line_at(self._text, statement[2]))
         return Operations(batch.rows[~is_measurement], batch.matrices)
 
     def _first_after_measurement(self, rows: Array, is_measurement: Array) -> tuple[int, int] | None:
@@ -156,6 +145,7 @@ class _BulkReader:
         return next(((int(row), int(rows[row, side])) for row, side in np.argwhere(is_late)), None)
 
     def _stop_at(self, statement: Array) -> NotPlain:
+        """The excerpt keeps the line ends of all that it leaves out, so that line numbers stay true."""
         start, stop = statement[2:].tolist()
         parts, end = [], 0
         for first, last in [*(span for span in self._declarations if span[0] < start), (start, stop)]:
@@ -164,6 +154,7 @@ class _BulkReader:
         return NotPlain(b"".join(parts), refusals.line_at(self._text, start))
 
     def _declare(self, shape: str, numbers: Array) -> bool:
+        """Take in a header, a register or a definition. Returns False if the shape is none of those."""
         if _HEADER.fullmatch(shape):
             if ((numbers < self._version) | (numbers > self._version + 0.5)).any():
                 raise Unusual
@@ -214,7 +205,7 @@ class _BulkReader:
             if gate is library.GLOBAL_PHASE and not qubits:
                 qubits = [0]
             if gate is BARRIER:
-                qubits = []  # It cuts the whole chain, whichever qubits it names.
+                qubits = []  # It spans the whole chain, whichever qubits it names.
             if not len(qubits) == len(set(qubits)) == gate.qubit_count:
                 raise Unusual
             if gate is not BARRIER or self._options.reads_barriers:
@@ -223,9 +214,8 @@ class _BulkReader:
         size = sum(step.gate.size for step in steps) or 1
         if size > refusals.MAX_GROWTH + len(self._text):
             raise Unusual
-        return composite_gate(
-            len(parameters), len(wires), functools.partial(_unfold, parameters, steps), size, self._options
-        )
+        unfold, is_layered = functools.partial(_unfold, parameters, steps), self._options.counts_layers
+        return operations.composite_gate(len(parameters), len(wires), unfold, size, is_layered)
 
     def _parse_call(self, shape: str) -> tuple[Gate, Angles, str]:
         if not (match := _CALL.fullmatch(shape)):
@@ -268,7 +258,8 @@ class _BulkReader:
         operands = self._operands(texts, [True] * len(texts), numbers[:, angles.number_count :])
         values = angles.evaluate(numbers, {}, len(numbers))
         if gate is BARRIER:
-            return place(gate, values, np.empty((len(numbers), 0))) if self._options.reads_barriers else None
+            no_qubits = np.empty((len(numbers), 0))
+            return operations.place(gate, values, no_qubits) if self._options.reads_barriers else None
         if gate is library.GLOBAL_PHASE and not operands and self.qubit_count:
             operands = [np.zeros((len(numbers), 1), np.int32)]
         if len(operands) != gate.qubit_count:
@@ -289,17 +280,18 @@ class _BulkReader:
         for text, is_quantum in zip(texts, are_quantum, strict=True):
             if not (match := _OPERAND.fullmatch(text)):
                 raise Unusual
-            register = self._registers.get(match[1]) if match[1] else self._physical_qubits()
+            name, has_index = match.groups()  # A physical qubit, such as $3, has no name.
+            register = self._registers.get(name) if name else self._physical_qubits()
             if register is None or register.is_quantum != is_quantum or register.size == 0:
                 raise Unusual
-            if match[1] and not match[2]:
+            if name and not has_index:
                 whole = np.arange(register.first, register.first + register.size)
                 operands.append(np.broadcast_to(whole, (len(numbers), register.size)))
                 continue
             indices = next(columns)
             if (largest := indices.max()) >= register.size:
                 raise Unusual(int((indices >= register.size).argmax()))
-            if not match[1]:
+            if not name:
                 self.qubit_count = max(self.qubit_count, int(largest) + 1)
             operands.append(indices.astype(np.int32)[:, None] + register.first)
         return operands
@@ -321,17 +313,17 @@ def _broadcast(gate: Gate, angles: Array, operands: list[Array]) -> Operations:
     ordered = np.sort(qubits) if len(operands) > 2 else qubits
     if (is_doubled := ordered[:, :, 1:] == ordered[:, :, :-1]).any():
         raise Unusual(int(is_doubled.any(axis=(1, 2)).argmax()))
-    placed = place(gate, np.repeat(angles, width, axis=0), qubits.reshape(-1, len(operands)))
+    placed = operations.place(gate, np.repeat(angles, width, axis=0), qubits.reshape(-1, len(operands)))
     return Operations(placed.rows.reshape(count, width * placed.rows.shape[1], 3), placed.matrices)
 
 
 def _unfold(parameters: list[str], steps: list[_BodyCall], angles: Array) -> Operations:
     count, values = len(angles), dict(zip(parameters, angles.T, strict=True))
-    parts = [Operations(np.empty((count, 0, 3), np.int32), NO_MATRICES)]
+    parts = [Operations(np.empty((count, 0, 3), np.int32), operations.NO_MATRICES)]
     for step in steps:
         qubits = np.array([step.qubits]).repeat(count, axis=0)
-        parts.append(place(step.gate, step.angles.evaluate(step.numbers, values, count), qubits))
-    return join(parts)
+        parts.append(operations.place(step.gate, step.angles.evaluate(step.numbers, values, count), qubits))
+    return operations.join(parts)
 
 
 def _names(text: str) -> list[str]:

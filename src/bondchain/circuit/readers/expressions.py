@@ -51,6 +51,7 @@ class Angles:
 
     def __init__(self, text: str, version: int) -> None:
         self._version, self._tokens = version, _TOKEN.findall(text)
+        # Token i is renamed `_i`. If it is a number, `_columns[i]` says which of the statement's it is.
         columns = itertools.accumulate((token in (INTEGER, REAL) for token in self._tokens), initial=0)
         *self._columns, self.number_count = columns
         if not _ALLOWED.fullmatch(text) or text.rstrip().endswith(","):

@@ -1,4 +1,7 @@
-"""Read an OpenQASM file: in bulk if it is plain, and otherwise with Qiskit, once it is safe to hand over."""
+"""Read an OpenQASM file: in bulk if it is plain, and otherwise with Qiskit, once it is safe to hand over.
+
+Whatever is done to the text here keeps every statement on its line, so that a refusal can name that line.
+"""
 
 import re
 from contextlib import suppress
@@ -49,7 +52,8 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
     if _INCLUDE.search(text):
         text = _with_includes(text, folder, [])
     header = _VERSION.match(text)
-    version = 3 if (header[1] == b"3" if header else _ONLY_IN_3.search(text[:65536])) else 2
+    is_version_3 = header[1] == b"3" if header else _ONLY_IN_3.search(text[:65536])
+    version = 3 if is_version_3 else 2
     if version == 2:
         _check_comment_ends(as_written)
     try:
@@ -132,9 +136,8 @@ def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_s
     try:
         source = text.decode()
     except UnicodeDecodeError as error:
-        raise Refusal(
-            "this is not UTF-8 text.", "save the file as UTF-8.", line_at(text, error.start)
-        ) from None
+        line = line_at(text, error.start)
+        raise Refusal("this is not UTF-8 text.", "save the file as UTF-8.", line) from None
 
     # Importing Qiskit takes longer than most plain files.
     from bondchain.circuit.readers import qiskit as qiskit_reader
@@ -145,10 +148,14 @@ def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_s
 
 def _check_registers(text: bytes) -> None:
     """Qiskit makes an object for each bit that is declared."""
-    totals = {True: 0.0, False: 0.0}
+    qubit_count = bit_count = 0.0
     for match in _REGISTER.finditer(text):
-        totals[bool(match[1] or match[2])] += float(match[3] or 0)
-        if (largest := max(*totals.values(), float(match[4] or 0) + 1)) > refusals.MAX_QUBITS:
+        is_qreg, is_qubit, size, physical_index = match.groups()
+        if is_qreg or is_qubit:
+            qubit_count += float(size)
+        else:
+            bit_count += float(size or 0)
+        if (largest := max(qubit_count, bit_count, float(physical_index or 0) + 1)) > refusals.MAX_QUBITS:
             refusals.check_qubit_count(largest, line_at(text, match.start()))
 
 
@@ -156,12 +163,11 @@ def _check_definitions(text: bytes, max_size: int) -> set[str]:
     """Sixty definitions that each call the one before twice never finish. Returns the names defined."""
     sizes: dict[bytes, int] = {}
     for match in _DEFINITION.finditer(text):
-        callees = (re.split(rb"[\s(]", call.rpartition(b"@")[2].strip())[0] for call in match[2].split(b";"))
-        sizes[match[1]] = sum(sizes.get(callee, 1) for callee in callees if callee) or 1
-        if sizes[match[1]] > max_size:
-            raise refusals.oversized_definition(
-                match[1].decode(errors="replace"), line_at(text, match.start())
-            )
+        name, body = match.groups()
+        callees = (re.split(rb"[\s(]", call.rpartition(b"@")[2].strip())[0] for call in body.split(b";"))
+        sizes[name] = sum(sizes.get(callee, 1) for callee in callees if callee) or 1
+        if sizes[name] > max_size:
+            raise refusals.oversized_definition(name.decode(errors="replace"), line_at(text, match.start()))
     return {name.decode(errors="replace") for name in sizes}
 
 
@@ -179,10 +185,9 @@ def _with_includes(text: bytes, folder: Path | None, seen: list[Path]) -> bytes:
     text = _without_comments(text)
 
     def paste(match: re.Match[bytes]) -> bytes:
+        name = match[1].decode(errors="replace")
         try:
-            included = _with_includes(
-                _read_include(match[1].decode(errors="replace"), folder, seen), folder, seen
-            )
+            included = _with_includes(_read_include(name, folder, seen), folder, seen)
         except Refusal as refusal:
             raise Refusal(refusal.problem, refusal.fix, line_at(text, match.start())) from None
         return included.replace(b"\n", b" ") + b"\n" * match[0].count(b"\n")

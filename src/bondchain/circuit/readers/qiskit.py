@@ -1,4 +1,4 @@
-"""Qiskit's loaders, and the walk that turns any unitary QuantumCircuit into operations.
+"""Qiskit's loaders, and the code that turns any unitary QuantumCircuit into operations.
 
 An operation is known by its type, its matrix or its definition. Its name is for messages only: a user may
 call anything `h` or `barrier`, and give one name to many gates.
@@ -16,42 +16,13 @@ from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit, qasm2, qpy
-from qiskit.circuit import (
-    AnnotatedOperation,
-    Barrier,
-    BoxOp,
-    BreakLoopOp,
-    CircuitInstruction,
-    ContinueLoopOp,
-    ControlFlowOp,
-    Delay,
-    ForLoopOp,
-    Instruction,
-    Measure,
-    Reset,
-    Store,
-)
-from qiskit.circuit import Gate as QiskitGate
+from qiskit import circuit as qk
 from qiskit.circuit.library import PermutationGate, UnitaryGate, get_standard_gate_name_mapping
 from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 from qiskit.transpiler.passes import HighLevelSynthesis
 
-from bondchain.circuit import library, refusals
-from bondchain.circuit.operations import (
-    BARRIER,
-    BATCH,
-    NOTHING,
-    Gate,
-    Operations,
-    Parsed,
-    are_unitary,
-    composite_gate,
-    join,
-    matrix_gate,
-    place,
-    shrink,
-    weave,
-)
+from bondchain.circuit import library, operations, refusals
+from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
 from bondchain.mps.site import Array
@@ -60,7 +31,7 @@ from bondchain.mps.wiring import Wiring
 _STANDARD_NAMES = {
     gate.base_class: name
     for name, gate in get_standard_gate_name_mapping().items()
-    if isinstance(gate, QiskitGate)
+    if isinstance(gate, qk.Gate)
 }
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
@@ -158,32 +129,36 @@ def legacy_gate(name: str, options: CompileOptions) -> Gate:
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    gates = _GateConverter(options, is_one_file)
-    walk = _CallCollector(gates, circuit.num_qubits)
-    walk.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
-    return circuit.num_qubits, walk.finish(), _wiring(circuit, walk.qubit_of_bit), gates.standard_names
+    converter = _GateConverter(options, is_one_file)
+    calls = _CallCollector(converter, circuit.num_qubits)
+    calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+    batches, wiring = calls.flush(), _wiring(circuit, calls.qubit_of_bit, options.keep_layout)
+    return Parsed(circuit.num_qubits, batches, wiring, converter.standard_names)
 
 
-def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int]) -> Wiring:
-    is_tiled = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
-    register_sizes = [register.size for register in circuit.cregs] if is_tiled else []
+def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int], keep_layout: bool) -> Wiring:
+    in_order = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
+    register_sizes = [register.size for register in circuit.cregs] if in_order else []
     # The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it started from.
     was_transpiled = getattr(circuit.layout, "_input_qubit_count", None) is not None
-    layout = was_transpiled and _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
-    return Wiring.of(qubit_of_bit, circuit.num_clbits, register_sizes, layout or ())
+    layout = []
+    if was_transpiled and keep_layout:
+        layout = _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
+    return Wiring.of(qubit_of_bit, circuit.num_clbits, register_sizes, layout)
 
 
 class _CallCollector:
     """Gathers the calls of each gate, a batch at a time."""
 
-    def __init__(self, gates: "_GateConverter", qubit_count: int) -> None:
+    def __init__(self, converter: "_GateConverter", qubit_count: int) -> None:
         self.size = 0  # In standard gates.
         self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
-        self._gates, self._qubit_count = gates, qubit_count
+        self._converter, self._qubit_count = converter, qubit_count
+        # For each gate: the positions of its calls in the batch, all their angles, and all their qubits.
         self._calls: dict[Gate, tuple[list[int], list[float], list[int]]] = defaultdict(lambda: ([], [], []))
         self._call_count = self._row_count = 0
         self._measured: set[int] = set()
-        self._pieces = [NOTHING]
+        self._batches = [operations.NOTHING]
 
     def add(
         self, circuit: QuantumCircuit, wires: Sequence[int], bits: Sequence[int] = (), repeats: int = 1
@@ -196,54 +171,54 @@ class _CallCollector:
         bit_of = dict(zip(circuit.clbits, bits, strict=False))
         for item in circuit.data:
             name, qubits = item.name, [wire_of[qubit] for qubit in item.qubits]
-            gate = self._gates.from_library(item)
-            if gate is None and self._add_structure(
-                item, qubits, [bit_of[bit] for bit in item.clbits], repeats
-            ):
+            gate = self._converter.from_library(item)
+            if gate is None and self._add_structure(item, qubits, [bit_of[b] for b in item.clbits], repeats):
                 continue
             if self._measured and not self._measured.isdisjoint(qubits):
                 raise refusals.measured_early(name, min(self._measured.intersection(qubits)))
             if gate is not None:
-                self._gates.standard_names.add(name)
+                self._converter.standard_names.add(name)
                 self._call(gate, _angles(name, item.params), qubits)
             else:
-                self._call(self._gates.of(item.operation), [], qubits)
+                self._call(self._converter.of(item.operation), [], qubits)
 
-    def finish(self) -> list[Operations]:
+    def flush(self) -> list[Operations]:
+        """End the present batch. Returns all batches so far."""
         groups = []
         for gate, (positions, angles, qubits) in self._calls.items():
             columns = np.reshape(angles, (len(positions), -1)), np.reshape(qubits, (len(positions), -1))
-            groups.append((np.array(positions), place(gate, *columns)))
-            self._row_count += groups[-1][1].rows.size // 3
+            placed = operations.place(gate, *columns)
+            groups.append((np.array(positions), placed))
+            self._row_count += placed.rows.size // 3
             refusals.check_gate_count(self._row_count)
-        self._pieces.append(
-            shrink(weave(groups, self._call_count)[0], self._qubit_count, self._gates.options)
-        )
+        batch, _ = operations.weave(groups, self._call_count)
+        is_layered = self._converter.options.counts_layers
+        self._batches.append(operations.shrink(batch, self._qubit_count, is_layered))
         self._calls.clear()
         self._call_count = 0
-        return self._pieces
+        return self._batches
 
     def _add_structure(
-        self, item: CircuitInstruction, qubits: list[int], bits: list[int], repeats: int
+        self, item: qk.CircuitInstruction, qubits: list[int], bits: list[int], repeats: int
     ) -> bool:
-        """Handle the instruction, unless it is a gate."""
+        """Handle the instruction, unless it is a gate. Returns whether it was handled."""
         match operation := item.operation:
-            case Barrier():
-                if self._gates.options.reads_barriers:
+            case qk.Barrier():
+                if self._converter.options.reads_barriers:
                     self._call(BARRIER, [], [])
-            case Measure():
+            case qk.Measure():
                 self._measure(qubits, bits)
-            case Instruction(name="measure") if bits and operation.definition is None:
+            case qk.Instruction(name="measure") if bits and operation.definition is None:
                 self._measure(qubits, bits)  # Aer's way to measure many qubits. The name is all that it has.
-            case Delay() | _U0Gate():
+            case qk.Delay() | _U0Gate():
                 pass
-            case BoxOp():
+            case qk.BoxOp():
                 self.add(operation.blocks[0], qubits, bits, repeats)
-            case ForLoopOp():
+            case qk.ForLoopOp():
                 self._add_loop(operation, qubits, bits, repeats)
-            case Reset():
+            case qk.Reset():
                 raise refusals.not_unitary("reset")
-            case ControlFlowOp() | BreakLoopOp() | ContinueLoopOp() | Store():
+            case qk.ControlFlowOp() | qk.BreakLoopOp() | qk.ContinueLoopOp() | qk.Store():
                 raise refusals.not_unitary(operation.name)
             case _ if item.clbits or not qubits:
                 self.add(_definition(operation), qubits, bits, repeats)
@@ -251,13 +226,13 @@ class _CallCollector:
                 return False
         return True
 
-    def _add_loop(self, loop: ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
+    def _add_loop(self, loop: qk.ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
         values, variable, body = loop.params
         count = _guarded(lambda: len(values), "loop over a fixed range.")
         is_one_gate = bool(qubits) and not bits and variable not in body.parameters
         if count > 1 and is_one_gate and self._measured.isdisjoint(qubits):  # It is unfolded only once.
             refusals.check_gate_count(repeats * count * len(qubits))
-            gate = self._gates.of_body(body, "for")
+            gate = self._converter.of_body(body, "for")
             for _ in range(count):
                 self._call(gate, [], qubits)
             return
@@ -282,7 +257,7 @@ class _CallCollector:
         self.size += gate.size
         self._call_count += 1
         if self._call_count == BATCH:
-            self.finish()
+            self.flush()
 
 
 class _GateConverter:
@@ -295,13 +270,11 @@ class _GateConverter:
         self._subclassed = {name for kind, name in _STANDARD_NAMES.items() if _has_foreign_subclass(kind)}
         self._known: dict[Hashable, tuple[Gate, object]] = {}  # The operation is kept so that its id is too.
 
-    def from_library(self, item: CircuitInstruction) -> Gate | None:
+    def from_library(self, item: qk.CircuitInstruction) -> Gate | None:
         """The name of a standard item comes from its type, and costs far less than its operation."""
-        if not item.is_standard_gate() or (
-            item.name in self._subclassed and not _is_standard(item.operation)
-        ):
-            return None
-        return library.GATES.get(item.name)
+        if item.is_standard_gate() and (item.name not in self._subclassed or _is_standard(item.operation)):
+            return library.GATES.get(item.name)
+        return None
 
     def of(self, operation: Any) -> Gate:
         key = self._identity(operation)
@@ -327,19 +300,18 @@ class _GateConverter:
         if (matrix := _small_matrix(operation)) is not None:
             self.standard_names.add(operation.name)
             order = [0, 2, 1, 3] if qubit_count == 2 else [0, 1]  # Qiskit's first qubit is least significant.
-            return matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
+            return operations.matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
         return self.of_body(_definition(operation), operation.name)
 
     def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
         qubit_count = circuit.num_qubits
-        walk = _CallCollector(self, qubit_count)
-        walk.add(circuit, range(qubit_count))
-        if walk.size > refusals.MAX_GATES:
+        calls = _CallCollector(self, qubit_count)
+        calls.add(circuit, range(qubit_count))
+        if calls.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)
-        body = join(walk.finish())
-        return composite_gate(
-            0, qubit_count, lambda _: Operations(body.rows[None], body.matrices), walk.size or 1, self.options
-        )
+        body, is_layered = operations.join(calls.flush()), self.options.counts_layers
+        one_call = Operations(body.rows[None], body.matrices)
+        return operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, is_layered)
 
 
 def _is_standard(operation: Any) -> bool:
@@ -361,7 +333,7 @@ def _small_matrix(operation: Any) -> Array | None:
         return None
     name = operation.name
     matrix = np.asarray(_guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
-    if matrix.shape != (2**operation.num_qubits,) * 2 or not are_unitary(matrix[None]):
+    if matrix.shape != (2**operation.num_qubits,) * 2 or not operations.are_unitary(matrix[None]):
         raise Refusal(f"the matrix of `{name}` is not unitary.", "correct it, or give it more digits.")
     return matrix
 
@@ -373,7 +345,7 @@ def _definition(operation: Any) -> QuantumCircuit:
             return definition
         if isinstance(operation, PermutationGate):
             return _synthesise(PermutationGate(operation.pattern))
-        if isinstance(operation, AnnotatedOperation):
+        if isinstance(operation, qk.AnnotatedOperation):
             return _synthesise(_nameless(operation))
         return None
 
@@ -391,20 +363,20 @@ def _synthesise(operation: Any) -> QuantumCircuit:
 
 def _nameless(operation: Any) -> Any:
     """The same operation with none of the user's names in it, for Qiskit's synthesis, which goes by names."""
-    if isinstance(operation, AnnotatedOperation):
-        return AnnotatedOperation(_nameless(operation.base_op), operation.modifiers)
+    if isinstance(operation, qk.AnnotatedOperation):
+        return qk.AnnotatedOperation(_nameless(operation.base_op), operation.modifiers)
     if _is_standard(operation) and operation.name == _STANDARD_NAMES[operation.base_class]:
         return operation
-    if isinstance(operation, Reset):
+    if isinstance(operation, qk.Reset):
         raise refusals.not_unitary("reset")
     if operation.num_qubits and (matrix := _small_matrix(operation)) is not None:
         return UnitaryGate(matrix, check_input=False)
     definition = _definition(operation)
     body = QuantumCircuit(definition.qubits, global_phase=definition.global_phase)
-    for item in definition.data:
-        if not isinstance(item.operation, Barrier | Delay):  # A modifier makes one gate of the whole block.
+    for item in definition.data:  # A modifier makes one gate of the whole block, so barriers go.
+        if not isinstance(item.operation, qk.Barrier | qk.Delay):
             body.append(_nameless(item.operation), item.qubits, copy=False)
-    block = QiskitGate("block", operation.num_qubits, [])
+    block = qk.Gate("block", operation.num_qubits, [])
     block.definition = body
     return block
 

@@ -14,21 +14,12 @@ from pathlib import Path
 
 _CREATE_RULESET, _ADD_RULE, _RESTRICT_SELF = 444, 445, 446  # System calls, the same on every processor.
 _ASK_VERSION, _RULE_PATH_BENEATH, _PR_SET_NO_NEW_PRIVS = 1, 1, 38
-_WRITE_FILE, _READ_FILE, _READ_FOLDER, _REMOVE_FILE, _MAKE_FILE, _TRUNCATE = (
-    1 << k for k in (1, 2, 3, 5, 8, 14)
-)
+_WRITE_FILE, _READ_FILE, _READ_FOLDER = 1 << 1, 1 << 2, 1 << 3
+_REMOVE_FILE, _MAKE_FILE, _TRUNCATE = 1 << 5, 1 << 8, 1 << 14
 # Python's modules come from sys.path. These are for native libraries, and for asking how much memory is left.
-_SYSTEM_PATHS = (
-    *("/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/etc/ld.so.cache", "/dev/urandom"),
-    *(
-        "/proc/self",
-        "/proc/meminfo",
-        "/proc/cpuinfo",
-        "/proc/stat",
-        "/sys/fs/cgroup",
-        "/sys/devices/system/cpu",
-    ),
-)
+_LIBRARY_PATHS = "/lib", "/lib64", "/usr/lib", "/usr/lib64", "/usr/local/lib", "/etc/ld.so.cache"
+_PROCESS_PATHS = "/proc/self", "/proc/meminfo", "/proc/cpuinfo", "/proc/stat"
+_SYSTEM_PATHS = *_LIBRARY_PATHS, *_PROCESS_PATHS, "/dev/urandom", "/sys/fs/cgroup", "/sys/devices/system/cpu"
 
 _libc = ctypes.CDLL(None, use_errno=True)
 

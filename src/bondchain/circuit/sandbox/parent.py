@@ -96,7 +96,7 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
 
 def warm_up(with_qiskit: bool) -> None:
     """Start the helper now, so that the first file does not wait for its imports."""
-    for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [NO_QISKIT]:
+    for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [NO_QISKIT]:  # The second circuit brings Qiskit in.
         _helper.fork(kind).close()
 
 
@@ -122,6 +122,8 @@ def _ask(task: str, arguments: tuple[object, ...], limits: CompileLimits, kind: 
 
 
 class _Helper:
+    """The process that runs worker.py."""
+
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._running: children.Child | None = None
@@ -142,9 +144,7 @@ class _Helper:
                     pass
                 ours.close()
                 self.stop()
-        raise RuntimeError(
-            "the compiler does not start; see why with `python -m bondchain.circuit.sandbox.worker`"
-        )
+        raise RuntimeError(f"the compiler does not start; see why with `python -m {children.COMPILER}`")
 
     def stop(self) -> None:
         if self._running:

@@ -51,7 +51,8 @@ def main() -> None:
         if not descriptors:
             return
         circuit_count += kind == CIRCUIT
-        # A caller that comes back is long-lived. One that does not need never wait for Qiskit.
+        # A caller with a second circuit will have more, so import Qiskit once for all their children.
+        # One with a single plain file never waits for that.
         if circuit_count == 2:
             importlib.import_module("bondchain.circuit.readers.qiskit")
             importlib.import_module("qiskit_qasm3_import")
@@ -65,7 +66,7 @@ def main() -> None:
 
 
 def _serve(caller: socket.socket) -> None:
-    caller.sendall(b".")
+    caller.sendall(b".")  # The child has started.
     task, arguments, limits = pickle.load(caller.makefile("rb"))
     die_when_closed(caller)
     _limit_memory(limits.memory_bytes)
@@ -83,7 +84,7 @@ def _serve(caller: socket.socket) -> None:
         reply = Reply(os_error=(error.errno, error.strerror))
     except Exception:
         reply = Reply(traceback=traceback.format_exc())
-    fcntl.fcntl(caller, fcntl.F_SETFL, 0)
+    fcntl.fcntl(caller, fcntl.F_SETFL, 0)  # No SIGIO while the reply is sent.
     caller.sendall(msgspec.json.encode(reply) + b"\n")
 
 

@@ -14,8 +14,8 @@ carry the identity, stay in the user's basis.
 A change of basis is exact, whatever axes are chosen. A poor choice costs only time.
 
 Each layer needs the axes of the one before, and NumPy takes half a millisecond for a layer however narrow it
-is. So the walk guesses the axes of many layers, checks them all at once, and goes on from the first mistake.
-If it errs so often that it takes longer than blocks could save, it gives up.
+is. So the tracer guesses the axes of many layers, checks them all at once, and goes on from the first
+mistake. If it errs so often that it takes longer than blocks could save, it gives up.
 """
 
 from collections.abc import Callable
@@ -33,7 +33,7 @@ LARGEST_NOISE = 2e-10  # In an entry of a gate. Qiskit's synthesis now and then 
 BATCH = 2**11  # Matrices at a time: few enough to stay in the cache.
 MOST_GUESSED_GATES = 2**17
 ROUND_S = 3e-4  # What one round of guessing and checking takes, however few gates it has.
-FREE_ROUNDS = 256  # A walk may take so many before it has saved anything.
+FREE_ROUNDS = 256  # Tracing may take so many before it has saved anything.
 LEFT, RIGHT = 0, 1
 BROKEN, IDENTITY = 0, 1  # The numbers of two operators. The others are those of axes.
 
@@ -57,7 +57,7 @@ class RebasedCircuit(Struct, frozen=True):
 
 
 class NotWorthIt(Exception):
-    """The walk takes longer than blocks could save."""
+    """Tracing the axes takes longer than blocks could save."""
 
 
 class AxisTracer:
@@ -74,11 +74,12 @@ class AxisTracer:
         self._legs = np.zeros(2 * count + site_count, np.int32)
         self._legs[2 * count :] = self._number(np.insert(start_axes, 0, 0, axis=1))
         self._after = self._legs[: 2 * count].reshape(-1, 2)
+        # For each gate and side, the leg whose operator it receives.
         self._sources = 2 * count + gates.bonds[:, None] + np.arange(2, dtype=np.int32)
         earlier_legs, later_legs = gates.neighbours()
         self._sources.reshape(-1)[later_legs] = earlier_legs
         self._is_fresh = self._sources >= 2 * count
-        self._walk(way, savings_s)
+        self._trace(way, savings_s)
 
     def has_other_ways(self) -> bool:
         """Would leaving out an axis give other axes at any gate on a fresh qubit?"""
@@ -95,21 +96,18 @@ class AxisTracer:
         axes = operators[:, 1:].copy()
         axes[[BROKEN, IDENTITY]] = USERS_AXIS
         cases = np.column_stack([gates.numbers, self._legs[self._sources], self._after])
-        kept, which = distinct(cases)
+        kept, which = distinct(cases)  # Each matrix is turned once for all gates with the same four axes.
         matrices = np.empty((len(kept), 4, 4), complex)
         for first in range(0, len(kept), BATCH):
             some = cases[kept[first : first + BATCH]]
-            before, after = (_pairs(basis_matrices, axes, some[:, at : at + 2]) for at in (1, 3))
-            matrices[first : first + BATCH] = multiply(
-                adjoint(after), multiply(gates.matrices[some[:, 0]], before)
-            )
+            before, after = (_pairs(basis_matrices, axes, numbers) for numbers in (some[:, 1:3], some[:, 3:]))
+            from_before = multiply(gates.matrices[some[:, 0]], before)
+            matrices[first : first + BATCH] = multiply(adjoint(after), from_before)
         turned = RoutedGates(gates.bonds, which.astype(np.int32), matrices, gates.barriers)
-        lesser = np.minimum(self._after[:, LEFT], self._after[:, RIGHT])
-        return RebasedCircuit(
-            turned, SiteBases(self._start_axes, axes, self._after), lesser > BROKEN, lesser > IDENTITY
-        )
+        bases, lesser = SiteBases(self._start_axes, axes, self._after), np.minimum(*self._after.T)
+        return RebasedCircuit(turned, bases, is_alive=lesser > BROKEN, has_axes=lesser > IDENTITY)
 
-    def _walk(self, way: Way, savings_s: Array) -> None:
+    def _trace(self, way: Way, savings_s: Array) -> None:
         gates, site_count = self._gates, len(self._start_axes)
         layers, _ = gates.layers(site_count)
         order = np.argsort(layers, kind="stable")
@@ -124,7 +122,8 @@ class AxisTracer:
         while done < len(order):
             if credit_s < 0:
                 raise NotWorthIt
-            chosen = order[done : layer_ends[layers[order[min(done + span, len(order)) - 1]]]]
+            last_layer = layers[order[min(done + span, len(order)) - 1]]
+            chosen = order[done : layer_ends[last_layer]]  # About `span` gates, in whole layers.
             numbers, bonds = gates.numbers[chosen], gates.bonds[chosen]
             of_matrix, of_bond = by_matrix[numbers], by_bond[bonds]
             guesses = np.where((of_matrix == NONE) | (of_bond == BROKEN), of_bond, of_matrix)
@@ -144,14 +143,14 @@ class AxisTracer:
     def _left_out(self, way: Way) -> Array:
         """For each gate, the side whose axis it tries to leave out, or NONE."""
         left_out = np.full(len(self._is_fresh), NONE, np.int32)
-        on_left, on_right = self._is_fresh.T
-        left_out[on_left & on_right] = {"left": LEFT, "right": RIGHT}.get(way[0], NONE)
-        left_out[on_left & ~on_right] = {"fresh": LEFT, "old": RIGHT}.get(way[1], NONE)
-        left_out[~on_left & on_right] = {"fresh": RIGHT, "old": LEFT}.get(way[1], NONE)
+        (on_left, on_right), (on_two_fresh, on_one_fresh) = self._is_fresh.T, way
+        left_out[on_left & on_right] = {"left": LEFT, "right": RIGHT}.get(on_two_fresh, NONE)
+        left_out[on_left & ~on_right] = {"fresh": LEFT, "old": RIGHT}.get(on_one_fresh, NONE)
+        left_out[~on_left & on_right] = {"fresh": RIGHT, "old": LEFT}.get(on_one_fresh, NONE)
         return left_out
 
     def _cross(self, numbers: Array, before: Array, guesses: Array, left_out: Array) -> Array:
-        """The operators after some gates. An axis is left out only if both wires then still get one."""
+        """As `_carry`, but leaving some axes out. That is done only if both wires then still get one."""
         found = self._carry(numbers, before, guesses)
         if len(chosen := np.flatnonzero(left_out != NONE)):
             alone = np.where(left_out[chosen, None] == (LEFT, RIGHT), IDENTITY, before[chosen])
@@ -161,16 +160,18 @@ class AxisTracer:
         return found
 
     def _carry(self, numbers: Array, before: Array, guesses: Array) -> Array:
-        """A guess stays if it fits, so that rounding cannot make the axes drift or equal gates differ."""
+        """The operators after some gates, given those before them.
+
+        A guess stays if it fits, so that rounding cannot make the axes drift or equal gates differ.
+        """
         found = np.full_like(guesses, BROKEN)
         (alive,) = np.nonzero((before[:, LEFT] != BROKEN) & (before[:, RIGHT] != BROKEN))
         kept, which = distinct(np.column_stack([numbers, before, guesses])[alive])
         for first in range(0, len(kept), BATCH):
             some = alive[kept[first : first + BATCH]]
-            matrices, operators = (
-                self._gates.matrices[numbers[some]],
-                _pairs(_as_matrices, self._operators, before[some]),
-            )
+            matrices = self._gates.matrices[numbers[some]]
+            operators = _pairs(_as_matrices, self._operators, before[some])
+            # Expand M (A ⊗ B) M† in pairs of Pauli matrices, and see if that table is a product again.
             images = multiply(multiply(matrices, operators), adjoint(matrices)).view(float).reshape(-1, 32)
             tables = np.sum(images[:, _PAIR_PLACES] * _PAIR_SIGNS, axis=2).reshape(-1, 4, 4) / 4
             fits = _is_product(tables, self._operators[guesses[some]])
@@ -183,6 +184,7 @@ class AxisTracer:
         return found
 
     def _number(self, operators: Array) -> Array:
+        """The number of each operator. New ones are added to the table."""
         known = self._operator_numbers
         numbers = np.array([known.setdefault(tuple(each), len(known)) for each in operators.tolist()])
         if len(known) > len(self._operators):

@@ -39,6 +39,8 @@ def conserves_count(patterns: Array) -> Array:
 
 
 class _Action(NamedTuple):
+    """What a gate does to the charges on its two wires."""
+
     kind: Literal["stay", "swap", "merge counts", "merge parities"]
     sign: int = 1  # Merged counts are Z on the left wire, plus this times Z on the right.
     left: int = 1  # The signs that the two wires have afterwards.
@@ -106,9 +108,9 @@ class _Merged:
         for qubit in range(len(self._parents) - 1):
             qubits.setdefault(abs(self._root(qubit + 1)), []).append(qubit)
         return tuple(
-            Charge("Z2" if root in self._parities else "U(1)", tuple(members))
-            for root, members in qubits.items()
-            if len(members) > 1
+            Charge("Z2" if root in self._parities else "U(1)", tuple(sharing))
+            for root, sharing in qubits.items()
+            if len(sharing) > 1
         )
 
     def _root(self, charge: int) -> int:

@@ -17,7 +17,6 @@ See journal/compiler/finding-symmetries.md and journal/compiler/lasting-symmetri
 from contextlib import suppress
 
 import numpy as np
-from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.circuit.operations import RoutedGates
@@ -42,15 +41,12 @@ MOST_ENTRIES = 8  # A unitary matrix with no more falls apart into blocks.
 # The time of a gate that conserves a count, or a parity, as a share of that of a dense gate.
 COUNT_COST, PARITY_COST = 0.1, 0.3
 _ALL_ENTRIES = 2**16 - 1  # The pattern of a dense matrix.
+_UNTURNED = SiteBases(np.empty((0, 3)), np.empty((0, 3)), np.empty((0, 2)))  # All in the user's basis.
 
 
-class _Choice(Struct, frozen=True):
+class _Choice(RebasedCircuit, frozen=True):
     """Gates in some bases, and the zeros that they would have without their noise."""
 
-    gates: RoutedGates
-    bases: SiteBases | None
-    is_alive: Array  # This and the next are as in axes.Framed.
-    has_axes: Array
     is_preparing: Array  # For each gate: it need not conserve the charge, since it makes the start state.
     patterns: Array  # For each matrix: see charges.py.
     noise: Array  # For each matrix: the norm of its tiny entries, beyond OWN_ROUNDING.
@@ -64,9 +60,8 @@ class _Choice(Struct, frozen=True):
         """Of all the gates, in dense gates."""
         has_blocks = self.is_alive & (self.patterns != _ALL_ENTRIES)[self.gates.numbers]
         count_gates, block_gates = np.sum(self.is_count()), np.sum(has_blocks)
-        return float(
-            COUNT_COST * count_gates + PARITY_COST * (block_gates - count_gates) + np.sum(~has_blocks)
-        )
+        parity_gates, dense_gates = block_gates - count_gates, np.sum(~has_blocks)
+        return float(COUNT_COST * count_gates + PARITY_COST * parity_gates + dense_gates)
 
     def lasts(self, site_count: int) -> bool:
         """A symmetry that is gone after two layers has only met bonds too small to gain from it."""
@@ -81,6 +76,7 @@ def expose_symmetry(
         return gates, None, Symmetry()
     # A saved state that does not suit the circuit is refused when it is loaded.
     start_axes = options.start_axes if len(options.start_axes) == site_count else ()
+    # There are two candidates: the gates as they stand, and the gates in bases that follow their axes.
     unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
     if unturned is None or start_axes or _may_gain_from_bases(unturned, site_count):
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
@@ -92,7 +88,10 @@ def expose_symmetry(
         choices.append(unturned)
     if not choices:
         return gates, None, Symmetry()
-    return _without_noise(min(choices, key=_Choice.cost), site_count, is_transpiled)
+    best = min(choices, key=_Choice.cost)
+    gates, symmetry = _without_noise(best, site_count, is_transpiled)
+    is_turned = np.any(best.bases.axes != USERS_AXIS) or np.any(best.bases.start_axes != USERS_AXIS)
+    return gates, best.bases if is_turned else None, symmetry
 
 
 def _in_users_basis(gates: RoutedGates, site_count: int) -> _Choice | None:
@@ -104,10 +103,8 @@ def _in_users_basis(gates: RoutedGates, site_count: int) -> _Choice | None:
     patterns, noise = _find_noise(gates.matrices)
     if _ALL_ENTRIES in patterns:
         return None
-    everywhere = np.ones(len(gates.numbers), bool)
-    return _Choice(
-        gates, None, everywhere, everywhere, ~conserves_parity(patterns)[gates.numbers], patterns, noise
-    )
+    everywhere, is_preparing = np.ones(len(gates.numbers), bool), ~conserves_parity(patterns)[gates.numbers]
+    return _Choice(gates, _UNTURNED, everywhere, everywhere, is_preparing, patterns, noise)
 
 
 def _is_symmetric(unturned: _Choice, site_count: int) -> bool:
@@ -132,46 +129,42 @@ def _savings_s(site_count: int, max_bond: int | None) -> Array:
     return np.asarray(gate_cost_s(bonds[:-2], bonds[2:]) - gate_cost_s(bonds[:-2], bonds[2:], 0.5))
 
 
-def _in_best_bases(
-    gates: RoutedGates, start_axes: Array, savings_s: Array, is_transpiled: bool
-) -> _Choice | None:
-    site_count = len(start_axes)
+def _in_best_bases(gates: RoutedGates, starts: Array, saved_s: Array, is_transpiled: bool) -> _Choice | None:
+    """Try each way to start the axes on the first gates, and follow the best one through the circuit."""
+    site_count = len(starts)
     trial = gates.first(TRIAL_GATES_PER_SITE * site_count)
     layers, _ = replace(trial, barriers=trial.barriers[:0]).layers(site_count)
     trial = trial.only(layers < TRIAL_LAYERS)
 
-    walk = AxisTracer(trial, start_axes, savings_s)
-    tried = {WAYS[0]: _with_hops(walk.rebased(), is_transpiled)}
-    for way in WAYS[1:] if walk.has_other_ways() else ():
-        tried[way] = _with_hops(AxisTracer(trial, start_axes, savings_s, way).rebased(), is_transpiled)
-    way = min(tried, key=lambda way: tried[way].cost())
-    best = tried[way]
+    tracer = AxisTracer(trial, starts, saved_s)
+    tried = {WAYS[0]: _with_hops(tracer, is_transpiled)}
+    for way in WAYS[1:] if tracer.has_other_ways() else ():
+        tried[way] = _with_hops(AxisTracer(trial, starts, saved_s, way), is_transpiled)
+    way, best = min(tried.items(), key=lambda each: each[1].cost())
     if not best.lasts(len(np.unique(trial.bonds))):
         return None
     if len(trial.bonds) < len(gates.bonds):
-        best = _with_hops(AxisTracer(gates, start_axes, savings_s, way).rebased(), is_transpiled)
+        best = _with_hops(AxisTracer(gates, starts, saved_s, way), is_transpiled)
     return best if best.lasts(site_count) else None
 
 
-def _with_hops(rebased: RebasedCircuit, is_transpiled: bool) -> _Choice:
-    choice = _as_choice(rebased)
-    tolerance = LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
+def _with_hops(tracer: AxisTracer, is_transpiled: bool) -> _Choice:
+    """The traced circuit, with its Pauli strings rewritten where they make hops (strings.py)."""
+    choice, tolerance = _as_choice(tracer.rebased()), LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
     if not strings.has_strings(choice.gates, choice.is_count()):
         return choice
-    for _ in range(2):
-        if (rewritten := strings.rewrite_hops(rebased, choice.is_count(), tolerance)) is None:
+    for _ in range(2):  # The second round finds the windows that shared a gate with one of the first.
+        if (rewritten := strings.rewrite_hops(choice, choice.is_count(), tolerance)) is None:
             break
-        rebased, choice = rewritten, _as_choice(rewritten)
+        choice = _as_choice(rewritten)
     return replace(choice, has_strings=True)
 
 
 def _as_choice(rebased: RebasedCircuit) -> _Choice:
-    patterns, noise = _find_noise(rebased.gates.matrices)
-    is_fresh = rebased.gates.fresh_sides(len(rebased.bases.start_axes)).any(axis=1)
-    is_preparing = is_fresh & ~conserves_count(patterns)[rebased.gates.numbers]
-    return _Choice(
-        rebased.gates, rebased.bases, rebased.is_alive, rebased.has_axes, is_preparing, patterns, noise
-    )
+    gates, (patterns, noise) = rebased.gates, _find_noise(rebased.gates.matrices)
+    is_fresh = gates.fresh_sides(len(rebased.bases.start_axes)).any(axis=1)
+    is_preparing = is_fresh & ~conserves_count(patterns)[gates.numbers]
+    return _Choice(gates, rebased.bases, rebased.is_alive, rebased.has_axes, is_preparing, patterns, noise)
 
 
 def _find_noise(matrices: Array, largest: float = LARGEST_NOISE) -> tuple[Array, Array]:
@@ -187,9 +180,8 @@ def _find_noise(matrices: Array, largest: float = LARGEST_NOISE) -> tuple[Array,
     return patterns, np.maximum(np.sqrt(noise) - OWN_ROUNDING, 0)
 
 
-def _without_noise(
-    choice: _Choice, site_count: int, is_transpiled: bool
-) -> tuple[RoutedGates, SiteBases | None, Symmetry]:
+def _without_noise(choice: _Choice, site_count: int, is_transpiled: bool) -> tuple[RoutedGates, Symmetry]:
+    """Set the tiny entries of the matrices to zero, and describe the symmetry that then shows."""
     gates, patterns, noise = choice.gates, choice.patterns, choice.noise[choice.gates.numbers]
     layers, _ = gates.layers(site_count)
     is_alive = choice.is_alive
@@ -202,19 +194,18 @@ def _without_noise(
         numbers = gates.numbers.copy()
         numbers[is_late], noise[is_late] = len(patterns) + which, 0
         patterns = np.append(patterns, late_patterns)
-        gates = replace(
-            gates, numbers=numbers, matrices=np.concatenate([gates.matrices, gates.matrices[late]])
-        )
+        matrices = np.concatenate([gates.matrices, gates.matrices[late]])
+        gates = replace(gates, numbers=numbers, matrices=matrices)
         is_alive = is_alive & ~(is_late & (patterns[numbers] == _ALL_ENTRIES))
 
-    gates.matrices.reshape(-1)[np.unpackbits(~patterns.astype(">u2").view(np.uint8)).view(bool)] = 0
+    is_noise = np.unpackbits(~patterns.astype(">u2").view(np.uint8)).view(bool)
+    gates.matrices.reshape(-1)[is_noise] = 0
     is_steady = is_alive & ~choice.is_preparing
-    as_seen = np.where(
-        choice.has_axes, patterns[gates.numbers], _ALL_ENTRIES
-    )  # Inside a ladder, only parity.
+    # Inside a ladder of CX gates a wire has no axis, so only parity can be seen there.
+    as_seen = np.where(choice.has_axes, patterns[gates.numbers], _ALL_ENTRIES)
     charges = find_charges(gates.bonds[is_steady], as_seen[is_steady], site_count)
     by_bond = np.bincount(gates.bonds, noise, site_count)
-    symmetry = Symmetry(
+    return gates, Symmetry(
         name=name_of(charges),
         gate_count=int(np.sum(is_alive)),
         broken_at=min(_first_gates(layers, gates.bonds, ~is_alive), default=None),
@@ -222,9 +213,6 @@ def _without_noise(
         cleared=float(np.max(by_bond + np.roll(by_bond, 1))),
         has_strings=choice.has_strings,
     )
-    bases = choice.bases
-    is_turned = bases and (np.any(bases.axes != USERS_AXIS) or np.any(bases.start_axes != USERS_AXIS))
-    return gates, bases if is_turned else None, symmetry
 
 
 def _first_gates(layers: Array, bonds: Array, is_chosen: Array) -> list[tuple[int, int]]:

@@ -91,13 +91,15 @@ def _windows(gates: RoutedGates, is_count: Array, length: int) -> Array:
                 columns = [column[fits] for column in columns]
         found.append(np.stack(columns, axis=1))
     windows = np.concatenate(found)
-    stretches = np.searchsorted(gates.barriers, windows[:, [0, -1]], "right")
-    is_at_an_end = np.isin(gates.bonds[windows[:, 0]], [gates.bonds.min(), gates.bonds.max()])
+    barriers_before = np.searchsorted(gates.barriers, windows[:, [0, -1]], "right")
+    spans_barrier = barriers_before[:, 0] != barriers_before[:, 1]
     # At an end of the chain, any brickwork has windows of three.
-    return np.asarray(windows[(stretches[:, 0] == stretches[:, 1]) & ~(is_at_an_end & (length == 3))])
+    is_at_an_end = np.isin(gates.bonds[windows[:, 0]], [gates.bonds.min(), gates.bonds.max()])
+    return np.asarray(windows[~spans_barrier & ~(is_at_an_end & (length == 3))])
 
 
 def _mirror(matrices: Array, is_chosen: Array) -> Array:
+    """Exchange the two qubits of every gate in the chosen windows."""
     return np.where(is_chosen[:, None, None, None], matrices[:, :, _MIRROR][:, :, :, _MIRROR], matrices)
 
 
@@ -126,9 +128,8 @@ def _factor(windows: Array, tolerance: float) -> tuple[Array, Array]:
     factors = np.stack([first, middle, last], axis=1)
     errors = _weights(_product(factors) - _product(windows)).max(axis=(1, 2, 3, 4))
     for matrices in first, last:
-        errors = np.maximum(
-            errors, _weights(multiply(matrices, adjoint(matrices)) - np.eye(4)).max(axis=(1, 2))
-        )
+        off_unitary = _weights(multiply(matrices, adjoint(matrices)) - np.eye(4)).max(axis=(1, 2))
+        errors = np.maximum(errors, off_unitary)
     # V may hold the beginning of the next window, and conserves the count once that is rewritten too.
     conserve = conserves_count(patterns_of(_weights(factors) > SMALLEST_ENTRY**2)).reshape(-1, 3)
     return factors, (errors <= tolerance**2) & conserve[:, :2].all(axis=1)
