@@ -2,8 +2,7 @@
  *
  * They know nothing of Python, of gate names or of OpenQASM's grammar. loops.py checks what they are given,
  * makes room for what they write, and says what each is for.
- * Build with -ffp-contract=off: a program's bytes must not depend on whether the CPU has FMA.
- */
+ * Build with -ffp-contract=off: a program's bytes must not depend on whether the CPU has FMA. */
 #define _GNU_SOURCE
 #include <locale.h>
 #include <stdbool.h>

@@ -1,11 +1,8 @@
-/* A batch: all the gates that are ready in a row of sites. A tiny gate takes less time than a call from
- * Python.
+/* A batch: all the gates that are ready in a row of sites. A tiny gate takes less time than a Python call.
  *
  * Whether a gate is tried warm is chosen here, and so is its precision. Where the cap discards much, rounding
- * to 24 bits adds nothing that matters, and a register holds twice as many numbers. The rule only guesses.
- * The gate then checks what it really discards and keeps (choose_kept), and probes its vectors. See also
- * update.py.
- */
+ * to 24 bits adds nothing that matters, and a register holds twice as many numbers. These rules only guess.
+ * The gate then checks what it really discards and keeps (choose_kept), and its vectors. See update.py. */
 #include "gate.c"
 
 #define SINGLE_BLUR 4e-7      /* The amplitude by which one gate in single precision moves the state. */
@@ -31,7 +28,7 @@ typedef struct {
 
 typedef enum { ABSENT, WAITING, CLAIMED, LEAVING } State; /* Of a site in the loop of tiles.c. */
 
-/* A site, with its page of the program (program.Page). */
+/* A site, with its page of the program (pages.Page). */
 typedef struct {
     Tensor tensor; /* Borrowed from Python, until a gate replaces it. */
     Record record;
@@ -49,7 +46,7 @@ typedef struct {
     Size count;
     Settings settings;
     int allows_single, allows_warm;
-    double cost_s[4];
+    double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
 } Batch;
 
 typedef struct {
@@ -140,8 +137,8 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
     s->record.history = (s->record.history + (layer << 32) + bond + 1) * HISTORY_FACTOR;
 }
 
-/* A bond's tallies are kept by the site on its right. */
-static void tally_gate(Record *left, Record *right, const Outcome *out, Size cap, Times before, Times now) {
+/* A bond's running totals are kept by the site on its right. */
+static void add_totals(Record *left, Record *right, const Outcome *out, Size cap, Times before, Times now) {
     double blur = out->right.is_single ? SINGLE_BLUR : 0;
     right->discarded += out->discarded;
     right->discarded_amplitude += sqrt(out->discarded) + blur, right->blurred += blur;
@@ -195,10 +192,11 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
                 return;
             }
             if (out.route != BY_GRAM) fallback_counts[out.route - BY_LEVELS]++;
-            take_step(left, out.left, layer, left->index), take_step(right, out.right, layer, left->index);
+            take_step(left, out.left, layer, left->index);
+            take_step(right, out.right, layer, left->index);
             Times before = now;
-            tally_gate(&left->record, &right->record, &out, b->settings.max_bond, before,
-                       now = thread_times());
+            now = thread_times();
+            add_totals(&left->record, &right->record, &out, b->settings.max_bond, before, now);
             spent->gate_count++, spent->cpu_s += now.cpu_s - before.cpu_s;
             if ((spent->modelled_s += cost_s(b->cost_s, out.left, out.right)) >= budget_s) return;
             moved = true;

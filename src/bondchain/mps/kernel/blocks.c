@@ -2,8 +2,7 @@
  *
  * The pair's rows come in *strips*, one for each left sector and value of the left qubit, and so do its
  * columns. Two blocks that meet in the middle bond, and an entry of the gate that is not zero, join a strip
- * of rows to a strip of columns. Strips that are joined, however indirectly, make a *component*.
- */
+ * of rows to a strip of columns. Strips that are joined, however indirectly, make a *component*. */
 
 #define LARGEST_BOND (1 << 24) /* No count of entries or of bytes overflows. */
 
@@ -48,16 +47,14 @@ INLINE const int32_t *right_sizes(const Table *t) { return t->lists + t->left_co
 INLINE Place *places(const Table *t) { return (Place *)(right_sizes(t) + t->right_count); }
 
 static Size table_bytes(const Table *t) {
-    return sizeof(Table) +
-           sizeof(int32_t) * ((Size)t->left_count + t->right_count + 3 * (Size)t->block_count);
+    return sizeof(Table) + 4 * ((Size)t->left_count + t->right_count + 3 * (Size)t->block_count);
 }
 
 /* Fill in a tensor's sizes, if its table is sound. */
 INLINE bool measure_tensor(Tensor *tensor, Size bytes) {
     const Table *t = tensor->table;
-    if (bytes < (Size)sizeof(Table) || MIN(MIN(t->left_count, t->right_count), t->block_count) < 1)
-        return false;
-    if (bytes != table_bytes(t)) return false;
+    if (bytes < (Size)sizeof(Table) || bytes != table_bytes(t)) return false;
+    if (MIN(MIN(t->left_count, t->right_count), t->block_count) < 1) return false;
     tensor->left = tensor->right = tensor->entry_count = 0;
     for (Size i = 0; i < (Size)t->left_count + t->right_count; i++) {
         Size *bond = i < t->left_count ? &tensor->left : &tensor->right;

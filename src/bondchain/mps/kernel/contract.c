@@ -1,7 +1,6 @@
 /* A reading's arithmetic: the product of two tensors in blocks, or its trace. See environment.py.
  *
- *     out[a, u, b] = factor * sum over s, t and m of weights[u][s][t] A[a, s, m] B[m, t, b]
- */
+ *     out[a, u, b] = factor * sum over s, t and m of weights[u][s][t] A[a, s, m] B[m, t, b] */
 
 typedef struct {
     Place place;
@@ -86,7 +85,7 @@ static Route draw(Real *closed, Real *branches, Size shots, Size n, double *chan
         Row taken = at(x, 2 * k + (Size)(chances[k] = chances[k] * (zero + one) < one), 0);
         scale_into(n, at(x, 2 * k, 0), 1 / sqrt(squared_norm(n, taken) + 1e-300), taken);
     }
-    return BY_GRAM;
+    return SUCCESS;
 }
 
 Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
@@ -105,7 +104,7 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     View *a = view_blocks(&work, first, turns_a), *b = view_blocks(&work, second, turns_b);
     if (c->how & TRACED) {
         FOR_EACH_TERM(0, true) if (x->place.left == y->place.right) add_trace(work, c, x, y, rows, numbers);
-        return end_work(), BY_GRAM;
+        return end_work(), SUCCESS;
     }
     if (!lay_out_product(work, c, a, b, rows, columns, out)) return end_work(), OUT_OF_MEMORY;
     double trace = 0;
@@ -114,5 +113,5 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     /* The limit is LEAST_WEIGHT in environment.py. */
     Real *reals = out->data, factor = numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
     for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
-    return end_work(), BY_GRAM;
+    return end_work(), SUCCESS;
 }

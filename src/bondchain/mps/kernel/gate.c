@@ -8,8 +8,7 @@
  * V holds the leading right singular vectors of the pair, its rows weighted by the Schmidt values of bond a.
  *
  * Where a symmetry splits the pair into components (blocks.c), each is factorised alone (split.c). They meet
- * only to choose what is kept, and each that keeps something becomes a sector of the new bond.
- */
+ * only to choose what is kept, and each that keeps something becomes a sector of the new bond. */
 #include "kernel.h"
 
 /* The arithmetic is compiled as one piece, once for each precision. Each file builds on those above it. */
@@ -101,8 +100,8 @@ INLINE void merge_tile(Work work, const Gate *g, Size sector, Size right_sector,
     }
 }
 
-static void merge_task(Work work, void *job, Size index) {
-    const Gate *g = job;
+static void merge_task(Work work, void *input, Size index) {
+    const Gate *g = input;
     Size tile = index % (g->tiles_down * g->tiles_across), sector = index / (g->tiles_down * g->tiles_across);
     Size top = tile / g->tiles_across * MERGE_ROWS, left = tile % g->tiles_across * MERGE_COLUMNS;
     for (Size r = 0; r < g->plan.right->right_count; r++) merge_tile(work, g, sector, r, top, left);
@@ -191,7 +190,8 @@ static bool weigh_component(Work *work, Gate *g, Size k) {
     Work before = *work; /* A guess that is given up must leave all the memory for the full split. */
     Size old_count = !IS_SINGLE && g->settings.is_warm ? guess(work, g, g->plan.components + k, s) : 0;
     if (old_count) return split_warm(work, s, old_count, g->settings), isfinite(s->rest);
-    return *work = before, find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
+    *work = before;
+    return find_weights(work, s, g->out.route, g->settings.max_bond, g->settings.cutoff);
 }
 
 /* The component that holds the smallest weight still kept. Of equal weights, the later component's goes. */
@@ -261,8 +261,8 @@ static bool write_component(Work *room, Gate *g, Size k) {
     return true;
 }
 
-static void component_task(Work work, void *job, Size k) {
-    Gate *g = job;
+static void component_task(Work work, void *input, Size k) {
+    Gate *g = input;
     g->parts[k].has_failed = !g->step(&g->parts[k].room, g, k);
 }
 
@@ -318,12 +318,13 @@ static Route run_route(Gate *g, Route route) {
     Work work;
     Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
-    g->out.route = route, route = try_route(work, g);
+    g->out.route = route;
+    route = try_route(work, g);
     end_work();
     return route;
 }
 
-/* The matrix is 16 complex doubles. */
+/* Try each route in turn, until one passes its checks. The matrix is 16 complex doubles. */
 Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings settings) {
     Gate g = {left, right, matrix, settings, .out = {.left = left, .right = right}};
     if (!make_plan(&g.plan, left.table, right.table, matrix)) return (Outcome){OUT_OF_MEMORY};

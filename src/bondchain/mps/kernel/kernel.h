@@ -1,5 +1,5 @@
-/* What the kernel's pieces have in common. They are work.c, with the memory and the threads; module.c, which
- * includes the arithmetic in double precision; single.c, which includes it in single; and mixed.c. */
+/* What the kernel's files have in common. native.py has a map of them. Four are compiled by themselves, and
+ * include the rest: work.c, module.c for double precision, single.c for single, and mixed.c. */
 #pragma once
 
 #include <stdlib.h>
@@ -18,7 +18,7 @@ typedef struct {
 typedef struct {
     _Alignas(64) _Atomic Size value; /* On a cache line of its own. */
 } Counter;
-typedef void Task(Work work, void *job, Size index);
+typedef void Task(Work work, void *input, Size index);
 typedef struct {
     double cpu_s;  /* Useful work only, its helpers' included. */
     double path_s; /* The same, had all that it shared been spread evenly over the pool's cores. */
@@ -27,7 +27,7 @@ typedef struct {
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
-void share(Work work, Size count, Task *task, void *job);      /* Tasks start in order, on any threads. */
+void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task, which shares nothing. */
 EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
@@ -63,8 +63,7 @@ typedef struct {
 } Tridiagonal;
 
 void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, double *descending);
-bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, double *rows,
-                       Size down);
+bool find_eigenvectors(Work, const Tridiagonal *, const double *values, Size count, double *rows, Size down);
 
 /* ---- Gates and products, as module.c asks for them ---- */
 
@@ -90,6 +89,7 @@ typedef struct {
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;
+#define SUCCESS BY_GRAM /* A route says how a gate was split (split.c), or why it or a product failed. */
 
 typedef struct {
     Route route;

@@ -31,10 +31,9 @@ static bool project_out(Work work, Matrix rows, const double *values, double clo
     return is_clean;
 }
 
-/* Make rows start..stop orthonormal, and orthogonal to those before. With `values`, they are real
+/* Make rows start..end orthonormal, and orthogonal to those before. With `values`, they are real
  * eigenvectors, and only those whose values are `close` need to be compared. */
-static bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start,
-                           Size stop) {
-    return project_out(work, rows, values, close, start, stop) ||
-           project_out(work, rows, values, close, start, stop);
+static bool orthonormalise(Work work, Matrix rows, const double *values, double close, Size start, Size end) {
+    if (project_out(work, rows, values, close, start, end)) return true;
+    return project_out(work, rows, values, close, start, end);
 }

@@ -1,8 +1,7 @@
 /* Complex matrix products from three real ones: re·re, im·im and (re + im)·(re + im).
  *
  * An entry is summed in order, DEPTH terms at a time. So its bits depend on no other size in this file, nor
- * on which thread gets its tile.
- */
+ * on which thread gets its tile. */
 
 /* A view: entry (i, j) lies `i * down + j * across` reals in, and its imaginary part counts `sign` times. */
 typedef struct {
@@ -52,7 +51,7 @@ typedef struct {
     Matrix c, a, b;
     int how;
     const double *weights;
-    Size task_rows;
+    Size height;
 } Product;
 
 typedef struct {
@@ -103,13 +102,12 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
 #define PUT(i, j, z)                                                                                         \
     put(out + (j) / width * 3 * plane + (i) * width + (j) % width, plane, z, weights ? weights[i] : 1, m.sign)
 
-/* Cut `m` into panels of `width` columns, a power of two, each laid out as [plane][row][column]. */
+/* Split `m` into panels of `width` columns, a power of two, each laid out as [plane][row][column]. */
 INLINE void pack(Real *out, Matrix m, size_t width, Size plane, const double *weights) {
     FOR_EACH_PACK(m, PUT);
 }
 
-INLINE void real_tile(Vec out[TILE_ROWS][2], Size depth, const Real *a, Size down, Size across,
-                      const Real *b) {
+INLINE void real_tile(Vec out[][2], Size depth, const Real *a, Size down, Size across, const Real *b) {
     Vec sums[TILE_ROWS][2];
     unrolled (int i = 0; i < TILE_ROWS; i++) sums[i][0] = sums[i][1] = (Vec){0};
     _Pragma("GCC unroll 2") for (Size k = 0; k < depth; k++, a += across, b += TILE_COLUMNS) {
@@ -173,11 +171,11 @@ static void multiply_rows(Matrix c, Size start, int how, Matrix a, Real *packed_
     }
 }
 
-static void product_task(Work work, void *job, Size index) {
-    const Product *p = job;
+static void product_task(Work work, void *input, Size index) {
+    const Product *p = input;
     Size across = DIVIDE_UP(p->c.columns, TASK_COLUMNS);
-    Size top = index / across * p->task_rows, left = (across - 1 - index % across) * TASK_COLUMNS;
-    Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->task_rows, p->c.rows);
+    Size top = index / across * p->height, left = (across - 1 - index % across) * TASK_COLUMNS;
+    Size columns = MIN(TASK_COLUMNS, p->c.columns - left), bottom = MIN(top + p->height, p->c.rows);
     if (p->how & UPPER) bottom = MIN(bottom, left + columns);
     Real *packed_a = take(&work, 3 * DEPTH * LANES), *packed_b = take(&work, 3 * DEPTH * TASK_COLUMNS);
 
@@ -226,11 +224,10 @@ INLINE void run(Work work, Matrix c, int how, Matrix a, Matrix b, const double *
     bool is_thin = MIN(MIN(c.rows, c.columns), a.columns) <= THIN_UNTIL;
     bool is_direct = MAX(MAX(c.rows, c.columns), a.columns) <= (is_thin ? DIRECT_UNTIL : SMALL_UNTIL);
     if (is_direct && !(how & PACKED)) return multiply_directly(c, how, a, b, weights);
-    Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), task_rows = c.rows;
+    Size across = DIVIDE_UP(c.columns, TASK_COLUMNS), height = c.rows;
     if (c.rows * c.columns * a.columns < SHARED_FROM) work.may_share = false;
-    if (work.may_share) task_rows = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
-    share(work, DIVIDE_UP(c.rows, task_rows) * across, product_task,
-          &(Product){c, a, b, how, weights, task_rows});
+    if (work.may_share) height = piece_size(work, DIVIDE_UP(c.rows * across, 3), TASK_ROWS / 8, TASK_ROWS);
+    share(work, DIVIDE_UP(c.rows, height) * across, product_task, &(Product){c, a, b, how, weights, height});
 }
 
 /* `c` must have across = 1. */
@@ -255,15 +252,13 @@ static void multiply_graded(Work work, Matrix c, Matrix a, Matrix b, const doubl
 #define COPY_ROWS 32
 
 INLINE void scatter(Row x, Size step, Size count, Vec re, Vec im) {
-    if (step == 1)
-        store_until(x, 0, count, (Pack){re, im});
-    else
-        store_some(x.re, zip_low(re, im), 2 * count),
-            store_some(x.re + WIDTH, zip_high(re, im), 2 * count - WIDTH);
+    if (step == 1) return store_until(x, 0, count, (Pack){re, im});
+    store_some(x.re, zip_low(re, im), 2 * count);
+    store_some(x.re + WIDTH, zip_high(re, im), 2 * count - WIDTH);
 }
 
-static void copy_task(Work work, void *job, Size index) {
-    Copy c = *(Copy *)job;
+static void copy_task(Work work, void *input, Size index) {
+    Copy c = *(Copy *)input;
     Size top = index * COPY_ROWS;
     Matrix m = block(c.source, top, 0, MIN(COPY_ROWS, c.to.rows - top), c.to.columns);
 #define COPY(i, j, z)                                                                                        \

@@ -1,8 +1,7 @@
 /* The inner loop of a node, which runs small gates without the interpreter. tiles.py says how it is used.
  *
  * A thread claims the ready gate whose sites have the lowest clock, with some waiting sites on either side.
- * It runs the gates among them, a *tile*, and gives the sites back. One lock guards all but claimed sites.
- */
+ * It runs the gates among them, a *tile*, and gives the sites back. One lock guards all but claimed sites. */
 #include <pthread.h>
 
 #include "batch.c"
@@ -25,11 +24,12 @@ typedef struct {
 } Pace;
 
 static void leave(Loop *l, Site *s, double since_s) {
-    s->state = LEAVING, l->leaving[l->leaving_count++] = s - l->batch.row;
+    s->state = LEAVING;
+    l->leaving[l->leaving_count++] = s - l->batch.row;
     l->left_s = MIN(l->left_s, since_s);
 }
 
-/* Enter the gate to the right of a site in the tournament, or take it out. */
+/* Enter the gate on a site's right in the tournament, or take it out. Low clocks, then low ranks, win. */
 static void rank_gate(Loop *l, Site *left) {
     Site *right = left + 1;
     uint64_t at = left - l->batch.row, leaf = l->batch.count + at, score = 0;
@@ -46,8 +46,10 @@ static void rank_gate(Loop *l, Site *left) {
 
 /* Of these sites, those in the state `from` now wait for a gate, or leave if they may have no more. */
 static void settle(Loop *l, Site *first, Site *end, State from) {
-    for (Site *s = first; s < end; s++)
-        if (s->state == from) may_go_on(s) ? (void)(s->state = WAITING) : leave(l, s, monotonic_s());
+    for (Site *s = first; s < end; s++) {
+        if (s->state == from && !may_go_on(s)) leave(l, s, monotonic_s());
+        if (s->state == from) s->state = WAITING;
+    }
     for (Site *s = first - 1; s < end; s++) rank_gate(l, s);
 }
 
@@ -74,22 +76,30 @@ static void run_tile(Loop *l, const Pace *pace, Spent *spent) {
         first--;
     for (Site *s = first; s < end; s++) s->state = CLAIMED;
     for (Site *s = first - 1; s < end; s++) rank_gate(l, s);
-    l->tile_count++, unlock(l);
+    l->tile_count++;
+    unlock(l);
     run_gates(&l->batch, first, end, spent->modelled_s + 2 * tile_s, spent);
-    lock(l), l->tile_count--, settle(l, first, end, CLAIMED);
+    lock(l);
+    l->tile_count--;
+    settle(l, first, end, CLAIMED);
 }
 
-INLINE bool is_calm(Loop *l) {
+INLINE bool is_calm(Loop *l) { /* Other threads are at work, and there is nothing for this one to do. */
     return l->tile_count && !l->ready_count && !l->unwanted_count && l->left_s == INFINITY;
 }
 
 /* While a thread sleeps, its core is free to help with a large gate. */
 static void wait_for_news(Loop *l, Spent *spent) {
     double began_s = monotonic_s();
-    for (unlock(l); is_calm(l) && monotonic_s() < began_s + SPIN_S;) sched_yield();
-    if (lock(l), is_calm(l)) {
-        drop_core(), pthread_cond_wait(&l->wake, &l->lock);
-        pthread_mutex_unlock(&l->lock), take_core(l->batch.settings.threads), lock(l);
+    unlock(l);
+    while (is_calm(l) && monotonic_s() < began_s + SPIN_S) sched_yield();
+    lock(l);
+    if (is_calm(l)) {
+        drop_core();
+        pthread_cond_wait(&l->wake, &l->lock);
+        pthread_mutex_unlock(&l->lock);
+        take_core(l->batch.settings.threads); /* This may wait, so it must not hold the lock. */
+        lock(l);
     }
     spent->waited_s += monotonic_s() - began_s;
 }
@@ -97,13 +107,15 @@ static void wait_for_news(Loop *l, Spent *spent) {
 EXPORT void run_tiles(Loop *l, const Pace *pace, Spent *spent) {
     bool took_core = l->batch.settings.threads > 1 && take_core(l->batch.settings.threads);
     double wait_until_s = monotonic_s() + pace->wait_s;
-    for (lock(l); l->ready_count || (is_calm(l) && monotonic_s() < wait_until_s);) {
+    lock(l);
+    while (l->ready_count || (is_calm(l) && monotonic_s() < wait_until_s)) {
         l->ready_count ? run_tile(l, pace, spent) : wait_for_news(l, spent);
         bool must_take_out = l->left_s + pace->gather_s <= monotonic_s();
         if (must_take_out || l->unwanted_count || spent->failure || spent->modelled_s >= pace->budget_s)
             break;
     }
-    l->left_s = INFINITY, l->unwanted_count -= l->unwanted_count > 0, unlock(l);
+    l->left_s = INFINITY, l->unwanted_count -= l->unwanted_count > 0;
+    unlock(l);
     if (took_core) drop_core();
 }
 
@@ -112,6 +124,8 @@ EXPORT void call_back(Loop *l, Size start, Size stop, Size thread_count) {
     Site *first = l->batch.row + 1 + start, *end = l->batch.row + 1 + stop;
     lock(l);
     for (Site *s = first; s < end; s++) s->stops[0] = s->stops[1] = 0;
-    settle(l, first, end, WAITING), l->unwanted_count = thread_count;
-    pthread_cond_broadcast(&l->wake), unlock(l);
+    settle(l, first, end, WAITING);
+    l->unwanted_count = thread_count;
+    pthread_cond_broadcast(&l->wake);
+    unlock(l);
 }

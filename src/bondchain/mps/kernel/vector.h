@@ -1,10 +1,9 @@
 /* Arithmetic on rows of complex numbers, with the same bits at every register width.
  *
  * Three rules keep them the same: the compiler fuses nothing by itself, `fused` does; a register's lanes
- * mostly hold unrelated numbers; and a sum along a row always runs in LANES strands, whatever WIDTH is.
+ * mostly hold unrelated numbers; and a sum along a row is always made of LANES partial sums, at any WIDTH.
  *
- * `Real` is double, except in single.c, which compiles the arithmetic a second time with float.
- */
+ * `Real` is double, except in single.c, which compiles the arithmetic a second time with float. */
 #pragma once
 
 #include <math.h>
@@ -206,7 +205,7 @@ INLINE Complex dot(Size n, Row x, Row y) {
         unrolled (int p = 0; p < PARTS; p++)
             sums[p] = plus_bar(sums[p], load_until(x, i + p * WIDTH, n), load_until(y, i + p * WIDTH, n));
 
-    /* Fold the upper half of the strands onto the lower, until one is left. */
+    /* Fold the upper half of the partial sums onto the lower, until one is left. */
     unrolled (int half = PARTS / 2; half > 0; half /= 2)
         unrolled (int p = 0; p < half; p++) sums[p].re += sums[p + half].re, sums[p].im += sums[p + half].im;
     Vec both = zip_low(sums->re, sums->im) + zip_high(sums->re, sums->im);

@@ -3,8 +3,7 @@
  * A thread computes only while it holds a core, so the process never uses more cores than it has. What wants
  * a core stands in one line: first threads, and then the tasks that gates have offered with share(). A core
  * that falls free goes to the head of the line, and a helper thread comes along if tasks stand there. So
- * whenever a core has nothing of its own to do, it helps a gate that is already running.
- */
+ * whenever a core has nothing of its own to do, it helps a gate that is already running. */
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <sched.h>
@@ -23,7 +22,7 @@ typedef struct Claim {
     struct Claim *next;
     struct Thread *thread;
     Task *task;
-    void *job;
+    void *input;
     Size count, task_doubles, started, done;
     double helped_s;
 } Claim;
@@ -57,7 +56,9 @@ static pthread_key_t scratch_key; /* Frees the scratch of a thread that ends. */
 static void reset_pool(void) { pool = (struct Pool){PTHREAD_MUTEX_INITIALIZER}, self.has_core = false; }
 
 __attribute__((constructor)) static void start(void) {
-    reset_pool(), pthread_atfork(NULL, NULL, reset_pool), pthread_key_create(&scratch_key, free);
+    reset_pool();
+    pthread_atfork(NULL, NULL, reset_pool);
+    pthread_key_create(&scratch_key, free);
 }
 
 static double seconds(clockid_t clock) {
@@ -151,7 +152,8 @@ static void wait_for_core(void) {
 
 static void *help(void *unused) {
     pthread_setname_np(pthread_self(), "helper");
-    swap_float_mode(FLUSH_TO_ZERO), self.is_in_task = true;
+    swap_float_mode(FLUSH_TO_ZERO);
+    self.is_in_task = true;
     for (pthread_mutex_lock(&pool.lock);;) {
         self.next_idle = pool.idle, pool.idle = &self; /* On top, so that it may well go on itself. */
         wait_for_core();
@@ -159,7 +161,7 @@ static void *help(void *unused) {
         self.task_doubles = claim->task_doubles;
         pthread_mutex_unlock(&pool.lock);
         double began_s = thread_times().cpu_s;
-        claim->task((Work){self.scratch, self.scratch + self.task_doubles}, claim->job, self.index);
+        claim->task((Work){self.scratch, self.scratch + self.task_doubles}, claim->input, self.index);
         double took_s = thread_times().cpu_s - began_s;
         pthread_mutex_lock(&pool.lock);
         claim->helped_s += took_s;
@@ -170,22 +172,22 @@ static void *help(void *unused) {
 
 /* ---- What the rest of the kernel calls ---- */
 
-void share(Work work, Size count, Task *task, void *job) {
+void share(Work work, Size count, Task *task, void *input) {
     Work alone = {work.next, work.end};
     if (!work.may_share || count < 2) {
-        for (Size index = 0; index < count; index++) task(alone, job, index);
+        for (Size index = 0; index < count; index++) task(alone, input, index);
         return;
     }
     bool is_outermost = !self.is_in_task;
     double began_s = is_outermost ? thread_times().cpu_s : 0;
-    Claim claim = {NULL, &self, task, job, count, self.task_doubles};
+    Claim claim = {NULL, &self, task, input, count, self.task_doubles};
     self.is_in_task = true;
     pthread_mutex_lock(&pool.lock);
     for (join_line(&claim); claim.started < count; claim.done++) {
         Size index = next_index(&claim);
         hand_out_cores();
         pthread_mutex_unlock(&pool.lock);
-        task(alone, job, index);
+        task(alone, input, index);
         pthread_mutex_lock(&pool.lock);
     }
     /* This wait counts as one more task. The helper that ends the last one puts this thread in line. */
@@ -215,7 +217,8 @@ bool take_core(int cores) {
     /* A helper may wait inside its task, so there are more helpers than cores. Fewer only cost time. */
     for (pthread_t id; pool.helper_count < 2 * (cores - 1) && !pthread_create(&id, NULL, help, NULL);)
         pthread_detach(id), pool.helper_count++;
-    join_line(&claim), wait_for_core();
+    join_line(&claim);
+    wait_for_core();
     pthread_mutex_unlock(&pool.lock);
     return true;
 }

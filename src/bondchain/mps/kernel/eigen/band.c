@@ -1,6 +1,5 @@
 /* Reduction in two stages, for matrices beyond the cache (Bischof, Lang and Sun 2000): first to a band, by
- * matrix products that threads can share, and then to a tridiagonal matrix, by chasing bulges down the band.
- */
+ * matrix products that threads can share, and then to a tridiagonal matrix, by chasing bulges down it. */
 
 #define SLAB 64
 #define SWEEPS 4 /* So many go down the band together, in one task. */
@@ -22,8 +21,8 @@ static void find_mixing(Work work, Matrix mixing, Matrix u) {
 }
 
 /* One slab of the columns of y = u h, where only the upper half of h is stored, and its part of y u†. */
-static void slab_task(Work work, void *job, Size index) {
-    const Panel *p = job;
+static void slab_task(Work work, void *input, Size index) {
+    const Panel *p = input;
     Size count = p->u.rows, start = index * SLAB, width = MIN(SLAB, p->h.rows - start), stop = start + width;
     if (width <= 0) return find_mixing(work, p->mixing, p->u);
     Size rest = p->h.rows - stop;
@@ -62,8 +61,8 @@ static void reduce_panel(Matrix h, Matrix band) {
 }
 
 /* H -= u w† + w u†. The first task does the next panel and reduces it, while the second shares the rest. */
-static void update_task(Work work, void *job, Size index) {
-    Panel p = *(Panel *)job;
+static void update_task(Work work, void *input, Size index) {
+    Panel p = *(Panel *)input;
     Size n = p.h.rows, k = p.u.rows, top = index ? MIN(BAND, n) : 0, rows = index ? n - top : MIN(BAND, n);
     Matrix wu = block(p.stack, k, top, 2 * k, rows), uw = block(p.stack, 0, top, 2 * k, n - top);
     if (index) work.may_share = p.may_share;
@@ -126,8 +125,8 @@ typedef struct {
 
 /* A sweep may do a level once the sweep before it has done the next. So sweeps follow each other down the
  * band, one level apart, within a task and from one task to the next. */
-static void chase_task(Work work, void *job, Size index) {
-    Chase c = *(Chase *)job;
+static void chase_task(Work work, void *input, Size index) {
+    Chase c = *(Chase *)input;
     Size n = c.r->t.n, first = index * SWEEPS;
     for (Size step = 0; step < DIVIDE_UP(n - first, BAND) + SWEEPS; c.done[index + 1].value = ++step) {
         await(&c.done[index].value, step + 1 + SWEEPS);

@@ -1,7 +1,5 @@
 /* The leading eigenpairs of a real tridiagonal matrix, one in each lane: a bracketed secant, then inverse
- * iteration. This is a small part of a gate, and always in double precision. The matrix's norm must be at
- * most 1, and not far below.
- */
+ * iteration. This is always in double precision. The matrix's norm must be at most 1, and not far below. */
 
 #define MAX_SAMPLES 400
 #define GROUP 2                /* Registers that are searched together, to hide each other's latency. */
@@ -42,8 +40,7 @@ INLINE void take_samples(const Tridiagonal *t, const double *squares, Sample s[G
         s[g].value = minor[g], s[g].exponent = exponent[g], s[g].count = count[g];
 }
 
-/* The search for one eigenvalue in each lane. Only the counts move the bounds, so a poor guess costs only
- * time. */
+/* The search for one eigenvalue in each lane. Only counts move the bounds: a poor guess just costs time. */
 typedef struct {
     Vec low, high, rank, low_count, high_count, stride;
     Bits is_open;
@@ -91,11 +88,9 @@ void find_eigenvalues(Work work, const Tridiagonal *t, Size start, Size stop, do
             Vec index = {0};
             unrolled (int lane = 0; lane < WIDTH; lane++)
                 index[lane] = MIN(start + g * WIDTH + lane, stop - 1);
-            searches[g] = (Search){.low = splat(-0x1p-10),
-                                   .high = splat(1 + 0x1p-9),
-                                   .rank = t->n - 1.0 - index,
-                                   .high_count = splat(t->n),
-                                   .is_open = ~(Bits){0}};
+            searches[g] = (Search){.low = splat(-0x1p-10), .high = splat(1 + 0x1p-9), .is_open = ~(Bits){0}};
+            searches[g].rank = t->n - 1.0 - index;
+            searches[g].high_count = splat(t->n);
             samples[g].x = splat(0.5 + 0x1p-11);
         }
         uint64_t any_open = 1;
@@ -191,8 +186,7 @@ static bool find_batch(Work work, const Tridiagonal *t, const double *values, co
 }
 
 /* A vector is treated as a complex row, whose real part is its first half and whose imaginary part is the
- * rest. So the routines for complex rows serve: the overlap of two vectors is the real part of their rows'.
- */
+ * rest. So the routines for complex rows serve: two vectors' overlap is the real part of their rows'. */
 bool find_eigenvectors(Work work, const Tridiagonal *t, const double *values, Size count, double *rows,
                        Size down) {
     Size half = DIVIDE_UP(t->n, 2), batch = t->n < 512 ? 16 : 32;

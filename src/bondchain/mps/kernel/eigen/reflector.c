@@ -20,8 +20,8 @@ static Complex make_reflector(Size n, Row x) {
     Complex first = get(x, 0);
     Real norm = sqrt(weight), size = sqrt(times(bar(first), first).re);
     Complex phase = size > LEAST_SIZE ? scaled(first, 1 / size) : (Complex){1, 0};
-    Real square = weight + norm * size,
-         factor = sqrt(square) * (1 / square); /* Neither waits for the other. */
+    Real square = weight + norm * size;
+    Real factor = sqrt(square) * (1 / square); /* Neither waits for the other. */
     scale_into(n, x, factor, x);
     set(x, 0, scaled(phase, (size + norm) * factor));
     return scaled(phase, -norm);

@@ -7,8 +7,7 @@
 #define CLOSE (IS_SINGLE ? 0x1p-26 : 0x1p-8)
 #define SCALE (IS_SINGLE ? 0x1p40 : 1) /* Keeps the squares of small floats from underflowing. */
 
-/* The lower half of H lies in panels of LANES columns. A panel is a run of square tiles, from the diagonal
- * down. */
+/* The lower half of H lies in panels of LANES columns: runs of square tiles, from the diagonal down. */
 typedef struct {
     struct {
         Real re[LANES], im[LANES];
@@ -19,7 +18,7 @@ INLINE Row column_of(Tile *tile, Size c) { return (Row){tile->columns[c].re, til
 INLINE Tile *panel_of(Tile *tiles, Size count, Size j) { return tiles + j * count - j * (j - 1) / 2; }
 
 /* With rows and columns counted from the panel's corner: H -= v w† + w v†, and y += H u, for the tile in row
- * i. Its mirror image above the diagonal adds to `mirrored`, in strands. */
+ * i. Its mirror image above the diagonal adds to `mirrored`, as partial sums. */
 INLINE void sweep_tile(Tile *tile, Size i, Row v, Row w, Row u, Row y, Pack mirrored[LANES][PARTS]) {
     unrolled (int p = 0; p < PARTS; p++, i += WIDTH) {
         Pack vi = load(v, i), wi = load(w, i), ui = load(u, i), yi = load(y, i);
@@ -34,12 +33,12 @@ INLINE void sweep_tile(Tile *tile, Size i, Row v, Row w, Row u, Row y, Pack mirr
     }
 }
 
-/* Add the LANES strands of each of LANES numbers to `sums`, by adding neighbours three times over. */
-INLINE void add_strands(Real *sums, Vec strands[LANES * PARTS]) {
+/* Add the LANES partial sums of each of LANES numbers to `sums`, by adding neighbours three times over. */
+INLINE void add_partials(Real *sums, Vec partial[LANES * PARTS]) {
     unrolled (int count = LANES * PARTS / 2; count >= PARTS; count /= 2)
         unrolled (int i = 0; i < count; i++)
-            strands[i] = evens(strands[2 * i], strands[2 * i + 1]) + odds(strands[2 * i], strands[2 * i + 1]);
-    unrolled (int p = 0; p < PARTS; p++) VEC(sums + p * WIDTH) += strands[p];
+            partial[i] = evens(partial[2 * i], partial[2 * i + 1]) + odds(partial[2 * i], partial[2 * i + 1]);
+    unrolled (int p = 0; p < PARTS; p++) VEC(sums + p * WIDTH) += partial[p];
 }
 
 static void sweep_panel(Tile *tiles, Size count, Row v, Row w, Row u, Row y) {
@@ -53,7 +52,7 @@ static void sweep_panel(Tile *tiles, Size count, Row v, Row w, Row u, Row y) {
     unrolled (int c = 0; c < LANES; c++)
         unrolled (int p = 0; p < PARTS; p++)
             re[c * PARTS + p] = mirrored[c][p].re, im[c * PARTS + p] = mirrored[c][p].im;
-    add_strands(y.re, re), add_strands(y.im, im);
+    add_partials(y.re, re), add_partials(y.im, im);
 }
 
 static void fill_tiles(Tile *tiles, Size count, Matrix h) {
@@ -137,8 +136,8 @@ static void reflect_strip(Pack *strip, Matrix chain, Size length) {
     for (Size j = chain.rows; j >= 0; j--) {
         Row u = at(chain, MIN(j, chain.rows - 1), 0), next = at(chain, MAX(j - 1, 0), 0);
         Pack by_re = {0}, by_im = {0};
-        _Pragma("GCC unroll 4") for (Size i = MAX(j - 1, 0), stop = MIN(j + length, chain.rows); i < stop;
-                                     i++) {
+        Size stop = MIN(j + length, chain.rows);
+        _Pragma("GCC unroll 4") for (Size i = MAX(j - 1, 0); i < stop; i++) {
             Pack z = minus(strip[i], spread(get(u, i)), overlap), n = spread(get(next, i));
             strip[i].re = z.re, strip[i].im = z.im;
             by_re = (Pack){fused(n.re, z.re, by_re.re), fused(n.re, z.im, by_re.im)};
@@ -156,8 +155,8 @@ typedef struct {
 } WayBack;
 
 /* Turn STRIP_COLUMNS real eigenvectors into strips, one in each lane, and apply what goes by chains. */
-static void strip_task(Work work, void *job, Size index) {
-    WayBack s = *(WayBack *)job;
+static void strip_task(Work work, void *input, Size index) {
+    WayBack s = *(WayBack *)input;
     const Reduction *r = s.reduction;
     Size n = r->t.n, left = index * STRIP_COLUMNS;
     Size count = DIVIDE_UP(MIN(STRIP_COLUMNS, s.columns.columns - left), WIDTH);
@@ -188,8 +187,8 @@ INLINE Matrix block_of(const Reduction *r, Size j) {
     return block(r->reflectors, j, j + r->band, MIN(block_size(r), rest), rest);
 }
 
-static void mixing_task(Work work, void *job, Size index) {
-    WayBack b = *(WayBack *)job;
+static void mixing_task(Work work, void *input, Size index) {
+    WayBack b = *(WayBack *)input;
     Size top = index * b.mixings.columns;
     Matrix u = block_of(b.reduction, top);
     for (Size j = 0; j < u.rows; j++) clear(j, at(u, j, 0));
@@ -197,8 +196,8 @@ static void mixing_task(Work work, void *job, Size index) {
 }
 
 /* Apply all reflectors to some columns, last first, a block at a time. */
-static void blocks_task(Work work, void *job, Size index) {
-    WayBack b = *(WayBack *)job;
+static void blocks_task(Work work, void *input, Size index) {
+    WayBack b = *(WayBack *)input;
     Size left = index * b.width, width = MIN(b.width, b.columns.columns - left), size = b.mixings.columns;
     Matrix room = take_matrix(&work, 2 * size, BLOCK_COLUMNS);
     for (Size top = (b.mixings.rows - 1) / size * size; top >= 0; top -= size) {
