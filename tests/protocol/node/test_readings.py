@@ -4,7 +4,8 @@ import pytest
 
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
 from bondchain.protocol.run.quarantine import suspect_layers
-from bondchain.readout.reading import WINDOW_SITES, Reader, Request
+from bondchain.readout.reading import WINDOW_SITES, Reader
+from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork

@@ -13,7 +13,8 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from bondchain.mps.gate import advance, single_threaded
+from bondchain.mps.gate import advance
+from bondchain.mps.native import single_threaded
 from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move

@@ -16,7 +16,7 @@ from bondchain.protocol.node.gates import SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.tasks import WritePoint, WriteShard
-from bondchain.readout.reading import Point
+from bondchain.readout.point import Point
 from bondchain.schemas.shards import Shard
 
 SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large enough for few fsyncs.
