@@ -22,8 +22,8 @@ left unset in the JSON, and `Result.series` fills it in. `assemble` copies each 
 Samples were `uint8`, so `1 - 2 * samples` gave 255. With `int8`, `spins.T @ spins` would overflow silently from 128 shots on. They are `int32`.
 
 ## The options of a job
-`JobOptions` declares each with its type, default and help. The command line's flags, the keywords and documentation of `bondchain.run`, and the
-command that a report prints are made from it. The price is that a type checker sees `**options`, and no longer checks those keywords.
+A table in `frontend/options.py` declares each with its type, default and help. The command line's flags, the keywords and documentation of `bondchain.run`, and the
+command that a report prints are made from it. A first version was a dataclass with annotated fields (commit 3ae2a9d). It spelt out each conversion, and was a third longer. The price of either is that a type checker sees `**options`, and no longer checks those keywords.
 
 ## What we guessed wrong
 We expected the two changes to save over a hundred lines of code, and they saved a few dozen. The conversions to arrays and the help texts are still

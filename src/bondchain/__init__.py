@@ -5,6 +5,7 @@
 The names below are imported on first use, so that a node loads none of them.
 """
 
+from importlib import import_module
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
@@ -17,6 +18,4 @@ __all__ = ["Result", "Series", "load", "run"]
 def __getattr__(name: str) -> object:
     if name not in __all__:
         raise AttributeError(f"module 'bondchain' has no attribute {name!r}")
-    from bondchain.frontend import run as front
-
-    return getattr(front, name)
+    return getattr(import_module("bondchain.frontend.run"), name)

@@ -11,21 +11,14 @@ import uuid
 import warnings
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from itertools import islice
 from typing import Any, NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
-from qiskit.primitives import (
-    BaseEstimatorV2,
-    BasePrimitiveJob,
-    BaseSamplerV2,
-    BitArray,
-    DataBin,
-    PrimitiveResult,
-    PubResult,
-    SamplerPubResult,
-)
+from msgspec import structs
+from qiskit.primitives import BaseEstimatorV2, BasePrimitiveJob, BaseSamplerV2
+from qiskit.primitives.containers import BitArray, DataBin, PrimitiveResult, PubResult, SamplerPubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import JobStatus
@@ -35,12 +28,12 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.operators import observable_texts
-from bondchain.frontend.options import AccuracyOptions, Caps
-from bondchain.frontend.run import Destination
+from bondchain.frontend.options import ACCURACY, check_names, make_job
+from bondchain.frontend.run import choose_runner
 from bondchain.launch.host import HostOptions
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import classical_bits
-from bondchain.readout.request import SEED_BYTES, Request, check_truncation
+from bondchain.readout.request import SEED_BYTES
 from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
 
@@ -57,7 +50,7 @@ class _PubWork(NamedTuple):
 class _Primitive:
     def __init__(
         self,
-        max_bond: Caps,
+        max_bond: int | Iterable[int],
         *,
         nodes: int | None = None,
         threads: int | None = None,
@@ -70,16 +63,17 @@ class _Primitive:
 
         The options are `cutoff`, `precision`, `update`, `error_bars`, `tolerance` and `exact_readout`.
         """
-        self._options = AccuracyOptions(**options)
-        self._truncation, self._ladder = self._options.truncation_and_ladder(max_bond)
-        check_truncation(self._truncation)
-        self._destination = Destination.choose(HostOptions(nodes, threads), server, token)
+        check_names(options, ACCURACY)
+        # Each job is this one, with a circuit and what to read. Pubs name a transpiled circuit's own qubits.
+        self._template = replace(make_job(None, max_bond, (), **options), warn_of_layout=False)
+        # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
+        self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)
         self._progress = progress
 
-    def _job(self, circuit: Any, request: Request, tolerance: float | None = None) -> JobDescription:
-        request = replace(request, exact_readout=bool(self._options.exact_readout))
-        ladder = Ladder((self._truncation.max_bond,), float(tolerance)) if tolerance else self._ladder
-        return JobDescription(circuit, self._truncation, request, warn_of_layout=False, ladder=ladder)
+    def _job(self, circuit: Any, tolerance: float | None = None, **to_read: Any) -> JobDescription:
+        job = self._template
+        ladder = Ladder((job.truncation.max_bond,), float(tolerance)) if tolerance else job.ladder
+        return replace(job, circuit=circuit, request=structs.replace(job.request, **to_read), ladder=ladder)
 
     def _start(self, pubs: Sequence[_PubWork]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)
@@ -87,8 +81,7 @@ class _Primitive:
 
         def work() -> PrimitiveResult:
             with display:
-                # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
-                results = self._destination.run(execution, keep=False)
+                results = self._runner(execution)
             if doubtful := [result for result in results if result.warnings]:
                 worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
@@ -133,8 +126,10 @@ class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]
             metadata = _metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
             return PubResult(data, metadata)
 
-        requests = [Request(observables=tuple(own)) for own in wanted]
-        jobs = [self._job(circuit, requests[run], pub.precision) for run, circuit in enumerate(circuits.flat)]
+        jobs = [
+            self._job(circuit, pub.precision, observables=tuple(own))
+            for circuit, own in zip(circuits.flat, wanted, strict=True)
+        ]
         return _PubWork(jobs, finish)
 
 
@@ -149,7 +144,7 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
         self, max_bond: int, *, default_shots: int = 1024, seed: int | None = None, **settings: Any
     ) -> None:
         super().__init__(max_bond, **settings)
-        if self._ladder:
+        if self._template.ladder:
             raise BadInput("samples have no error bars.", "give one bond cap, or use the Estimator.")
         self.default_shots, self.seed = default_shots, seed
 
@@ -176,7 +171,7 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
 
         # The identity is the cheapest observable. With none, Z would be read on every qubit.
         jobs = [
-            self._job(each, Request(("I",), shots=int(pub.shots), seed=int(rng.integers(2**63))))
+            self._job(each, observables=("I",), shots=int(pub.shots), seed=int(rng.integers(2**63)))
             for each in pub.parameter_values.bind_all(pub.circuit).flat
         ]
         return _PubWork(jobs, finish)

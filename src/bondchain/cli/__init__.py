@@ -4,8 +4,7 @@
     options.py   the options that several commands share
     groups.py    options that several commands take together
     connect.py   how a command finds its cluster
-    run.py       `run` and `reference`
-    example.py   `example`
+    run.py       `run`, `reference` and `example`
     queue.py     what researchers do on a shared cluster
     inspect.py   `status`, `history`, `verify` and `trace`
     report.py    `report`

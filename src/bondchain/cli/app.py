@@ -10,9 +10,10 @@ from typer.core import TyperGroup
 
 from bondchain.cli.groups import with_groups_expanded
 
-# By panel of the help, and by module. A command is what has its name there, or else the module's whole `app`.
+# The commands, by panel of the help and by module. Each is the function or the group of that name in its
+# module, unless the whole module is one group, called `app`.
 _COMMANDS = {
-    "On this host": {"run": "run reference", "example": "example"},
+    "On this host": {"run": "run reference example"},
     "Looking at a run": {"inspect": "status history verify trace", "report": "report"},
     "On a shared cluster": {
         "queue": "submit watch result runs queue prioritise suspend resume cancel delete"
@@ -28,7 +29,7 @@ class _PlainHelp(TyperGroup):
     def __init__(self, **settings: Any) -> None:
         super().__init__(**settings)
         commands: list[Any] = [self]
-        for command in commands:
+        for command in commands:  # The list grows as groups are opened.
             commands += getattr(command, "commands", {}).values()
             for parameter in command.get_params(typer.Context(command, **self.context_settings)):
                 parameter.display_type_rich = partial(_placeholder, parameter)
@@ -47,7 +48,7 @@ def _print_version(wanted: bool) -> None:
         raise typer.Exit
 
 
-def _options(
+def _options_before_a_command(
     _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
 ) -> None:
     pass
@@ -63,7 +64,7 @@ def app_for(first_word: str) -> typer.Typer:
         add_completion=False,
         pretty_exceptions_enable=False,
     )
-    app.callback()(_options)
+    app.callback()(_options_before_a_command)
     commands = {
         name: (panel, module)
         for panel, modules in _COMMANDS.items()

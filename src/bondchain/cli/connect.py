@@ -1,9 +1,9 @@
 """How a command reaches its cluster: as the operator by its folder or its file, or by the environment."""
 
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from typer import Option
@@ -14,6 +14,8 @@ from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch.inspection import connect_to_folder
 from bondchain.results.tables import TextTable
+
+T = TypeVar("T")
 
 Folder = Annotated[Path | None, Option("--dir", help="The folder of a cluster on this host.")]
 ConfigFile = Annotated[Path | None, Option("--config", help="The cluster's file, with its keys at hand.")]
@@ -43,5 +45,10 @@ def print_json(value: object) -> None:
     print(msgspec.json.encode(value).decode())
 
 
-def print_table(heading: Sequence[str], rows: Iterable[Sequence[object]]) -> None:
-    print(TextTable([list(map(str, row)) for row in rows], heading))
+def print_list(
+    items: Sequence[T], heading: Sequence[str], row_of: Callable[[T], Sequence[object]], as_json: bool = False
+) -> None:
+    if as_json:
+        print_json(items)
+    else:
+        print(TextTable([list(map(str, row_of(item))) for item in items], heading))

@@ -2,13 +2,14 @@
 
 import sys
 from functools import partial
+from operator import attrgetter
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 from typer import Argument, Exit, Option
 
-from bondchain.cli.connect import ConfigFile, Folder, Json, connect, print_json, print_table
+from bondchain.cli.connect import ConfigFile, Folder, Json, connect, print_json, print_list
 from bondchain.errors import BadInput
 from bondchain.frontend.display import describe_phase, where_saved
 from bondchain.launch import one_host
@@ -18,9 +19,7 @@ from bondchain.mps.fidelity import format_fidelity
 from bondchain.results.tables import TextTable, describe_climb
 from bondchain.schemas.status import Status
 
-AnyRun = Annotated[
-    str | None, Argument(help="With --dir, the default is the newest run.", show_default=False)
-]
+AnyRun = Annotated[str | None, Argument(help="With --dir, the default is the newest run.")]
 
 
 def status(
@@ -51,25 +50,23 @@ def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile =
 def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or a cluster.")]) -> None:
     """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
     config = one_host.load_config(folder)
-    check_results = verify_cluster(config, partial(one_host.read_store, folder))
-    if not check_results and not (config.coordinators[0].data_dir / "store.sqlite").exists():
+    checks = verify_cluster(config, partial(one_host.read_store, folder))
+    if not checks and not (config.coordinators[0].data_dir / "store.sqlite").exists():
         raise BadInput(f"{folder} has no store, so there is nothing to check against.")
-    for check_result in check_results:
-        for breach in check_result.breaches:
-            print(f"{check_result.run}: BREACH: {breach}")
+    for check in checks:
+        for breach in check.breaches:
+            print(f"{check.run}: BREACH: {breach}")
         print(
-            f"{check_result.run}: {'failed' if check_result.breaches else 'ok'}; "
-            f"checked {check_result.event_count:,} events, "
-            f"{check_result.checkpoint_count} kept checkpoints and {check_result.copy_count:,} copies of "
-            "files"
+            f"{check.run}: {'failed' if check.breaches else 'ok'}; checked {check.event_count:,} events, "
+            f"{check.checkpoint_count} kept checkpoints and {check.copy_count:,} copies of files"
         )
-    if not check_results:
+    if not checks:
         print("no run has been submitted")
     if config.copy_count < 2:
         print("note: this cluster is one machine, so nothing is saved on two", file=sys.stderr)
     elif config.one_file_system:
         print("note: all of this cluster's machines save to one shared file system", file=sys.stderr)
-    if any(check_result.breaches for check_result in check_results):
+    if any(check.breaches for check in checks):
         raise Exit(1)
 
 
@@ -125,5 +122,5 @@ def _show(found: Status) -> None:
     print(TextTable(rows))
     if others := [process for process in found.processes if process.role != "node"]:
         print()
-        processes = ((each.name, each.role, each.machine, each.pid, each.state) for each in others)
-        print_table(["PROCESS", "ROLE", "MACHINE", "PID", "STATE"], processes)
+        row_of = attrgetter("name", "role", "machine", "pid", "state")
+        print_list(others, ["PROCESS", "ROLE", "MACHINE", "PID", "STATE"], row_of)

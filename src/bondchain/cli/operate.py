@@ -8,13 +8,14 @@ from typing import Annotated
 from typer import Argument, Option, Typer
 
 from bondchain.cli import machines
-from bondchain.cli.connect import ConfigFile, Connected, Folder, Json, connect, print_json, print_table
+from bondchain.cli.connect import ConfigFile, Connected, Folder, Json, connect, print_list
 from bondchain.cli.options import GivenHost
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
 from bondchain.launch.host import start_in_background
-from bondchain.schemas.status import MachineStatus
+from bondchain.schemas.answers import Token
+from bondchain.schemas.status import CoordinatorStatus, MachineStatus
 
 cluster = Typer(help="Start or stop a shared cluster on this host.", no_args_is_help=True)
 token = Typer(help="Give researchers access, and take it away.", no_args_is_help=True)
@@ -22,7 +23,7 @@ machine = Typer(help="List machines, drain them, or give them up.", no_args_is_h
 store = Typer(help="Look after the store of a cluster on separate machines.", no_args_is_help=True)
 
 OwnFolder = Annotated[Path, Option("--dir", help="Where the cluster keeps everything.")]
-MachineName = Annotated[str, Argument(help="As `machine list` shows it.", show_default=False)]
+MachineName = Annotated[str, Argument(help="As `machine list` shows it.")]
 
 
 @cluster.command()
@@ -37,7 +38,7 @@ def up(folder: OwnFolder, host: GivenHost) -> None:
 @cluster.command()
 def down(folder: OwnFolder) -> None:
     """Stop the cluster. At the next `up`, unfinished runs go on from their last checkpoints."""
-    one_host.load_config(folder)
+    one_host.load_config(folder)  # It refuses a folder that holds no cluster.
     one_host.stop(folder)
 
 
@@ -54,14 +55,11 @@ def create(
 @token.command("list")
 def list_tokens(client: Connected, as_json: Json = False) -> None:
     """List the tokens that are in force."""
-    tokens = client.tokens()
-    if as_json:
-        return print_json(tokens)
-    rows = (
-        [each.id, each.user, "operator" if each.operator else "researcher", time.ctime(each.created_at)]
-        for each in tokens
-    )
-    return print_table(["ID", "USER", "ROLE", "CREATED"], rows)
+    print_list(client.tokens(), ["ID", "USER", "ROLE", "CREATED"], _token_row, as_json)
+
+
+def _token_row(each: Token) -> list[object]:
+    return [each.id, each.user, "operator" if each.operator else "researcher", time.ctime(each.created_at)]
 
 
 @token.command()
@@ -73,13 +71,8 @@ def revoke(user_or_id: str, client: Connected) -> None:
 @machine.command("list")
 def list_machines(client: Connected, as_json: Json = False) -> None:
     """List the machines and what they are doing."""
-    found = client.machines()
-    if as_json:
-        return print_json(found)
-    rows = map(_machine_row, found)
-    return print_table(
-        ["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "RACK", "LINK", "DISK"], rows
-    )
+    heading = ["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "RACK", "LINK", "DISK"]
+    print_list(client.machines(), heading, _machine_row, as_json)
 
 
 @machine.command()
@@ -139,20 +132,17 @@ def revoke_machine(
 def store_status(folder: Folder = None, config_file: ConfigFile = None, as_json: Json = False) -> None:
     """Show each coordinator, and what its member of the store is doing or waiting for."""
     found = connect(folder, config_file, patience_s=3.0).coordinators()
-    if as_json:
-        return print_json(found)
-    rows = (
-        [c.name, c.url, c.processes[0].state if c.processes else "does not answer", c.store] for c in found
-    )
-    return print_table(["COORDINATOR", "URL", "STATE", "STORE"], rows)
+    print_list(found, ["COORDINATOR", "URL", "STATE", "STORE"], _coordinator_row, as_json)
+
+
+def _coordinator_row(each: CoordinatorStatus) -> list[object]:
+    return [each.name, each.url, each.processes[0].state if each.processes else "does not answer", each.store]
 
 
 @store.command("accept-loss")
 def accept_loss(
     config_file: machines.ConfigFile,
-    gone: Annotated[
-        list[str] | None, Option(help="A coordinator that is lost for good. May be repeated.")
-    ] = None,
+    gone: Annotated[list[str] | None, Option(help="A coordinator lost for good. May be repeated.")] = None,
     yes: Annotated[bool, Option("--yes", help="Do it. Without this, only say what is at risk.")] = False,
 ) -> None:
     """Restart a store that waits for disks which will never return. Confirmed writes may be lost."""

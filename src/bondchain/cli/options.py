@@ -1,12 +1,12 @@
 """The options that say what to run, and how a result is printed."""
 
-import functools
 import math
 import os
 import sys
+from functools import partial
 from inspect import Parameter
 from pathlib import Path
-from typing import Annotated, get_args
+from typing import Annotated, Any
 
 from msgspec.structs import replace
 from typer import Argument, Option
@@ -15,7 +15,7 @@ from bondchain.cli.groups import MadeBy, with_parameters
 from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription
-from bondchain.frontend.options import ACCURACY, JOB_OPTIONS, WHAT, Declared, JobOptions
+from bondchain.frontend.options import ACCURACY, READINGS, START_AND_TIMES, JobOption, make_job
 from bondchain.launch.host import HostOptions
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
@@ -26,49 +26,46 @@ SHOWN_ROWS = 40  # Of each table, if the whole result goes to a file.
 Out = Annotated[Path | None, Option(help="Write the whole result here, as JSON.")]
 SaveState = Annotated[Path | None, Option(help="Write the final state to this new folder.")]
 
-_speed = functools.partial(Option, rich_help_panel="What changes only the speed")
+_ACCURACY, _READINGS = "How accurately", "What to read"
+_PANELS = {_ACCURACY: ACCURACY, _READINGS: READINGS, "Where to start, and when to read": START_AND_TIMES}
+_CHOICES = {"precision": "auto|double", "update": "auto|full"}
+_speed = partial(Option, rich_help_panel="What changes only the speed")
+_count = partial(_speed, min=1, max=1024)
+_read = partial(Option, rich_help_panel=_READINGS)
 
 
-def _as_parameter(declared: Declared) -> Parameter:
-    may_be_repeated = any(kind in (list[str], list[int]) for kind in get_args(declared.kind))
-    option = Option(
-        declared.flag,
-        help=declared.help.text + (" May be repeated." if may_be_repeated else ""),
-        metavar=declared.help.placeholder,
-        rich_help_panel=declared.help.panel,
-        show_default=bool(declared.default),
+def _as_parameter(option: JobOption, panel: str) -> Parameter:
+    flag = Option(
+        option.flag,
+        help=option.help + (" May be repeated." if option.default == () else ""),
+        metavar=_CHOICES.get(option.name),
+        rich_help_panel=panel,
+        show_default=bool(option.default),
     )
-    annotation = Annotated[declared.kind, option]  # type: ignore[name-defined]
-    return Parameter(declared.name, Parameter.KEYWORD_ONLY, default=declared.default, annotation=annotation)
+    annotation = Annotated[option.kind, flag]  # type: ignore[name-defined]
+    return Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default, annotation=annotation)
 
 
-_make_job_options = with_parameters(
-    lambda **given: JobOptions(**given), list(map(_as_parameter, JOB_OPTIONS))
-)
+_job_parameters = [_as_parameter(option, panel) for panel, options in _PANELS.items() for option in options]
 
 
 def _make_job(
-    circuit: Annotated[Path, Argument(help="OpenQASM 2, OpenQASM 3 or QPY.", show_default=False)],
+    circuit: Annotated[Path, Argument(help="OpenQASM 2, OpenQASM 3 or QPY.")],
     max_bond: Annotated[
         str,
         Option(
             metavar="N[,N...]",
             help="Keep at most so many Schmidt values on each bond. Several caps also give error bars.",
-            rich_help_panel=ACCURACY,
+            rich_help_panel=_ACCURACY,
         ),
     ],
     observe: Annotated[
         list[str] | None,
-        Option(
-            help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.',
-            rich_help_panel=WHAT,
-        ),
+        _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
     ] = None,
-    observables: Annotated[
-        Path | None, Option(help="A file with one observable a line.", rich_help_panel=WHAT)
-    ] = None,
+    observables: Annotated[Path | None, _read(help="A file with one observable a line.")] = None,
     *,
-    options: Annotated[JobOptions, MadeBy(_make_job_options)],
+    options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
 ) -> JobDescription:
     try:
         caps = [int(word) for word in max_bond.split(",")]
@@ -76,7 +73,7 @@ def _make_job(
         raise BadInput(
             f"the bond cap cannot be {max_bond[:60]!r}.", "give a whole number, or several as in 64,128,256."
         ) from None
-    return options.job(circuit, caps, [*(observe or ()), *_read_observables(observables)])
+    return make_job(circuit, caps, [*(observe or ()), *_read_observables(observables)], **options)
 
 
 def _make_tuning(
@@ -97,15 +94,9 @@ def _make_tuning(
 
 
 def _make_host(
-    nodes: Annotated[
-        int | None, _speed(min=1, max=1024, help="Node processes. Default: one for each machine.")
-    ] = None,
-    threads: Annotated[
-        int | None, _speed(min=1, max=1024, help="In each node. Default: 1 with --nodes, or else all cores.")
-    ] = None,
-    machines: Annotated[
-        int, _speed(min=1, max=1024, help="Deal the nodes into so many pretend machines.")
-    ] = 1,
+    nodes: Annotated[int | None, _count(help="Node processes. Default: one for each machine.")] = None,
+    threads: Annotated[int | None, _count(help="Per node. Default: 1 with --nodes, else all.")] = None,
+    machines: Annotated[int, _count(help="Deal the nodes into so many pretend machines.")] = 1,
     racks: Annotated[int, _speed(min=0, help="Put neighbouring machines into so many pretend racks.")] = 0,
     grace: Annotated[float, _speed(min=1, max=86400, help="Seconds to wait for a silent node.")] = 10.0,
 ) -> HostOptions:
@@ -131,17 +122,18 @@ def check_writable(path: Path | None) -> None:
         raise BadInput(f"{path}: cannot write there.", "name a file in a folder that exists.")
 
 
-class ResultPrinter:
-    """Prints the points of a series on stderr as they arrive, and at the end the result on stdout."""
+class Terminal(Display):
+    """Also prints the points of a series on stderr as they arrive, and at the end the result on stdout."""
 
-    def __init__(self, display: Display, out: Path | None = None) -> None:
+    def __init__(self, out: Path | None = None) -> None:
+        super().__init__()
         check_writable(out)
-        self._display, self._out = display, out
+        self._out = out
         self._series_lines: list[str] = []
 
     def print_points(self, so_far: Result) -> None:
         for line in _series_lines(so_far)[len(self._series_lines) :]:
-            self._display.say(line, "dim")
+            self.say(line, "dim")
             self._series_lines.append(line)
 
     def print_result(self, result: Result) -> None:

@@ -8,15 +8,15 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.cli import options
-from bondchain.cli.connect import Connected, Json, print_json, print_table
+from bondchain.cli.connect import Connected, Json, print_list
 from bondchain.frontend import remote
-from bondchain.frontend.display import Display
 from bondchain.frontend.run import as_ladder
 from bondchain.reference.state import check_destination
+from bondchain.schemas.answers import Share, Summary
 from bondchain.schemas.submission import Submission
 
-Run = Annotated[str, Argument(help="The id that `submit` printed.", show_default=False)]
-Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.", show_default=False)]
+Run = Annotated[str, Argument(help="The id that `submit` printed.")]
+Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.")]
 
 
 def submit(
@@ -39,19 +39,16 @@ def submit(
 
 def watch(run: Run, client: Connected) -> None:
     """Follow a run until it ends, through any outage, and print its result."""
-    with Display() as display:
-        printer = options.ResultPrinter(display)
-        found = remote.follow(client, run, display, printer.print_points)
-    printer.print_result(found)
+    with options.Terminal() as terminal:
+        found = remote.follow(client, run, terminal, terminal.print_points)
+    terminal.print_result(found)
 
 
 def result(
-    runs: Annotated[list[str], Argument(help="A run's id, or several to compare.", show_default=False)],
+    runs: Annotated[list[str], Argument(help="A run's id, or several to compare.")],
     client: Connected,
     wait: Annotated[bool, Option("--wait", help="Wait for the run to end, through any outage.")] = False,
-    partial: Annotated[
-        bool, Option("--partial", help="The series or rungs so far, of an unfinished run.")
-    ] = False,
+    partial: Annotated[bool, Option("--partial", help="What an unfinished run has so far.")] = False,
     out: options.Out = None,
     save_state: options.SaveState = None,
 ) -> None:
@@ -59,15 +56,14 @@ def result(
     if save_state:
         check_destination(save_state)
     results = {}
-    for run in runs:
-        with Display() as display:
-            printer = options.ResultPrinter(display, out)
+    with options.Terminal(out) as terminal:
+        for run in runs:
             if wait:
-                found = remote.follow(client, run, display, printer.print_points)
+                found = remote.follow(client, run, terminal, terminal.print_points)
             else:
                 found = client.result(run, partial)
-        results[run] = remote.with_history(client, run, found)
-    printer.print_result(as_ladder(list(results.values())))
+            results[run] = remote.with_history(client, run, found)
+    terminal.print_result(as_ladder(list(results.values())))
     if save_state:
         client.save_state(max(runs, key=lambda run: results[run].max_bond), save_state)
 
@@ -78,28 +74,23 @@ def runs(
     as_json: Json = False,
 ) -> None:
     """List your runs. An operator sees everybody's."""
-    found = client.runs(last)
-    if as_json:
-        return print_json(found)
-    rows = (
-        [
-            *(run.run, run.owner, run.state, f"{run.gates_done:,}/{run.gate_count:,}", run.node_count),
-            f"{run.kept_bytes / 2**20:,.1f} MiB",
-            time.strftime("%Y-%m-%d %H:%M", time.localtime(run.submitted_at)),
-            run.name,
-        ]
-        for run in found
-    )
-    return print_table(["RUN", "OWNER", "STATE", "GATES", "NODES", "KEPT", "SUBMITTED", "NAME"], rows)
+    heading = ["RUN", "OWNER", "STATE", "GATES", "NODES", "KEPT", "SUBMITTED", "NAME"]
+    print_list(client.runs(last), heading, _run_row, as_json)
+
+
+def _run_row(run: Summary) -> list[object]:
+    gates, kept = f"{run.gates_done:,}/{run.gate_count:,}", f"{run.kept_bytes / 2**20:,.1f} MiB"
+    submitted = time.strftime("%Y-%m-%d %H:%M", time.localtime(run.submitted_at))
+    return [run.run, run.owner, run.state, gates, run.node_count, kept, submitted, run.name]
 
 
 def queue(client: Connected, as_json: Json = False) -> None:
     """Show who is using the cluster, and who is waiting for it."""
-    shares = client.queue()
-    if as_json:
-        return print_json(shares)
-    rows = ([share.owner, share.running, share.waiting, f"{share.threads:.1f}"] for share in shares)
-    return print_table(["OWNER", "RUNNING", "WAITING", "THREADS"], rows)
+    print_list(client.queue(), ["OWNER", "RUNNING", "WAITING", "THREADS"], _share_row, as_json)
+
+
+def _share_row(share: Share) -> list[object]:
+    return [share.owner, share.running, share.waiting, f"{share.threads:.1f}"]
 
 
 def cancel(runs: Runs, client: Connected) -> None:
@@ -125,9 +116,7 @@ def resume(run: Run, client: Connected) -> None:
 
 
 def prioritise(
-    run: Run,
-    priority: Annotated[int, Option(help="Higher goes first.", show_default=False)],
-    client: Connected,
+    run: Run, priority: Annotated[int, Option(help="Higher goes first.")], client: Connected
 ) -> None:
     """Change a run's priority among your own runs."""
     client.change(run, priority=priority)

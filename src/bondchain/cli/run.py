@@ -1,14 +1,14 @@
-"""`bondchain run` and `bondchain reference`."""
+"""What needs no cluster to be up: `run`, `reference` and `example`."""
 
 import sys
 from dataclasses import replace
 from pathlib import Path
 from typing import Annotated
 
-from typer import Option
+from typer import Argument, Option
 
 from bondchain.cli import options
-from bondchain.frontend.display import Display
+from bondchain.frontend import examples
 from bondchain.frontend.execution import Execution
 
 
@@ -18,21 +18,18 @@ def run(
     host: options.GivenHost,
     out: options.Out = None,
     save_state: options.SaveState = None,
-    folder: Annotated[
-        Path | None, Option("--dir", help="Keep the run here. The same command resumes it.")
-    ] = None,
+    folder: Annotated[Path | None, Option("--dir", help="Keep the run here, so that it can resume.")] = None,
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it. A tiny circuit needs none."""
-    with Display() as display:
-        printer = options.ResultPrinter(display, out)
-        execution = Execution([replace(job, save_state=save_state)], display, tuning, printer.print_points)
+    with options.Terminal(out) as terminal:
+        execution = Execution([replace(job, save_state=save_state)], terminal, tuning, terminal.print_points)
         try:
             (result,) = execution.on_this_host(replace(host, folder=folder))
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
-            display.say(f"Interrupted. {advice} from its last checkpoint.")
+            terminal.say(f"Interrupted. {advice} from its last checkpoint.")
             raise
-    printer.print_result(result)
+    terminal.print_result(result)
     if folder and host.machines == 1 and result.counts.checkpoints:
         note = "note: checkpoints on one host guard against crashes, not against losing its disk"
         print(note, file=sys.stderr)
@@ -42,13 +39,24 @@ def reference(
     job: options.GivenJob,
     out: options.Out = None,
     save_state: options.SaveState = None,
-    until: Annotated[
-        int | None, Option(min=0, help="Stop at this gate index, to compare digests with a checkpoint.")
-    ] = None,
+    until: Annotated[int | None, Option(min=0, help="Stop at this gate index, to compare digests.")] = None,
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
-    with Display() as display:
-        printer = options.ResultPrinter(display, out)
-        execution = Execution([replace(job, save_state=save_state)], display, on_points=printer.print_points)
+    with options.Terminal(out) as terminal:
+        execution = Execution(
+            [replace(job, save_state=save_state)], terminal, on_points=terminal.print_points
+        )
         (result,) = execution.in_this_process(until)
-    printer.print_result(result)
+    terminal.print_result(result)
+
+
+def example(
+    name: Annotated[examples.Name, Argument(help="ising, lab or hotspot.")],
+    out: Annotated[Path, Argument(help="The OpenQASM file to write.")],
+    qubits: Annotated[int, Option(min=2, help="The length of the chain.")] = 200,
+    layers: Annotated[int, Option(min=1, help="Layers of two-qubit gates.")] = 100,
+    seed: Annotated[int, Option(help="For the random angles.")] = 0,
+) -> None:
+    """Write a circuit to try: a kicked Ising chain, scrambling brickwork, or one with moving hot spots."""
+    options.check_writable(out)
+    out.write_text("\n".join(examples.statements(name, qubits, layers, seed)) + "\n")

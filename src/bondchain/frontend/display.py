@@ -38,10 +38,8 @@ class Display:
         self._cell: Any = None  # The notebook's output that is being redrawn.
         self._gate_rate = MovingRate(RATE_WINDOW_S)
         self._drawn_s = -math.inf
-        self._said: set[str] = set()
-        self._restarts: dict[str, int] = {}
-        self._climbs: dict[str, list[str]] = {}
-        self._warned = False
+        self._news: set[str] = set()  # The warnings, and reasons to wait, of the last statuses.
+        self._said_once: set[object] = set()
 
     def __enter__(self) -> Self:
         return self
@@ -85,27 +83,29 @@ class Display:
             if is_held and (was_interrupted or time.time() - status.submitted_at > QUIET_START_S):
                 news.add(f"{status.state}: {status.reason}")
             self.tell_of_climb(status.run, status.ladder, status.climb)
-            if status.restart_count > self._restarts.get(status.run, 0):
-                self._restarts[status.run] = status.restart_count
-                self.say(f"resumed from gate {status.saved_gate_index or 0:,}", "yellow")
-        for line in sorted(news - self._said):
+            if status.restart_count:
+                line = f"resumed from gate {status.saved_gate_index or 0:,}"
+                self._say_once((status.run, status.restart_count), line, "yellow")
+        for line in sorted(news - self._news):
             self.say(line, "yellow")
-        self._said = news
+        self._news = news
 
     def tell_of_climb(self, run: str, ladder: Ladder | None, climb: Climb | None) -> None:
         """The answer so far and the likely cost of going on, whenever a rung has ended."""
         if ladder and ladder.tolerance and climb:
-            lines = describe_climb(climb)
-            for line in lines:
-                if line not in self._climbs.get(run, ()):
-                    self.say(line)
-            self._climbs[run] = lines
+            for line in describe_climb(climb):
+                self._say_once((run, line), line)
 
     def warn_of_truncation(self, log_fidelity_pessimistic: float) -> None:
         """Once, and while there is still time to be saved by starting again."""
-        if not self._warned and is_doubtful(log_fidelity_pessimistic):
-            self._warned = True
-            self.say("warning: truncation may have taken most of the state; a larger bond cap may be needed")
+        if is_doubtful(log_fidelity_pessimistic):
+            line = "warning: truncation may have taken most of the state; a larger bond cap may be needed"
+            self._say_once(line, line)
+
+    def _say_once(self, key: object, line: str, style: str = "") -> None:
+        if key not in self._said_once:
+            self._said_once.add(key)
+            self.say(line, style)
 
     def update(
         self,

@@ -1,18 +1,14 @@
 """The options of a job, each declared once.
 
-The commands `run`, `reference` and `submit` get their flags and their help from these two classes, and
-`bondchain.run` its keywords and their documentation. Qiskit's primitives take only the first class.
-
-The types below are what a command line gives. Python may give more: one item in place of a list, NumPy's
-numbers, a path as text, or an array of bits in place of a bit string.
+From these tables the commands `run`, `reference` and `submit` get their flags and help, `bondchain.run` its
+keywords and their documentation, and a report the command that repeats its run. An option sets the field of
+its name in `Request`, so a new kind of reading needs only a row here.
 """
 
-import operator
-import os
 from collections.abc import Iterable
-from dataclasses import dataclass, fields
+from numbers import Integral
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, get_args
+from typing import Any, NamedTuple, get_args
 
 import numpy as np
 
@@ -20,154 +16,74 @@ from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
-from bondchain.results.ladder import Ladder, choose_ladder
-
-if TYPE_CHECKING:
-    from qiskit import QuantumCircuit
-
-PathLike = str | os.PathLike[str]
-Caps = int | Iterable[int]
-
-# The panels of a command's help.
-ACCURACY, WHAT, WHEN = "How accurately", "What to read", "Where to start, and when to read"
+from bondchain.results.ladder import choose_ladder
 
 
-class Help(NamedTuple):
-    text: str
-    panel: str = ACCURACY
-    flag: str = ""  # Only where it is not the option's name with dashes.
-    placeholder: str | None = None
-
-
-@dataclass(frozen=True, kw_only=True)
-class AccuracyOptions:
-    cutoff: Annotated[float, Help("The share of the squared weight that each gate may discard.")] = 1e-14
-    precision: Annotated[
-        str,
-        Help(
-            "auto: gates use single precision where the cap discards far more than that blurs.",
-            placeholder="auto|double",
-        ),
-    ] = "auto"
-    update: Annotated[
-        str,
-        Help(
-            "auto: a weak gate may start from its bond's old basis. full: decompose every pair anew.",
-            placeholder="auto|full",
-        ),
-    ] = "auto"
-    error_bars: Annotated[bool, Help("Also run half the cap, for an error bar on each observable.")] = False
-    tolerance: Annotated[
-        float | None, Help("Raise the cap, up to the one given, until every error bar is below this.")
-    ] = None
-    exact_readout: Annotated[
-        bool, Help("Sweep the whole chain in turn. By default its stretches are read at once.")
-    ] = False
-
-    def truncation_and_ladder(self, max_bond: Caps) -> tuple[Truncation, Ladder | None]:
-        caps = [_whole("the bond cap", cap) for cap in _several(max_bond)]
-        truncation = Truncation(
-            max(caps, default=0), float(self.cutoff), str(self.precision), str(self.update)
-        )
-        return truncation, choose_ladder(caps, self.error_bars, _optional_float(self.tolerance))
-
-
-@dataclass(frozen=True, kw_only=True)
-class JobOptions(AccuracyOptions):
-    correlations: Annotated[
-        list[str] | None, Help('Two-point tables: "ZZ" for all qubits, or "XY 0-9 20 30" for some.', WHAT)
-    ] = None
-    entropies: Annotated[bool, Help("The entanglement entropy of every bond.", WHAT)] = False
-    spectra: Annotated[
-        list[int] | None, Help("The Schmidt values between this qubit and the next.", WHAT, "--spectrum")
-    ] = None
-    amplitudes: Annotated[
-        list[str] | None, Help("The amplitude of this bit string, qubit 0 first.", WHAT, "--amplitude")
-    ] = None
-    shots: Annotated[
-        int, Help("Draw so many samples at the end, and count the circuit's outcomes.", WHAT)
-    ] = 0
-    seed: Annotated[int | None, Help("For the samples. By default a new one, which is reported.", WHAT)] = (
-        None
-    )
-    start_bits: Annotated[str, Help("Start from this bit string, qubit 0 first.", WHEN)] = ""
-    start_state: Annotated[Path | None, Help("Start from the state saved in this folder.", WHEN)] = None
-    every_layers: Annotated[int | None, Help("Read a time series, every so many layers.", WHEN)] = None
-    at_barriers: Annotated[bool, Help("Read a time series, at each of the circuit's barriers.", WHEN)] = False
-    stop_below_fidelity: Annotated[
-        float | None, Help("End the run once the pessimistic fidelity is seen below this.", WHEN)
-    ] = None
-
-    def job(
-        self,
-        circuit: "Path | QuantumCircuit",
-        max_bond: Caps,
-        observables: Iterable[str],
-        save_state: Path | None = None,
-    ) -> JobDescription:
-        request = Request(
-            observables=tuple(observables),
-            correlations=tuple(map(str, _several(self.correlations))),
-            entropies=bool(self.entropies),
-            spectra=tuple(_whole("a bond", bond) for bond in _several(self.spectra)),
-            amplitudes=tuple(map(_bit_string, _several(self.amplitudes))),
-            shots=_whole("shots", self.shots),
-            seed=_optional_whole("the seed", self.seed),
-            every_layers=_optional_whole("every_layers", self.every_layers),
-            at_barriers=bool(self.at_barriers),
-            stop_below_fidelity=_optional_float(self.stop_below_fidelity),
-            start_bits=_bit_string(self.start_bits),
-            exact_readout=bool(self.exact_readout),
-        )
-        truncation, ladder = self.truncation_and_ladder(max_bond)
-        return JobDescription(
-            circuit, truncation, request, optional_path(self.start_state), save_state, ladder=ladder
-        )
-
-
-class Declared(NamedTuple):
-    """One field of `JobOptions`."""
-
+class JobOption(NamedTuple):
     name: str
-    default: object
     kind: Any
-    help: Help
+    default: object
+    help: str
+    singular: str = ""  # The name of the flag, if that is repeated to give a list of another name.
 
     @property
     def flag(self) -> str:
-        return self.help.flag or "--" + self.name.replace("_", "-")
+        return "--" + (self.singular or self.name).replace("_", "-")
 
 
-JOB_OPTIONS = [Declared(each.name, each.default, *get_args(each.type)) for each in fields(JobOptions)]
+ACCURACY = [
+    JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
+    JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
+    JobOption("update", str, "auto", "auto: a weak gate may start from its bond's old basis. full: never."),
+    JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
+    JobOption("tolerance", float, None, "Raise the cap, up to the one given, until all bars are below this."),
+    JobOption("exact_readout", bool, False, "Sweep the whole chain in turn, and not its stretches at once."),
+]
+READINGS = [
+    JobOption("correlations", list[str], (), 'A two-point table: "ZZ", or for some qubits "XY 0-9 20".'),
+    JobOption("entropies", bool, False, "The entanglement entropy of every bond."),
+    JobOption("spectra", list[int], (), "The Schmidt values between this qubit and the next.", "spectrum"),
+    JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),
+    JobOption("shots", int, 0, "Draw so many samples at the end, and count the circuit's outcomes."),
+    JobOption("seed", int, None, "For the samples. By default a new one, which the result reports."),
+]
+START_AND_TIMES = [
+    JobOption("start_bits", str, "", "Start from this bit string, qubit 0 first."),
+    JobOption("start_state", Path, None, "Start from the state saved in this folder."),
+    JobOption("every_layers", int, None, "Read a time series, every so many layers of two-qubit gates."),
+    JobOption("at_barriers", bool, False, "Read a time series, at each of the circuit's barriers."),
+    JobOption("stop_below_fidelity", float, None, "End the run once the pessimistic fidelity is below this."),
+]
+JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES
 
 
-def optional_path(path: PathLike | None) -> Path | None:
-    return None if path is None else Path(path)
+def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given: Any) -> JobDescription:
+    """The circuit is a path or a `QuantumCircuit`. An option that is None has its default."""
+    check_names(given, JOB_OPTIONS)
+    values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
+    for option in JOB_OPTIONS:
+        if given.get(option.name) is not None:
+            values[option.name] = _convert(option.name, option.kind, given[option.name])
+    caps = _convert("the bond cap", list[int], max_bond)
+    truncation = Truncation(max(caps, default=0), values["cutoff"], values["precision"], values["update"])
+    of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
+    request = Request(tuple(observables), **of_request)
+    ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
+    return JobDescription(circuit, truncation, request, values["start_state"], ladder=ladder)
 
 
-def _several(given: object) -> tuple[Any, ...]:
-    if given is None:
-        return ()
-    return tuple(given) if isinstance(given, Iterable) and not isinstance(given, str) else (given,)
+def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:
+    if unknown := set(given) - {option.name for option in known}:
+        raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}")
 
 
-def _bit_string(bits: Any) -> str:
-    """From text or from an array. Anything else is passed on as text, for the request's check to refuse."""
-    array = np.asarray(bits, object)
-    is_array_of_bits = array.ndim == 1 and all(bit in (0, 1) for bit in array)
-    return "".join(str(int(bit)) for bit in array) if is_array_of_bits else str(bits)
-
-
-def _whole(what: str, value: Any) -> int:
-    try:
-        return operator.index(value)
-    except TypeError:
-        raise BadInput(f"{what} cannot be {value!r}.", "give a whole number.") from None
-
-
-def _optional_whole(what: str, value: Any) -> int | None:
-    return None if value is None else _whole(what, value)
-
-
-def _optional_float(value: Any) -> float | None:
-    return None if value is None else float(value)
+def _convert(name: str, kind: Any, value: Any) -> Any:
+    """Python may give more than a command line does: one item for a list, or NumPy's numbers and arrays."""
+    if item_kinds := get_args(kind):
+        is_several = isinstance(value, Iterable) and not isinstance(value, str)
+        return tuple(_convert(name, item_kinds[0], item) for item in (value if is_several else [value]))
+    if kind is int and not isinstance(value, Integral):
+        raise BadInput(f"{name} cannot be {value!r}.", "give a whole number.")
+    if kind is str and np.ndim(value) == 1 and all(bit in (0, 1) for bit in value):
+        return "".join(str(int(bit)) for bit in value)
+    return kind(value)

@@ -1,11 +1,10 @@
 """`bondchain.run` and `bondchain.load`."""
 
-import inspect
+import dataclasses
 import os
 import warnings
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass
-from inspect import Parameter
+from collections.abc import Callable, Iterable, Sequence
+from inspect import Parameter, signature
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -17,7 +16,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.operators import observable_texts
-from bondchain.frontend.options import JOB_OPTIONS, Caps, JobOptions, PathLike, optional_path
+from bondchain.frontend.options import JOB_OPTIONS, make_job
 from bondchain.launch.host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series
@@ -25,12 +24,14 @@ from bondchain.results.result import Result, Series
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
-__all__ = ["Destination", "Result", "Series", "load", "run"]
+__all__ = ["Result", "Series", "as_ladder", "choose_runner", "load", "run"]
+
+PathLike = str | os.PathLike[str]
 
 
 def run(
     circuit: "QuantumCircuit | PathLike",
-    max_bond: Caps,
+    max_bond: int | Iterable[int],
     observables: Any = None,
     *,
     on_series: Callable[[Series], object] | None = None,
@@ -65,33 +66,28 @@ def run(
     """
     source = _circuit_or_path(circuit)
     texts = observable_texts(observables, getattr(source, "num_qubits", None))
-    job = JobOptions(**options).job(source, max_bond, texts, optional_path(save_state))
+    job = make_job(source, max_bond, texts, **options)
+    job = dataclasses.replace(job, save_state=_optional_path(save_state))
     if on_series and not job.request.wants_series:
         raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
-    destination = Destination.choose(HostOptions(nodes, threads, folder=optional_path(dir)), server, token)
+    runner = choose_runner(HostOptions(nodes, threads, folder=_optional_path(dir)), server, token)
 
     def on_points(so_far: Result) -> None:
         if on_series and so_far.series:
             on_series(so_far.series)
 
     with Display(quiet=not progress) as display:
-        (result,) = destination.run(Execution([job], display, on_points=on_points if on_series else None))
+        (result,) = runner(Execution([job], display, on_points=on_points if on_series else None))
     for warning in result.warnings:
         warnings.warn(warning, stacklevel=2)
     return result
 
 
-def _document_job_options(function: Callable[..., object]) -> None:
-    """Show each of them in place of `**options`, for `help` and for a notebook's completion."""
-    signature = inspect.signature(function)
-    *own, _ = signature.parameters.values()
-    added = [Parameter(each.name, Parameter.KEYWORD_ONLY, default=each.default) for each in JOB_OPTIONS]
-    vars(function)["__signature__"] = signature.replace(parameters=own + added)
-    lines = [f"        {each.name}: {each.help.text}" for each in JOB_OPTIONS]
-    function.__doc__ = "\n".join([(function.__doc__ or "").rstrip(), *lines])
-
-
-_document_job_options(run)
+# For `help` and for a notebook's completion, each option of a job stands in place of `**options`.
+_own = list(signature(run).parameters.values())[:-1]
+_added = [Parameter(option.name, Parameter.KEYWORD_ONLY, default=option.default) for option in JOB_OPTIONS]
+vars(run)["__signature__"] = signature(run).replace(parameters=_own + _added)
+run.__doc__ = f"{run.__doc__}\n    Options:" + "".join(f"\n        {o.name}: {o.help}" for o in JOB_OPTIONS)
 
 
 def load(path: PathLike) -> Result:
@@ -118,23 +114,20 @@ def as_ladder(rungs: Sequence[Result]) -> Result:
     return replace(rungs[-1], ladder=tuple(replace(rung, timeline=()) for rung in rungs))
 
 
-@dataclass(frozen=True)
-class Destination:
-    """Where jobs run: on a shared cluster if there is a client, and otherwise on this host."""
+def choose_runner(
+    host: HostOptions, server: str | None, token: str | None, keep: bool = True
+) -> Callable[[Execution], list[Result]]:
+    """Jobs run on a shared cluster if one is named and nothing is asked of this host."""
+    if server and host != HostOptions():
+        raise BadInput("nodes, threads and dir are for this host, but a server is named.", "drop either.")
+    if host == HostOptions() and (server or os.environ.get("BONDCHAIN_SERVER")):
+        client = Client.from_environment(server=server, token=token)
+        return lambda execution: execution.on_server(client, keep)
+    return lambda execution: execution.on_this_host(host)
 
-    host: HostOptions
-    client: Client | None
 
-    @classmethod
-    def choose(cls, host: HostOptions, server: str | None, token: str | None) -> "Destination":
-        if server and host != HostOptions():
-            raise BadInput("nodes, threads and dir are for this host, but a server is named.", "drop either.")
-        if host == HostOptions() and (server or os.environ.get("BONDCHAIN_SERVER")):
-            return cls(host, Client.from_environment(server=server, token=token))
-        return cls(host, None)
-
-    def run(self, execution: Execution, keep: bool = True) -> list[Result]:
-        return execution.on_server(self.client, keep) if self.client else execution.on_this_host(self.host)
+def _optional_path(path: PathLike | None) -> Path | None:
+    return None if path is None else Path(path)
 
 
 def _circuit_or_path(circuit: "QuantumCircuit | PathLike") -> "QuantumCircuit | Path":

@@ -14,7 +14,6 @@ from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection, PolyCollection
 from matplotlib.colors import CenteredNorm, LinearSegmentedColormap, LogNorm
 from matplotlib.figure import Figure
-from matplotlib.rcsetup import cycler
 from matplotlib.ticker import MaxNLocator, NullLocator
 from numpy.typing import ArrayLike
 
@@ -24,7 +23,7 @@ from bondchain.results.result import Frame, Result, Series
 from bondchain.results.tables import first_layer_not_converged
 
 INK, MUTED, RULE = "#1c2430", "#667085", "#d9dde4"
-COLOURS = ["#2456a6", "#d9622b", "#1f8a70", "#9b3d8f", "#b8920f", "#3aa0c9", "#c23b4e", "#667085"]
+COLOURS = [f"C{number}" for number in range(8)]  # Those of the style sheet.
 BOND_COLOURS = LinearSegmentedColormap.from_list("bonds", ["#14213d", "#2b4c8c", "#93386f", "#ec5f24"])
 WIDTH = 9.0  # Inches.
 FAMILY_SIZE = 4  # So many observables of one shape are drawn along the chain, rather than one by one.
@@ -34,25 +33,7 @@ MAP_FROM_ROWS = 3  # With fewer points in time, a heat map says no more than a c
 MOST_MARKED_POINTS, MOST_MARKED_QUBITS = 40, 80  # A longer curve gets no dots.
 BANDS_CAPTION = " Bands are the error bars. Crosses on a faint line have not converged, and so have none."
 HATCH_CAPTION = " Hatched values have not converged."
-STYLE: Any = {
-    "font.size": 9.5,
-    "text.color": INK,
-    "text.parse_math": False,  # Names are the user's.
-    "axes.edgecolor": RULE,
-    "axes.labelcolor": MUTED,
-    "axes.spines.top": False,
-    "axes.spines.right": False,
-    "axes.titlelocation": "left",
-    "axes.titlesize": 10.5,
-    "axes.prop_cycle": cycler(color=COLOURS),
-    "xtick.color": MUTED,
-    "ytick.color": MUTED,
-    "legend.frameon": False,
-    "lines.linewidth": 1.6,
-    "lines.markersize": 3.5,
-    "hatch.linewidth": 0.5,
-    "svg.hashsalt": "bondchain",
-}
+STYLE = Path(__file__).with_suffix(".mplstyle")
 
 
 @dataclass(frozen=True)
@@ -65,23 +46,15 @@ class Plate:
     figure: Figure
 
     def save(self, target: Path | IO[bytes], format: str) -> None:
-        with matplotlib.rc_context(STYLE):
+        with matplotlib.rc_context(fname=STYLE):
             self.figure.savefig(target, format=format, dpi=160, metadata={"Date": None})
 
 
 def plates(result: Result) -> list[Plate]:
-    drawers = (
-        _observables_in_time,
-        _observables_along_the_chain,
-        _convergence,
-        _correlations,
-        _entropies,
-        _spectra,
-        _bonds,
-        _truncation_error,
-    )
-    with matplotlib.rc_context(STYLE):
-        return [plate for draw in drawers if (plate := draw(result))]
+    of_values = _in_time, _along_the_chain, _convergence, _correlations
+    of_entanglement = _entropies, _spectra, _bonds, _truncation_error
+    with matplotlib.rc_context(fname=STYLE):
+        return [plate for draw in (*of_values, *of_entanglement) if (plate := draw(result))]
 
 
 class Grouped(NamedTuple):
@@ -107,7 +80,7 @@ def group_observables(result: Result) -> Grouped:
     return Grouped(families, [name for name in result.observables if name not in in_a_family])
 
 
-def _observables_in_time(result: Result) -> Plate | None:
+def _in_time(result: Result) -> Plate | None:
     """A family is drawn as its mean."""
     if not (series := result.series):
         return None
@@ -135,7 +108,7 @@ def _observables_in_time(result: Result) -> Plate | None:
     return Plate("series", "Observables in time", caption, figure)
 
 
-def _observables_along_the_chain(result: Result) -> Plate | None:
+def _along_the_chain(result: Result) -> Plate | None:
     """A panel for each family."""
     if not (families := group_observables(result).families):
         return None

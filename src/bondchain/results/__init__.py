@@ -1,10 +1,10 @@
 """What a run gives back, and how far it can be trusted.
 
     result.py      the result, assembled from the readings
-    tables.py      a result as plain text
-    evidence.py    what two bond caps show of each value
+    tables.py      a result as text or HTML
     ladder.py      which bond cap to run next
-    error_bars.py  error bars from two bond caps
+    error_bars.py  error bars from two bond caps: the rule
+    evidence.py    what the two caps show of each value
     losses.py      what truncation discarded near an observable
 
 It may import readout/, mps/ and system/.

@@ -13,7 +13,7 @@ from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
 from pathlib import Path
-from typing import Any, Generic, Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import msgspec
 import numpy as np
@@ -40,18 +40,8 @@ T = TypeVar("T")
 _NOTHING_READ = Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
 
 
-class _ReadAs(Generic[T]):
-    """The attribute NAME: the field `plain_NAME`, converted when it is first read."""
-
-    def __init__(self, convert: Callable[[Any], T]) -> None:
-        self._convert = convert
-
-    def __set_name__(self, owner: type, name: str) -> None:
-        self._name = name
-
-    def __get__(self, instance: object, owner: type) -> T:
-        converted = vars(instance)[self._name] = self._convert(getattr(instance, f"plain_{self._name}"))
-        return converted
+def _read_as(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
+    return cached_property(lambda self: convert(getattr(self, field)))
 
 
 def _json_key(field: str) -> str:
@@ -153,14 +143,14 @@ class Series(Struct, frozen=True, dict=True, rename=_json_key):
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
     request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
 
-    layers = _ReadAs(_integers)
-    truncation_error = _ReadAs(_floats)
-    bond_dimensions = _ReadAs(_integers)  # [point, bond]
-    observables = _ReadAs(_floats_by_key)  # The columns of `values`, by name.
-    correlations = _ReadAs(_floats_by_key)  # [point, qubit, qubit]
-    entropies = _ReadAs(_floats)  # [point, bond]
-    error_bars = _ReadAs(_floats_by_key)  # NaN where a value has not converged.
-    correlation_error_bars = _ReadAs(_floats_by_key)
+    layers = _read_as(_integers, "plain_layers")
+    truncation_error = _read_as(_floats, "plain_truncation_error")
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")  # [point, bond]
+    observables = _read_as(_floats_by_key, "plain_observables")  # The columns of `values`, by name.
+    correlations = _read_as(_floats_by_key, "plain_correlations")  # [point, qubit, qubit]
+    entropies = _read_as(_floats, "plain_entropies")  # [point, bond]
+    error_bars = _read_as(_floats_by_key, "plain_error_bars")  # NaN where a value has not converged.
+    correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
 
     def __len__(self) -> int:
         return len(self.plain_layers)
@@ -249,10 +239,12 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     origin: Origin = Origin()
     timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
 
-    bond_dimensions = _ReadAs(_integers)
-    entropies = _ReadAs(_floats)  # In bits.
-    spectra = _ReadAs(_floats_by_key)  # Schmidt values, not their squares.
-    correlation_error_bars = _ReadAs(_floats_by_key)  # NaN where a value has not converged.
+    bond_dimensions = _read_as(_integers, "plain_bond_dimensions")
+    entropies = _read_as(_floats, "plain_entropies")  # In bits.
+    spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
+    correlation_error_bars = _read_as(
+        _floats_by_key, "plain_correlation_error_bars"
+    )  # NaN where a value has not converged.
 
     @cached_property
     def values(self) -> Floats:
@@ -357,8 +349,8 @@ def assemble(
 ) -> Result:
     """The result as of the first final point, or else of the newest point that has observables.
 
-    Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` is filled in
-    from it, so a new kind of reading needs nothing here.
+    Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` or in the
+    program's header is copied from there, so a new kind of reading needs nothing here.
     """
     points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
     first_final = next((at for at, point in enumerate(points) if point.final), len(points))
@@ -367,17 +359,12 @@ def assemble(
     up_to_last = [point for point in points if point.layer <= last.layer]
     timing = timing or Timing()
 
-    from_last = {field: getattr(last, name) for field, name in _namesakes_in_point(Result)}
-    from_last["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
+    copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
+    copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
+    copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
     return Result(
-        **from_last,
+        **copied,
         warnings=_warnings(header, request, last),
-        qubit_count=header.qubit_count,
-        gate_count=header.gate_count,
-        swap_count=header.swap_count,
-        depth=header.depth,
-        symmetry=header.symmetry,
-        final_axes=header.final_axes,
         outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
         measured_qubits=header.wiring.measured_qubits,
         plain_series=_series(with_values) if request.wants_series else None,
@@ -402,10 +389,10 @@ def assemble(
     )
 
 
-def _namesakes_in_point(kind: type[Struct]) -> list[tuple[str, str]]:
-    """Each field that `Point` has too, with its name there."""
+def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]]:
+    """Each field that the source has too, with its name there."""
     names = ((field, _json_key(field)) for field in kind.__struct_fields__)
-    return [(field, name) for field, name in names if name in Point.__struct_fields__]
+    return [(field, name) for field, name in names if name in source.__struct_fields__]
 
 
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
@@ -434,6 +421,7 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
 
 def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
     least_weights = unpack(point.least_weights)
+    # Only a bond that is at the cap has had to discard states as heavy as those that it keeps.
     least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
     return Probes(
         point.layer,
@@ -459,7 +447,7 @@ def _series(points: Sequence[Point]) -> Series:
             return entries
         return {key: [entry[key] for entry in entries] for key in (entries[-1] if entries else ())}
 
-    columns = {field: over_time(name) for field, name in _namesakes_in_point(Series)}
+    columns = {field: over_time(name) for field, name in _namesakes(Series, Point)}
     columns["plain_correlations"] = {
         key: [table.values for table in tables] for key, tables in over_time("correlations").items()
     }
