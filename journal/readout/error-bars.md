@@ -166,3 +166,29 @@ family is at 95.3%, so narrower bars would fail there. The blocked, edge and cut
 **Warm gates** were new in the second of these tests, and made one family's bars 59 times the error, against 11 with full updates. They leave a bond's basis slightly off its Schmidt
 basis, which read as a reweighting of 0.01, and once 0.06, with next to nothing discarded. So a reweighting now counts for no more than the whole chain's truncation error, and with warm gates
 only above 0.015. A smaller branch can then be lost unseen, which is an error of at most 0.03.
+
+## The last test, family by family
+In brackets is an earlier rule on the same runs, which knew nothing of errors that travel, nor of branches.
+
+| Family | Qubits | Values | Given a bar | Covered | Gross misses | Median bar ÷ error |
+|---|---|---|---|---|---|---|
+| Weak link between unlike leads | 160 | 30,125 | 46% (64%) | 99.8% (89.7%) | 0 (592) | 12.9 (5.1) |
+| Moving impurity | 100 | 36,895 | 60% (66%) | 99.7% (98.5%) | 0 (0) | 14.1 (11.5) |
+| Resonant level, 4,000 layers | 90 | 17,248 | 53% (71%) | 98.7% (84.1%) | 0 (959) | 43.6 (22.0) |
+| XXZ chain with a weak bond | 20 | 16,200 | 92% (94%) | 99.3% (98.3%) | 0 (0) | 9.5 (6.7) |
+| Cat state, fine steps | 1,500 | 51,929 | 54% (100%) | 100.0% (62.3%) | 0 (12,268) | 22.4 (2.6) |
+| Cat state, dimerised hopping | 1,500 | 70,082 | 53% (78%) | 100.0% (66.6%) | 0 (13,769) | 16.3 (3.0) |
+| GHZ state, transverse Ising | 1,500 | 67,767 | 52% (42%) | 99.9% (81.6%) | 0 (0) | 116.4 (3.5) |
+| Quasiperiodic hopping | 1,500 | 101,253 | 94% (92%) | 99.7% (99.2%) | 0 (0) | 8.4 (7.1) |
+| Heisenberg chain, late times | 20 | 28,067 | 98% (100%) | 99.9% (99.6%) | 0 (0) | 8.6 (5.8) |
+| First cuts: CX layers | 18 | 17,298 | 57% (62%) | 99.9% (98.8%) | 0 (0) | 21.0 (6.9) |
+| First cuts: strong matchgates | 40 | 16,038 | 100% (100%) | 99.1% (98.0%) | 0 (1) | 14.2 (10.0) |
+| First cuts: kicked Ising | 18 | 17,277 | 51% (56%) | 100.0% (99.8%) | 0 (0) | 15.4 (7.8) |
+| Tilted XXZ chain, fine steps | 20 | 16,257 | 86% (83%) | 98.2% (97.4%) | 0 (3) | 13.5 (10.6) |
+| XY chain in a field | 20 | 18,815 | 100% (100%) | 99.7% (98.7%) | 0 (0) | 12.0 (7.7) |
+| Kicked Ising ladder, routed | 20 | 23,454 | 100% (100%) | 100.0% (99.9%) | 0 (0) | 6.8 (5.5) |
+| IBM's kicked Ising, routed | 127 | 5 | 20% (60%) | 100.0% (100.0%) | 0 (0) | 9.9 (2.8) |
+| **All** |  | 528,710 | 71% (79%) | 99.7% (88.2%) | 0 (27,592) | 11.7 (6.0) |
+
+The share without a bar rose by about 6 points at most in the families that the earlier rule had right, except on IBM's circuit,
+which lost two of its three bars. Among the tuning families it rose by more than 10 in two, and by 19 at most.
