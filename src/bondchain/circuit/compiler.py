@@ -113,7 +113,7 @@ def _check_size(header: Header) -> None:
     if len(header.barrier_layers) > MAX_BARRIERS:
         raise Refusal(
             f"the circuit has more than {MAX_BARRIERS:,} barriers.",
-            "keep one for each point of the time series: a barrier on any qubit cuts the whole chain.",
+            "keep one for each point of the time series: a barrier on any qubit spans the whole chain.",
         )
 
 
@@ -127,7 +127,7 @@ def _read_file(path: Path) -> bytes:
 
 
 def _without_lone_qubits(operations: Operations, site_count: int) -> Operations:
-    """Follow each one-qubit gate that is left with an identity on two sites, for it to be fused into."""
+    """A program has only two-site gates. So give each lone one-qubit gate an identity to be fused into."""
     rows = operations.rows
     lone = np.flatnonzero((rows[:, 1] == NONE) & (rows[:, 0] != NONE))
     if len(lone) == 0:

@@ -30,6 +30,9 @@ class Operations(Struct, frozen=True):
     matrices: Array  # complex128[:, 4, 4], the first qubit most significant. One qubit: the top left corner.
 
 
+PlacedCalls = tuple[Array, Operations]  # The positions of some calls in a batch, and their rows[call].
+
+
 class Parsed(NamedTuple):
     """What a reader makes of a circuit."""
 
@@ -113,8 +116,8 @@ class Gate(Struct, frozen=True, eq=False):
 
 NO_MATRICES = np.empty((0, 4, 4), complex)
 NOTHING = Operations(np.empty((0, 3), np.int32), NO_MATRICES)
-ONE_BLANK_MATRIX = np.zeros((1, 4, 4), complex)  # For rows that are no gates, such as barriers.
-BARRIER = Gate(0, 0, lambda _: Operations(np.array([[[NONE, NONE, 0]]], np.int32), ONE_BLANK_MATRIX))
+BLANK = np.zeros((1, 4, 4), complex)  # One matrix, for rows that are no gates, such as barriers.
+BARRIER = Gate(0, 0, lambda _: Operations(np.array([[[NONE, NONE, 0]]], np.int32), BLANK))
 
 
 def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array]) -> Gate:
@@ -166,8 +169,8 @@ def place(gate: Gate, angles: Array, qubits: Array) -> Operations:
     return Operations(_relabel(steps.rows[which], qubits), steps.matrices)
 
 
-def weave(groups: Sequence[tuple[Array, Operations]], count: int) -> tuple[Operations, Array]:
-    """Merge placed calls, given with their positions among `count`. Also says where each position ends."""
+def weave(groups: Sequence[PlacedCalls], count: int) -> tuple[Operations, Array]:
+    """Put the rows of `count` calls in circuit order. Also returns where the rows of each call end."""
     lengths = np.zeros(count, np.int64)
     for positions, group in groups:
         lengths[positions] = group.rows.shape[1]
@@ -226,7 +229,7 @@ def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
 
 
 def shrink(batch: Operations, qubit_count: int, is_layered: bool) -> Operations:
-    """Make a batch as small as it may be. Fusing reorders gates, so it waits if layers are to be counted."""
+    """Make a batch as small as it may be. With `is_layered` it is not fused, as that would reorder gates."""
     return tidy(batch if is_layered else fuse(batch, qubit_count))
 
 

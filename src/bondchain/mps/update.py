@@ -150,11 +150,11 @@ def light_weight(right: Site, matrix: Array) -> float:
     """A row of the pair is light if its Schmidt weight, on the pair's left bond, is below this.
 
     It is a multiple of the weight that the gate will lose, for which we take the lesser of two guesses. The
-    first holds for a bond that is being cut. The second keeps all rounding small beside the bond's tally.
+    first holds for a bond at its cap. The second keeps all rounding small beside what the bond has lost.
     """
-    at_the_cut = 20 * (effective_rank(matrix) - 1) * right.schmidt.min() ** 2
+    at_the_cap = 20 * (effective_rank(matrix) - 1) * right.schmidt.min() ** 2
     mean_so_far = 2 * right.discarded / (right.clock + 2)  # About half of a site's gates are on this bond.
-    lost = float(min(at_the_cut, mean_so_far))
+    lost = float(min(at_the_cap, mean_so_far))
     return LIGHT_PER_LOST * lost if lost > 1e-15 else 0.0  # Less than that may be only rounding.
 
 

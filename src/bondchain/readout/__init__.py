@@ -19,9 +19,13 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     reading.py        what each step does
     step_queue.py     which step can run next on one node
 
-**To add a kind of reading,** give it a field in `Request` and one in `Point`. Then write a `Walk` for it in
-walks.py, as `AmplitudeWalk` is written, and add it to `vector_walks` there. The reference and every cluster
-now compute it, in any layout. To show it to the researcher, copy it into the `Result` in results/result.py.
+To add a kind of reading:
+
+1. Give it a field in `Request`, and one in `Point` (which `Point.without_values` must clear).
+2. In walks.py, write a `VectorWalk` for it, as `AmplitudeWalk` is written, and add that to `vector_walks`.
+
+The reference and every cluster now compute it, in any layout. To show it to the researcher, copy it into the
+`Result` in results/result.py.
 
 It may import mps/ and system/.
 """

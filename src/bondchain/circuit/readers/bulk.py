@@ -12,7 +12,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bondchain.circuit import library, loops, operations, refusals
-from bondchain.circuit.operations import BARRIER, BATCH, NONE, ONE_BLANK_MATRIX, Gate, Operations, Parsed
+from bondchain.circuit.operations import BARRIER, BATCH, NONE, Gate, Operations, Parsed, PlacedCalls
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
 from bondchain.mps.site import Array
@@ -39,7 +39,7 @@ _BRAKET_NAMES = {  # Amazon Braket writes OpenQASM 3 with no include, and has it
 }
 _KEYWORDS = {"barrier", "measure", "reset", "if", "while", "gphase", "gate", "qubit", "bit", "pi"}
 _MEASURED = -2  # A measurement into classical bit b has _MEASURED - b in place of a second qubit.
-_MEASURE = Gate(0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), ONE_BLANK_MATRIX))
+_MEASURE = Gate(0, 1, lambda _: Operations(np.array([[[0, NONE, 0]]], np.int32), operations.BLANK))
 
 
 class NotPlain(Exception):
@@ -94,10 +94,33 @@ class _BulkReader:
         return Wiring.of(self._qubit_of_bit, self._bit_count, self._bit_register_sizes)
 
     def read(self, shapes: list[bytes], statements: Array, numbers: Array) -> Operations:
-        """Read one batch. Shapes come in order of first appearance, so declarations precede their uses.
+        """Read one batch. `statements` is the table of loops.scan: shape, first number, start and stop."""
+        batch, ends = operations.weave(self._place_shapes(shapes, statements, numbers), len(statements))
 
-        `statements` is the table of loops.scan: shape, first number, and start and stop in the text.
-        """
+        def statement_of(row: int) -> Array:
+            return np.asarray(statements[np.searchsorted(ends, row, "right")])
+
+        is_finite = np.isfinite(batch.matrices).all(axis=(1, 2))
+        if not is_finite.all():
+            raise self._stop_at(statement_of(int(is_finite[batch.rows[:, 2]].argmin())))
+
+        # Measurements are rows until here, so that their order among the gates can be checked.
+        is_measurement = batch.rows[:, 1] <= _MEASURED
+        if not (is_measurement.any() or self._measured.any()):
+            return batch
+        qubits, coded_bits = batch.rows[is_measurement, :2].T
+        self._qubit_of_bit.update(zip((_MEASURED - coded_bits).tolist(), qubits.tolist(), strict=True))
+        batch.rows[is_measurement, 1] = NONE
+        if late := self._first_after_measurement(batch.rows, is_measurement):
+            statement, qubit = statement_of(late[0]), late[1]
+            name = re.split(r"\W", shapes[statement[0]].decode())[0]
+            if name == "gphase":  # It only stands on qubit 0 for want of another place.
+                raise self._stop_at(statement)
+            raise refusals.measured_early(name, qubit, refusals.line_at(self._text, statement[2]))
+        return Operations(batch.rows[~is_measurement], batch.matrices)
+
+    def _place_shapes(self, shapes: list[bytes], statements: Array, numbers: Array) -> list[PlacedCalls]:
+        """Shapes come in order of first appearance, so declarations precede their uses."""
         order = np.argsort(statements[:, 0].astype(np.min_scalar_type(len(shapes))), kind="stable")
         edges = np.cumsum([0, *np.bincount(statements[:, 0])])
         groups, row_count = [], 0
@@ -114,27 +137,7 @@ class _BulkReader:
                     refusals.check_gate_count(row_count := row_count + group.rows.size // 3)
             except Unusual as unusual:
                 raise self._stop_at(statements[positions[unusual.call]]) from None
-        batch, ends = operations.weave(groups, len(statements))
-
-        def statement_of(row: int) -> Array:
-            return np.asarray(statements[np.searchsorted(ends, row, "right")])
-
-        is_finite = np.isfinite(batch.matrices).all(axis=(1, 2))
-        if not is_finite.all():
-            raise self._stop_at(statement_of(int(is_finite[batch.rows[:, 2]].argmin())))
-        is_measurement = batch.rows[:, 1] <= _MEASURED
-        if not (is_measurement.any() or self._measured.any()):
-            return batch
-        qubits, marks = batch.rows[is_measurement, :2].T
-        self._qubit_of_bit.update(zip((_MEASURED - marks).tolist(), qubits.tolist(), strict=True))
-        batch.rows[is_measurement, 1] = NONE
-        if late := self._first_after_measurement(batch.rows, is_measurement):
-            statement, qubit = statement_of(late[0]), late[1]
-            name = re.split(r"\W", shapes[statement[0]].decode())[0]
-            if name == "gphase":  # It only stands on qubit 0 for want of another place.
-                raise self._stop_at(statement)
-            raise refusals.measured_early(name, qubit, refusals.line_at(self._text, statement[2]))
-        return Operations(batch.rows[~is_measurement], batch.matrices)
+        return groups
 
     def _first_after_measurement(self, rows: Array, is_measurement: Array) -> tuple[int, int] | None:
         """The row and qubit of the first gate on a qubit that was measured."""
