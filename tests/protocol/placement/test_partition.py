@@ -3,7 +3,7 @@ from itertools import combinations_with_replacement
 import numpy as np
 import pytest
 
-from bondchain.protocol.placement.partition import TOLERANCE, Partitioner
+from bondchain.protocol.placement.partition import TOLERANCE, Partitioner, range_sums
 
 
 def even(site_count: int, node_count: int, room: float = np.inf) -> Partitioner:
@@ -21,12 +21,12 @@ def test_no_cuts_are_better(tight: bool) -> None:
         rooms = rng.uniform(0.5, 3, nodes) if tight else np.full(nodes, np.inf)
         problem = Partitioner(work, cut_costs, sizes, rng.uniform(0.2, 2, nodes), rooms)
         every = [[0, *inner, sites] for inner in combinations_with_replacement(range(sites + 1), nodes - 1)]
-        times = [problem.times(cuts).max() for cuts in every if problem.fullness(cuts) <= 1]
-        best = problem.best()
+        times = [problem.times(cuts).max() for cuts in every if all(range_sums(sizes, cuts) <= rooms)]
+        assert problem.can_finish(np.inf) == bool(times)
         if not times:
-            assert best is None
             continue
-        assert best in every and problem.fullness(best) <= 1
+        best = problem.best()
+        assert best in every and all(range_sums(sizes, best) <= rooms)
         assert problem.times(best).max() <= min(times) * (1 + TOLERANCE) ** 2 + 1e-9
 
 

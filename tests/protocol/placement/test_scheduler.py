@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from bondchain.protocol.placement.scheduler import TURN_S, Claim, Quarantine, Scheduler
+from bondchain.protocol.placement.scheduler import TURN_S, Scheduler
+from bondchain.protocol.placement.shares import Claim, Quarantine
 from bondchain.protocol.placement.speeds import Worker
 
 GIB = 2**30

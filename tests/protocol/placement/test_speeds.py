@@ -7,7 +7,7 @@ from bondchain.protocol.timings import Stopwatch
 Task = tuple[float, float, float, float]  # The arguments of `Stopwatch.add`.
 
 
-def health(speeds: Speeds, tasks: list[Task], threads: int = 1, rounds: int = 50) -> list[float]:
+def speeds_after(speeds: Speeds, tasks: list[Task], threads: int = 1, rounds: int = 50) -> list[float]:
     """Each node runs its task again and again."""
     stopwatches = [Stopwatch() for _ in tasks]
     for _ in range(rounds):
@@ -20,21 +20,21 @@ def health(speeds: Speeds, tasks: list[Task], threads: int = 1, rounds: int = 50
 
 def test_gates_that_the_model_flatters_do_not_make_their_nodes_slow() -> None:
     speeds, tiny, large = Speeds(), (4e-6, 0.02, 0.1, 0.1), (0.016, 0.1, 0.1, 0.1)
-    assert health(speeds, [tiny, tiny, large, large]) == pytest.approx([1] * 4)
+    assert speeds_after(speeds, [tiny, tiny, large, large]) == pytest.approx([1] * 4)
     assert speeds.real_s(np.array([4e-6, 0.016, 3.0])) == pytest.approx([2e-5, 0.016, 3.0], rel=0.03)
 
 
 def test_a_node_whose_cores_help_one_gate_is_not_taken_for_fast() -> None:
     full, helped = (0.1, 0.8, 0.8, 0.8), (0.1, 0.8, 0.1, 0.8)
-    assert health(Speeds(), [full, helped], threads=8) == pytest.approx([1, 1])
+    assert speeds_after(Speeds(), [full, helped], threads=8) == pytest.approx([1, 1])
 
 
 def test_a_node_that_is_kept_from_its_core_is_slow() -> None:
-    fast, starved = health(Speeds(), [(0.01, 0.1, 0.1, 0.1), (0.01, 0.025, 0.1, 0.025)])
+    fast, starved = speeds_after(Speeds(), [(0.01, 0.1, 0.1, 0.1), (0.01, 0.025, 0.1, 0.025)])
     assert fast / starved == pytest.approx(4, rel=0.15)
 
 
 def test_a_node_that_restarts_counts_from_nothing_again() -> None:
     speeds, task = Speeds(), (0.01, 0.1, 0.1, 0.1)
-    health(speeds, [task, task])
-    assert health(speeds, [task, task], rounds=1) == pytest.approx([1, 1])
+    speeds_after(speeds, [task, task])
+    assert speeds_after(speeds, [task, task], rounds=1) == pytest.approx([1, 1])

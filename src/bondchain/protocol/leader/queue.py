@@ -15,7 +15,7 @@ from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH
 from bondchain.protocol.placement.options import LEAST_WORK_S
-from bondchain.protocol.placement.scheduler import Claim, Quarantine, queue_order
+from bondchain.protocol.placement.shares import Claim, Quarantine, queue_order
 from bondchain.protocol.run.controller import most_state_bytes
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.

@@ -1,7 +1,9 @@
 """The planners, which say what nodes a run gets and where its cuts go. None of this changes the bits.
 
     scheduler.py   which nodes each run may use
+    shares.py      how many threads each run gets
     steadiness.py  keeping runs on their nodes while others come and go
+
     balancer.py    when a run's cuts should move
     options.py     the layouts that it chooses from
     partition.py   dividing a chain among unequal nodes

@@ -8,7 +8,7 @@ But one site crosses each cut in every layer, and two things about this do not g
     the k layers of a swing (layout.py)
 
 A swing of k needs ranges of nearly 2k sites. So narrow ranges wait longer, and beyond some number of nodes a
-run gets slower. Cuts are numbered as the bonds that they lie on.
+run gets slower. Here a cut is named by the bond that it lies on.
 """
 
 from collections.abc import Iterable
@@ -23,14 +23,12 @@ WIDEST_SWING = 0.6  # As a share of the narrower range. Beyond, a chain of gates
 USUAL_SWING = 16  # Of those that will do, a cut gets the nearest to this, so that most cuts move in step.
 NO_HINDRANCE = 0.3  # Of a layer's time. A cut that is so quick need not be any quicker.
 MESSAGES_PER_SWING = 4
-# From a gate to the link, and from there to the next gate: the rest of a tile, and the waits for a busy core
-# and for the interpreter. An idle link's delay shows none of it. A node with few threads has shorter queues.
-HANDLING_S, HANDLING_S_PER_THREAD = 3e-3, 5e-4
+# The time from a gate to the link, and from the link to the next gate: the rest of a tile, and the waits for
+# a busy core and for the interpreter. It grows with a node's threads, up to a limit.
+HANDLING_S_PER_THREAD, HANDLING_S = 5e-4, 3e-3
 SITE_CPU_S, CPU_S_PER_BYTE = 1e-4, 5e-10  # What sending a site costs the sender, and again the receiver.
 FAR_WORSE = 4  # Measurements of equal links differ by less than this factor.
 BUSY_ENOUGH = 0.7  # When waiting sets the pace, a node that is no busier than this does not hold it up.
-
-
 # A cluster that has only just started is most likely on one host. If not, sites are still small and cheap to
 # gather when the truth is known.
 UNMEASURED_LINK = LinkSpeed(3e-5, 1e9)
@@ -47,57 +45,57 @@ def is_far_worse(link: LinkSpeed, typical: LinkSpeed) -> bool:
     return is_far_later or FAR_WORSE * link.bytes_per_s < typical.bytes_per_s
 
 
-def transfer_cpu_s(size_bytes: Array) -> Array:
-    return np.asarray(SITE_CPU_S + CPU_S_PER_BYTE * size_bytes)
-
-
 class Crossings:
+    """How a cut on each bond would limit the time of a layer."""
+
     def __init__(
         self, cost_s: Array, gate_s: Array, size_bytes: Array, link: LinkSpeed, threads: float
     ) -> None:
-        """For each bond: a gate's core time, its time with other cores' help, and the site that crosses."""
+        """By bond: a gate's core time, its time with other cores' help, and the site that would cross."""
         self._cost_s, self._threads = cost_s, threads
+        # These are by swing and bond.
         swings = SWINGS[:, None]
-        site_s = _means_around(size_bytes) / link.bytes_per_s
+        site_s = _means_over_swings(size_bytes) / link.bytes_per_s
         handling_s = min(HANDLING_S, HANDLING_S_PER_THREAD * threads)
         wait_s = link.delay_s + handling_s + np.maximum(1, swings / MESSAGES_PER_SWING) * site_s
-        self.single_wait_s: Array = wait_s[0]  # For one site, at each cut.
-        # The least time of a layer, by swing and cut.
-        self._layer_s = np.maximum(_means_around(gate_s) + wait_s / swings, site_s + SITE_CPU_S)
-        # Half the bonds of a range have a gate in each layer.
-        narrowest_range_s = swings / WIDEST_SWING / 2 * _means_around(cost_s) / threads
-        # For each cut, the least time of a layer if the ranges beside it are made as wide as suits it best.
+        self._layer_s = np.maximum(_means_over_swings(gate_s) + wait_s / swings, site_s + SITE_CPU_S)
+        # A layer of the narrowest range that allows the swing. Half its bonds have a gate in that layer.
+        narrowest_range_s = swings / WIDEST_SWING / 2 * _means_over_swings(cost_s) / threads
+
+        self.single_wait_s: Array = wait_s[0]  # By bond: for one site to cross a cut that stands still.
+        # By bond: the least time of a layer, if the ranges beside the cut are as wide as suits it best.
         self.best_layer_s: Array = np.maximum(self._layer_s, narrowest_range_s / BUSY_ENOUGH).min(axis=0)
 
     def layer_s(self, cuts: Array, swings: Array) -> Array:
+        """For each of these cuts, the least time of a layer with its swing."""
         return np.asarray(self._layer_s[np.searchsorted(SWINGS, swings).clip(max=len(SWINGS) - 1), cuts])
 
     def best_swings(self, cuts: Array, widths: Array, wanted_layer_s: Array) -> Array:
-        """`widths` are those of the ranges, so there is one more of them than of cuts."""
-        most = np.maximum(1, WIDEST_SWING * np.minimum(widths[:-1], widths[1:]))
-        layer_s = np.where(SWINGS[:, None] <= most, self._layer_s[:, cuts], np.inf)
+        """For each of these cuts. `widths` are those of the ranges, so there is one more of them."""
+        widest = np.maximum(1, WIDEST_SWING * np.minimum(widths[:-1], widths[1:]))
+        layer_s = np.where(SWINGS[:, None] <= widest, self._layer_s[:, cuts], np.inf)  # By swing and cut.
         will_do = layer_s <= np.maximum(1.05 * layer_s.min(axis=0), NO_HINDRANCE * wanted_layer_s)
-        preference = 1 / (1 + abs(np.log2(SWINGS / USUAL_SWING)))
+        preference = 1 / (1 + abs(np.log2(SWINGS / USUAL_SWING)))  # By swing.
         return np.asarray(SWINGS[(will_do * preference[:, None]).argmax(axis=0)])
 
     def fastest_layer_s(self) -> Array:
-        """For each bond, the least time of a layer with any number of nodes.
+        """By bond: the least time of a layer there, with any number of nodes.
 
-        A bond that would make a slow cut need not be one. A node can hold all around it, as far as the next
-        bonds that make faster cuts, or the ends of the chain.
+        A bond that would make a slow cut need not be one. A node can hold a range around it, which goes at
+        the pace of its work or of the cuts at its ends. We try ranges of doubling width.
         """
-        count = len(self._cost_s)
-        bonds, cuts_s, fastest_s = np.arange(count), np.pad(self.best_layer_s, 1), self.best_layer_s
-        work_s = np.append(0, self._cost_s.cumsum()) / 2 / self._threads
-        for radius in 2 ** np.arange(count.bit_length() + 1):
-            left, right = np.maximum(bonds - radius, -1), np.minimum(bonds + radius, count)
-            ends_s = np.maximum(cuts_s[left + 1], cuts_s[right + 1])
-            fastest_s = np.minimum(fastest_s, np.maximum(ends_s, work_s[right] - work_s[left + 1]))
+        bond_count, fastest_s = len(self._cost_s), self.best_layer_s
+        bonds, cut_s = np.arange(bond_count), np.pad(self.best_layer_s, 1)  # The chain's ends are free.
+        before_s = np.append(0, self._cost_s.cumsum()) / 2 / self._threads  # A node's time up to each bond.
+        for radius in 2 ** np.arange(bond_count.bit_length() + 1):
+            left, right = np.maximum(bonds - radius, -1), np.minimum(bonds + radius, bond_count)
+            ends_s = np.maximum(cut_s[left + 1], cut_s[right + 1])
+            fastest_s = np.minimum(fastest_s, np.maximum(ends_s, before_s[right] - before_s[left + 1]))
         return fastest_s
 
 
-def _means_around(values: Array) -> Array:
-    """By swing and cut: the mean over the bonds that the cut swings across."""
+def _means_over_swings(values: Array) -> Array:
+    """By swing and bond: the mean of the values on the bonds that a cut there would swing across."""
     sums, bonds = np.append(0, values.cumsum()), np.arange(len(values))
     starts = np.maximum(bonds - SWINGS[:, None] // 2, 0)
     stops = np.minimum(bonds + SWINGS[:, None] // 2 + 1, len(values))

@@ -1,66 +1,31 @@
-"""Which nodes each run may use.
+"""Which nodes each run may use. The leader asks this at every tick.
 
-Three steps, for each group of nodes with the same arithmetic:
+A run's bits depend on how its machines round, so each group of nodes with the same arithmetic is shared out
+by itself, in three steps:
 
-1. Seats. Running runs keep theirs, and each owner who deserves it gets one more, at once. A seat is half a
-   thread, or the nodes that the state needs. If seats or memory run out, the heaviest users' runs are
-   suspended, but none before it has had its turn, unless its own owner puts another ahead of it.
-2. Shares. The threads that are left go bit by bit to whichever owner has least, counting past use.
-3. Nodes. Runs keep the nodes they have, as far as their shares go. Small runs share nodes; large ones do not.
-   Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
-   A run in its last reading keeps all its nodes, whatever its share, and small runs may join it there.
+1. Each run gets a share of the threads (shares.py).
+2. The shares become nodes. Runs keep the nodes that they have, as far as their shares go. Small runs share
+   nodes, and large ones do not. A run in its last reading keeps all its nodes, whatever its share.
+3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
 
-A run that is quarantined (quarantine.py) gets whole nodes. All other runs share the rest.
-If there are too few nodes for that, the quarantined runs and the other runs take turns.
+A quarantined run instead gets whole nodes, and all other runs share the rest. If there are too few nodes for
+that, they take turns.
 """
 
-import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
-from msgspec import Struct
-
-from bondchain.protocol.placement.options import STATE_SHARE
-from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.placement.shares import Claim, ThreadShares
+from bondchain.protocol.placement.speeds import Worker, total_threads
 from bondchain.protocol.placement.steadiness import Steadiness
 
-# A small run spends much of its life starting and saving, so two keep one thread busy.
-MINIMUM_SHARE_THREADS = 0.5
-OVERBOOKING = 2.0  # How far seats may exceed the threads before a run is suspended.
 TURN_S = 300.0  # A run is not suspended sooner than this after it starts.
-GROWTH_SHARE = 1 / 4  # Of the memory: the most that is kept free for one new run to grow into.
 USAGE_HALF_LIFE_S = 3600.0
-SMALL_THREADS = 8  # An owner's runs that can use no more than this go before their large ones.
-RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
+MOST_OF_A_NODE = 0.75  # A run gets a further node if it is still owed more than this share of its threads.
+OTHER_RUNS = ""  # In the order of picking nodes, this stands for all runs that are not quarantined.
 
-
-class Quarantine(Struct, frozen=True):
-    avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
-    least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
-    occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
-
-
-class Claim(Struct, frozen=True):
-    """A confirmed, unfinished run."""
-
-    run: str
-    owner: str
-    priority: int  # Among the owner's own runs; higher goes first.
-    submitted_s: float
-    arithmetic: str | None  # The fingerprint that it is bound to; None until it first starts.
-    useful_threads: int
-    state_bytes: int  # The size of its state now.
-    state_bytes_bound: int  # The most that its state could ever take. It may never get there.
-    nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
-    quarantine: Quarantine | None = None
-    is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
-    unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
-    work_left_s: float = math.inf  # On one core, as far as can be told.
-
-    @property
-    def is_small(self) -> bool:
-        return self.useful_threads <= SMALL_THREADS
+Grants = dict[str, list[Worker]]  # By run.
 
 
 class Scheduler:
@@ -68,206 +33,122 @@ class Scheduler:
 
     def __init__(self) -> None:
         self._last_s = 0.0
-        self._held: dict[str, float] = {}  # Threads, by owner.
-        self._usage: dict[str, float] = {}  # The same, averaged over the recent past.
+        self._held: dict[str, float] = {}  # Threads, by owner, since the last call.
+        self._past_use: dict[str, float] = {}  # The same, averaged over the recent past.
         self._started_s: dict[str, float] = {}  # By run.
-        self._turns: dict[str, PickingOrder] = {}  # By arithmetic, while a run is quarantined.
-        self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)  # By arithmetic, while none is.
+        # By arithmetic. A group has the first while one of its runs is quarantined, and else the second.
+        self._picking_orders: dict[str, PickingOrder] = defaultdict(PickingOrder)
+        self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)
 
     def grant(
         self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker], arithmetic: dict[str, str]
-    ) -> dict[str, list[Worker]]:
+    ) -> Grants:
         """The nodes for each run, all of one fingerprint (`arithmetic` maps node names to theirs).
 
         A run that is left out waits; if it was running, it is suspended to a checkpoint.
         """
-        self._account(now_s)
+        self._update_past_use(now_s)
         groups: dict[str, list[Worker]] = defaultdict(list)
         for worker in workers:
             groups[arithmetic[worker.name]].append(worker)
-        largest = max(sorted(groups), key=lambda group: _threads(groups[group]), default="")
+        # A run that is not yet bound to an arithmetic stays with its nodes, or goes to the largest group.
+        largest = max(sorted(groups), key=lambda group: total_threads(groups[group]), default="")
         queues: dict[str, list[Claim]] = defaultdict(list)
         for claim in claims:
-            on_nodes = (arithmetic[name] for name in claim.nodes if name in arithmetic)
-            queues[claim.arithmetic or next(on_nodes, largest)].append(claim)
+            of_its_nodes = (arithmetic[name] for name in claim.nodes if name in arithmetic)
+            queues[claim.arithmetic or next(of_its_nodes, largest)].append(claim)
 
-        grants: dict[str, list[Worker]] = {}
+        grants: Grants = {}
         had_turn = {run for run, started_s in self._started_s.items() if now_s - started_s >= TURN_S}
-        for group, group_workers in groups.items():
-            shares = _Shares(queues[group], group_workers, self._usage, had_turn).divide()
+        for group, nodes in groups.items():
+            shares = ThreadShares(queues[group], nodes, self._past_use, had_turn).divide()
             if any(claim.quarantine for claim in shares):
                 self._steadiness.pop(group, None)
-                turns = self._turns.setdefault(group, PickingOrder())
-                grants |= _place_apart(shares, group_workers, turns, now_s)
+                grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s)
             else:
-                self._turns.pop(group, None)
-                grants |= self._steadiness[group].steadied(
-                    now_s, shares, _place(shares, group_workers), group_workers
-                )
+                self._picking_orders.pop(group, None)
+                ideal = _Assignment(shares, nodes).assign()
+                grants |= self._steadiness[group].steadied(now_s, shares, ideal, nodes)
             for claim, share in shares.items():
                 if claim.run in grants:
                     self._held[claim.owner] = self._held.get(claim.owner, 0.0) + share
         self._started_s = {run: self._started_s.get(run, now_s) for run in grants}
         return grants
 
-    def _account(self, now_s: float) -> None:
+    def _update_past_use(self, now_s: float) -> None:
         keep = 0.5 ** (max(0.0, now_s - self._last_s) / USAGE_HALF_LIFE_S)
-        usage = {
-            owner: keep * self._usage.get(owner, 0.0) + (1 - keep) * self._held.get(owner, 0.0)
-            for owner in self._usage.keys() | self._held.keys()
+        past_use = {
+            owner: keep * self._past_use.get(owner, 0.0) + (1 - keep) * self._held.get(owner, 0.0)
+            for owner in self._past_use.keys() | self._held.keys()
         }
-        self._usage = {owner: threads for owner, threads in usage.items() if threads > 1e-9}
+        self._past_use = {owner: threads for owner, threads in past_use.items() if threads > 1e-9}
         self._last_s, self._held = now_s, {}
 
 
-class _Shares:
-    """One division of a group's threads among its runs."""
+class _Assignment:
+    """Turns shares of threads into nodes. Every run gets at least one, and every node goes to some run."""
 
-    def __init__(
-        self, claims: list[Claim], workers: list[Worker], usage: dict[str, float], had_turn: set[str]
-    ) -> None:
-        self._usage, self._had_turn = defaultdict(float, usage), had_turn
-        self._threads = _threads(workers)
-        self._memory = self._free_memory = STATE_SHARE * sum(worker.memory_bytes for worker in workers)
-        self._free_threads = float(self._threads)
-        self._shares: dict[str, float] = {}
-        self._held: dict[str, float] = defaultdict(float)  # Threads, by owner.
-        self._room: dict[str, float] = defaultdict(float)  # The bytes kept for their runs to grow.
-        self._queues: dict[str, list[Claim]] = defaultdict(list)
-        for claim in sorted(claims, key=queue_order):
-            self._queues[claim.owner].append(claim)
+    def __init__(self, shares: dict[Claim, float], workers: list[Worker]) -> None:
+        self._shares, self._workers = shares, {worker.name: worker for worker in workers}
+        self._free = {worker.name: float(worker.threads) for worker in workers}  # Threads, by node.
+        self._owed = {claim.run: share for claim, share in shares.items()}  # Threads, by run.
+        self._grants: Grants = {claim.run: [] for claim in shares}
 
-    def divide(self) -> dict[Claim, float]:
-        self._give_minimum_shares()
-        self._fill(0.5)  # Runs use the first half of their useful threads far better than the second.
-        self._fill(1.0)
-        claims = (claim for queue in self._queues.values() for claim in queue)
-        return {claim: self._shares[claim.run] for claim in claims if claim.run in self._shares}
+    def assign(self) -> Grants:
+        smallest_first = sorted(self._shares, key=lambda claim: (self._shares[claim], claim.submitted_s))
+        for claim in smallest_first:
+            self._keep_own_nodes(claim)
+        in_use = {name for claim in self._shares for name in claim.nodes if name not in claim.unused}
+        for claim in smallest_first:
+            if not self._grants[claim.run]:
+                self._give(claim, self._first_node_for(claim, in_use))
+        if self._shares:
+            self._give_out_empty_nodes()
+        return self._grants
 
-    def _give_minimum_shares(self) -> None:
-        """Seat the runs that are in their first turn, and then the contenders while there is room."""
-        in_turn, contenders = [], []
-        for queue in self._queues.values():
-            seated = self._deserving(queue)
-            in_turn += [claim for claim in seated if claim.nodes and claim.run not in self._had_turn]
-            contenders += [claim for claim in seated if not claim.nodes or claim.run in self._had_turn]
-        for claim in in_turn:
-            self._give(claim, self._least_threads(claim))
-        contenders.sort(key=lambda claim: (self._usage[claim.owner], -claim.priority, bool(claim.nodes)))
-        for claim in contenders:
-            minimum_shares_left = self._free_threads + (OVERBOOKING - 1) * self._threads
-            if self._fits(claim) and self._least_threads(claim) <= minimum_shares_left:
-                self._give(claim, self._least_threads(claim))
+    def _keep_own_nodes(self, claim: Claim) -> None:
+        must_stay = claim.is_reading or len(claim.nodes) == 1
+        for name in sorted(claim.nodes, key=lambda name: name in claim.unused):
+            if name in self._workers and (must_stay or self._is_due(claim, name)):
+                self._give(claim, name)
 
-    def _deserving(self, queue: list[Claim]) -> list[Claim]:
-        """Those of one owner's runs that may have a seat even if others want the threads.
+    def _first_node_for(self, claim: Claim, in_use: set[str]) -> str:
+        """The tightest fit, or else the least overfilled. Among equals, one that holds nobody's sites."""
+        share = self._shares[claim]
+        spare = {name: free - min(share, self._workers[name].threads) for name, free in self._free.items()}
+        return min(spare, key=lambda name: (spare[name] < 0, abs(spare[name]), name in in_use))
 
-        An owner who has used up their equal share gets no more by any priority: an urgent run then takes the
-        seat of one of their own. Their other runs may still get what is left over, in `_fill`.
-        """
-        equal_share, taken = self._threads / len(self._queues), 0.0
-        seated = []
-        for claim in queue:
-            if claim.nodes and (taken < equal_share or claim.run not in self._had_turn):
-                seated.append(claim)
-                taken += self._least_threads(claim)
-        newcomer = next((claim for claim in queue if not claim.nodes), None)
-        if newcomer is None:
-            return seated
-        # A large state is not suspended for a small one, which gets one seat beyond the share.
-        no_larger = [each for each in seated if self._least_threads(each) <= self._least_threads(newcomer)]
-        if taken < equal_share or not no_larger:
-            return [*seated, newcomer]
-        if no_larger[-1].priority < newcomer.priority:
-            return [*(claim for claim in seated if claim is not no_larger[-1]), newcomer]
-        return seated
+    def _give_out_empty_nodes(self) -> None:
+        """They go to runs that are owed them, then back where they were, then to whoever can use most."""
+        holders = {name: claim for claim in self._shares for name in claim.nodes}
+        # By run: how many more threads it could use.
+        lacks = {c.run: c.useful_threads - total_threads(self._grants[c.run]) for c in self._shares}
+        for name in filter(self._is_empty, self._workers):
+            claim = max(self._shares, key=lambda claim: self._owed[claim.run])
+            if not self._is_due(claim, name):
+                claim = max(self._shares, key=lambda claim: lacks[claim.run])
+                holder = holders.get(name, claim)
+                if lacks[holder.run] > 0 or lacks[claim.run] <= 0:
+                    claim = holder
+            self._give(claim, name)
+            lacks[claim.run] -= self._workers[name].threads
 
-    def _fill(self, fraction: float) -> None:
-        """Share out the free threads until each run has this fraction of what it can use."""
-        steps = {owner: self._steps(queue, fraction) for owner, queue in self._queues.items()}
-        turns = sorted((self._standing(owner), owner) for owner in steps)
-        while turns and self._free_threads > 0:
-            owner = heapq.heappop(turns)[1]
-            if step := next(steps[owner], None):
-                self._give(*step)
-                heapq.heappush(turns, (self._standing(owner), owner))
+    def _is_due(self, claim: Claim, name: str) -> bool:
+        """Past its first node, a run takes only empty ones, since it goes at the pace of its slowest."""
+        return self._is_empty(name) and self._owed[claim.run] > self._workers[name].threads * MOST_OF_A_NODE
 
-    def _steps(self, queue: list[Claim], fraction: float) -> Iterator[tuple[Claim, float]]:
-        """How one owner spends their share: on the highest priority first, a few runs abreast."""
-        abreast: list[Claim] = []
-        for following in [*queue, None]:
-            while abreast and (
-                not following or len(abreast) == RUNS_ABREAST or following.priority < abreast[0].priority
-            ):
-                claim = min(abreast, key=lambda claim: self._shares.get(claim.run, 0.0))
-                share = self._shares.get(claim.run, 0.0)
-                wanted = fraction * claim.useful_threads - share
-                if not share and self._fits(claim) and self._least_threads(claim) <= self._free_threads:
-                    yield claim, self._least_threads(claim)
-                elif share and wanted > 0:
-                    # Longer steps, or large clusters take long.
-                    step = MINIMUM_SHARE_THREADS * max(1, share // 16)
-                    yield claim, min(step, wanted, self._free_threads)
-                else:
-                    abreast.remove(claim)
-            if following:
-                abreast.append(following)
+    def _is_empty(self, name: str) -> bool:
+        return self._free[name] == self._workers[name].threads
 
-    def _standing(self, owner: str) -> float:
-        """Lower goes first. One who has long had the whole cluster gets half a newcomer's share."""
-        return (self._held[owner] + MINIMUM_SHARE_THREADS) * (1 + self._usage[owner] / self._threads)
-
-    def _give(self, claim: Claim, threads: float) -> None:
-        if claim.run not in self._shares:
-            self._free_memory -= self._state_bytes(claim)
-            self._room[claim.owner] += self._room_to_grow(claim)
-        self._shares[claim.run] = self._shares.get(claim.run, 0.0) + threads
-        self._held[claim.owner] += threads
-        self._free_threads -= threads
-
-    def _fits(self, claim: Claim) -> bool:
-        """State that exists competes only with other such state. Room to grow only delays runs that wait.
-
-        An owner whose runs want no more room than an equal share of the free memory never waits for it.
-        Beyond that, each other owner's room counts too, up to what a single run may have.
-        """
-        free_bytes = self._free_memory - self._state_bytes(claim)
-        if claim.nodes or free_bytes < 0:
-            return free_bytes >= 0
-        own_bytes = self._room[claim.owner] + self._room_to_grow(claim)
-        others = (room for owner, room in self._room.items() if owner != claim.owner)
-        others_bytes = sum(min(room, GROWTH_SHARE * self._memory) for room in others)
-        return own_bytes <= max(free_bytes / len(self._queues), free_bytes - others_bytes)
-
-    def _state_bytes(self, claim: Claim) -> float:
-        """Never so much that the run could not start."""
-        return min(claim.state_bytes, 0.9 * self._memory)
-
-    def _room_to_grow(self, claim: Claim) -> float:
-        """It is kept only during the run's first turn, since the bound on its state may never be reached."""
-        likely_bytes = min(claim.state_bytes_bound, GROWTH_SHARE * self._memory)
-        return 0.0 if claim.run in self._had_turn else max(0.0, likely_bytes - claim.state_bytes)
-
-    def _least_threads(self, claim: Claim) -> float:
-        threads = self._threads * min(1.0, claim.state_bytes / max(self._memory, 1))
-        return MINIMUM_SHARE_THREADS if threads <= MINIMUM_SHARE_THREADS else math.ceil(threads)
-
-
-def _threads(workers: Sequence[Worker]) -> int:
-    return sum(worker.threads for worker in workers)
-
-
-def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
-    return -claim.priority, not claim.nodes, not claim.is_small, claim.submitted_s
+    def _give(self, claim: Claim, name: str) -> None:
+        worker = self._workers[name]
+        self._free[name] -= min(self._shares[claim], worker.threads)
+        self._owed[claim.run] -= worker.threads
+        self._grants[claim.run].append(worker)
 
 
 class PickingOrder:
-    """The order in which quarantined runs and the other runs may pick nodes.
-
-    Its head goes last after each turn.
-    """
-
-    OTHER_RUNS = ""
+    """Who picks nodes first, among the quarantined runs and OTHER_RUNS. After a turn, the first goes last."""
 
     def __init__(self) -> None:
         self._line: list[str] = []
@@ -284,102 +165,53 @@ class PickingOrder:
         return line
 
 
-def _place_apart(
-    shares: dict[Claim, float], workers: list[Worker], turns: PickingOrder, now_s: float
-) -> dict[str, list[Worker]]:
+def _assign_apart(
+    shares: dict[Claim, float], workers: list[Worker], picking: PickingOrder, now_s: float
+) -> Grants:
     """Give each quarantined run nodes of its own, and the other runs those that are left."""
     quarantined = {claim.run: claim for claim in shares if claim.quarantine}
     other_runs = {claim: share for claim, share in shares.items() if not claim.quarantine}
-    line = turns.order([*quarantined, *([PickingOrder.OTHER_RUNS] if other_runs else [])], now_s)
-    if len(workers) > 1 and not any(map(_least_threads_alone, quarantined.values())):
+    line = picking.order([*quarantined, OTHER_RUNS] if other_runs else [*quarantined], now_s)
+    may_need_every_node = any(claim.quarantine and claim.quarantine.least_threads for claim in shares)
+    if len(workers) > 1 and not may_need_every_node:
         if len(line) <= len(workers):
             line = sorted(line)  # All can be served, so nobody needs to move when the turn changes.
-        # Suspects do not shut newcomers out.
-        line = sorted(line, key=lambda party: party != PickingOrder.OTHER_RUNS)
-    in_use = Counter(name for claim in shares for name in claim.nodes)
+        line = sorted(line, key=lambda party: party != OTHER_RUNS)  # Suspects do not shut newcomers out.
+
+    run_counts = Counter(name for claim in shares for name in claim.nodes)  # By node.
     free, grants = list(workers), {}
-    kept_for_others = 0
     for place, party in enumerate(line):
-        available = len(free) - kept_for_others
-        if party == PickingOrder.OTHER_RUNS:
-            kept_for_others = 1
-        elif available > 0:
+        # OTHER_RUNS only reserves one node at its place in the line. In the end it gets all that are left.
+        available = len(free) - (OTHER_RUNS in line[:place])
+        if party != OTHER_RUNS and available > 0:
             claim, parties_after = quarantined[party], len(line) - place - 1
-            is_last = not other_runs and not parties_after
-            share = math.inf if is_last else shares[claim]
-            usual = max(1, available - parties_after)
-            grants[party] = _pick_nodes(claim, share, free, in_use, usual)[:available]
+            share = shares[claim] if other_runs or parties_after else math.inf
+            fair_count = max(1, available - parties_after)
+            grants[party] = _pick_nodes(claim, share, free, run_counts, fair_count)[:available]
             free = [worker for worker in free if worker not in grants[party]]
-    return grants | (_place(other_runs, free) if free else {})
-
-
-def _least_threads_alone(claim: Claim) -> int:
-    return claim.quarantine.least_threads if claim.quarantine else 0
+    return grants | (_Assignment(other_runs, free).assign() if free else {})
 
 
 def _pick_nodes(
-    claim: Claim, share: float, free: list[Worker], in_use: Counter[str], usual_count: int
+    claim: Claim, share: float, free: list[Worker], run_counts: Counter[str], fair_count: int
 ) -> list[Worker]:
-    """Nodes for a quarantined run: first its own, then empty ones. Past `usual_count` only for their memory.
+    """Nodes for a quarantined run: first its own, then the emptiest. Past `fair_count` only for memory.
 
     Occupied nodes come last even if they are its own, since the run that is there may be unable to move.
     """
-    assert claim.quarantine is not None
-    occupied = claim.quarantine.occupied
-    allowed = [worker for worker in free if worker.name not in claim.quarantine.avoided] or free
-    picked: list[Worker] = []
-    threads = 0
-    allowed = sorted(allowed, key=lambda w: (w.name in occupied, w.name not in claim.nodes, in_use[w.name]))
-    for worker in allowed:
-        is_owed = len(picked) < usual_count and share - threads > worker.threads * 0.75
-        if picked and not is_owed and threads >= claim.quarantine.least_threads:
+    quarantine = claim.quarantine
+    assert quarantine is not None
+
+    def preference(worker: Worker) -> tuple[bool, bool, int]:
+        return worker.name in quarantine.occupied, worker.name not in claim.nodes, run_counts[worker.name]
+
+    allowed = [worker for worker in free if worker.name not in quarantine.avoided] or free
+    first, *others = sorted(allowed, key=preference)
+    picked, threads = [first], first.threads
+    for worker in others:
+        is_owed = len(picked) < fair_count and share - threads > worker.threads * MOST_OF_A_NODE
+        if not is_owed and threads >= quarantine.least_threads:
             break
         picked.append(worker)
         threads += worker.threads
     return picked
-
-
-def _place(shares: dict[Claim, float], workers: list[Worker]) -> dict[str, list[Worker]]:
-    """Turn shares of threads into nodes."""
-    by_name = {worker.name: worker for worker in workers}
-    free = {worker.name: float(worker.threads) for worker in workers}
-    grants: dict[str, list[Worker]] = {claim.run: [] for claim in shares}
-    owed = {claim.run: share for claim, share in shares.items()}
-
-    def give(claim: Claim, name: str) -> None:
-        worker = by_name[name]
-        free[name] -= min(shares[claim], worker.threads)
-        owed[claim.run] -= worker.threads
-        grants[claim.run].append(worker)
-
-    def needs(claim: Claim, name: str) -> bool:
-        """Past its first node, a run takes only empty ones: it goes at the pace of its slowest."""
-        threads = by_name[name].threads
-        return free[name] == threads and owed[claim.run] > threads * 0.75
-
-    smallest_first = sorted(shares, key=lambda claim: (shares[claim], claim.submitted_s))
-    for claim in smallest_first:
-        for name in sorted(claim.nodes, key=claim.unused.__contains__):
-            stays = claim.is_reading or (not grants[claim.run] and len(claim.nodes) == 1)
-            if name in free and (stays or needs(claim, name)):
-                give(claim, name)
-
-    holders = {name: claim for claim in shares for name in claim.nodes}
-    in_use = {name for claim in shares for name in claim.nodes if name not in claim.unused}
-    for claim in smallest_first:
-        if not grants[claim.run]:  # The tightest fit, or else the least crowded node.
-            spare = {name: free[name] - min(shares[claim], by_name[name].threads) for name in free}
-            give(claim, min(free, key=lambda name: (spare[name] < 0, abs(spare[name]), name in in_use)))
-
-    # Empty nodes go to runs that are owed them, then back where they were, then to whoever can use most.
-    granted = Counter({run: _threads(nodes) for run, nodes in grants.items()})
-    for name in [name for name in free if free[name] == by_name[name].threads] if shares else ():
-        claim = max(shares, key=lambda claim: owed[claim.run])
-        if not needs(claim, name):
-            claim = max(shares, key=lambda claim: claim.useful_threads - granted[claim.run])
-            holder = holders.get(name, claim)
-            if granted[holder.run] < holder.useful_threads or granted[claim.run] >= claim.useful_threads:
-                claim = holder
-        give(claim, name)
-        granted[claim.run] += by_name[name].threads
-    return grants

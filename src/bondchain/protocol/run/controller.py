@@ -25,7 +25,7 @@ from bondchain.protocol.ledger import (
 )
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.protocol.placement.scheduler import Claim
+from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.checkpoints import Checkpoints
 from bondchain.protocol.run.eligibility import can_begin_quarantined, usable_workers

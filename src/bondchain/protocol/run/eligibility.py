@@ -4,8 +4,7 @@ from collections import Counter
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import Run
-from bondchain.protocol.placement.options import STATE_SHARE
-from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
 
 
 def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
@@ -54,4 +53,4 @@ def _of_one_machine(workers: list[Worker], state_bytes: int) -> list[Worker]:
 
 
 def _have_room(workers: list[Worker], state_bytes: int) -> bool:
-    return STATE_SHARE * sum(worker.memory_bytes for worker in workers) >= state_bytes
+    return room_for_state_bytes(workers) >= state_bytes

@@ -27,7 +27,7 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import KnownNode, Roster
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
 from bondchain.protocol.ledger import Draft, Run
-from bondchain.protocol.placement.scheduler import Quarantine
+from bondchain.protocol.placement.shares import Quarantine
 from bondchain.system.memory import HOW_TO_NEED_LESS
 
 FAILURES_KEPT = 8

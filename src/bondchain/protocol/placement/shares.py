@@ -1,0 +1,198 @@
+"""How many threads each run gets. scheduler.py then turns these shares into nodes.
+
+Threads are shared among owners, so nobody gains by submitting more runs, or by raising their priority.
+
+1. Minimum shares. Running runs keep theirs, and each owner who is not over an equal share can start one more
+   run at once. A minimum share is half a thread, or the threads that come with the memory that the state
+   needs. If threads or memory run out, the heaviest users' runs get nothing, and are suspended. But each run
+   first has its *turn* of five minutes, unless its own owner puts another ahead of it.
+2. The threads that are left go, a little at a time, to whichever owner has least, counting past use.
+"""
+
+import heapq
+import math
+from collections import defaultdict, deque
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes, total_threads
+
+# A small run spends much of its life starting and saving, so two keep one thread busy.
+MINIMUM_SHARE_THREADS = 0.5
+OVERBOOKING = 2.0  # Minimum shares may add up to so many times the threads before a run is suspended.
+GROWTH_SHARE = 1 / 4  # Of the memory: the most that is kept free for one new run to grow into.
+SMALL_THREADS = 8  # An owner's runs that can use no more than this go before their large ones.
+RUNS_ABREAST = 3  # An owner's share is split among this many of their runs that could use more.
+
+
+class Quarantine(Struct, frozen=True):
+    """What a run needs that must share no node with another (run/quarantine.py)."""
+
+    avoided: frozenset[str] = frozenset()  # Nodes that it gets only if there are no others.
+    least_threads: int = 0  # It needs the memory that comes with so many, even if that leaves others none.
+    occupied: frozenset[str] = frozenset()  # Nodes that other runs have yet to leave.
+
+
+class Claim(Struct, frozen=True):
+    """What a confirmed, unfinished run asks of the cluster."""
+
+    run: str
+    owner: str
+    priority: int  # Among the owner's own runs; higher goes first.
+    submitted_s: float
+    arithmetic: str | None  # The fingerprint that it is bound to; None until it first starts.
+    useful_threads: int
+    state_bytes: int  # The size of its state now.
+    state_bytes_bound: int  # The most that its state could ever take. It may never get there.
+    nodes: tuple[str, ...]  # What it was granted last; empty if it is not running.
+    quarantine: Quarantine | None = None
+    is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
+    unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
+    work_left_s: float = math.inf  # On one core, as far as can be told.
+
+    @property
+    def is_small(self) -> bool:
+        return self.useful_threads <= SMALL_THREADS
+
+
+def queue_order(claim: Claim) -> tuple[int, bool, bool, float]:
+    """Of one owner's runs: by priority, then running ones first, then small ones, then the oldest."""
+    return -claim.priority, not claim.nodes, not claim.is_small, claim.submitted_s
+
+
+class ThreadShares:
+    """One division of these workers' threads among these runs."""
+
+    def __init__(
+        self, claims: list[Claim], workers: list[Worker], past_use: dict[str, float], had_turn: set[str]
+    ) -> None:
+        """`past_use` has each owner's recent mean of threads. `had_turn` names runs."""
+        self._past_use, self._had_turn = defaultdict(float, past_use), had_turn
+        self._threads = total_threads(workers)
+        self._free_threads = float(self._threads)
+        self._memory = self._free_memory = room_for_state_bytes(workers)
+        self._shares: dict[str, float] = {}  # Threads, by run.
+        self._held: dict[str, float] = defaultdict(float)  # Threads, by owner.
+        self._growth_bytes: dict[str, float] = defaultdict(float)  # By owner: kept free for their runs.
+        self._queues: dict[str, list[Claim]] = defaultdict(list)  # By owner.
+        for claim in sorted(claims, key=queue_order):
+            self._queues[claim.owner].append(claim)
+
+    def divide(self) -> dict[Claim, float]:
+        """The threads of each run that gets any."""
+        self._give_minimum_shares()
+        self._fill(0.5)  # Runs use the first half of their useful threads far better than the second.
+        self._fill(1.0)
+        claims = (claim for queue in self._queues.values() for claim in queue)
+        return {claim: self._shares[claim.run] for claim in claims if claim.run in self._shares}
+
+    def _give_minimum_shares(self) -> None:
+        """Runs that are in their turn always get one. The others do while there is room."""
+        contenders = []
+        for claim in (each for queue in self._queues.values() for each in self._deserving(queue)):
+            if claim.nodes and claim.run not in self._had_turn:
+                self._give(claim, self._minimum_share(claim))
+            else:
+                contenders.append(claim)
+        # Light users go first, and a run that waits goes before one that has had its turn.
+        contenders.sort(key=lambda claim: (self._past_use[claim.owner], -claim.priority, bool(claim.nodes)))
+        for claim in contenders:
+            bookable_threads = self._free_threads + (OVERBOOKING - 1) * self._threads
+            if self._fits_in_memory(claim) and self._minimum_share(claim) <= bookable_threads:
+                self._give(claim, self._minimum_share(claim))
+
+    def _deserving(self, queue: list[Claim]) -> list[Claim]:
+        """Those of one owner's runs that may have a minimum share even if others want the threads.
+
+        An owner who has used up an equal share gets no more by any priority: an urgent run then replaces one
+        of their own. Their other runs may still get what is left over, in `_fill`.
+        """
+        equal_share, taken, running = self._threads / len(self._queues), 0.0, []
+        for claim in queue:
+            if claim.nodes and (taken < equal_share or claim.run not in self._had_turn):
+                running.append(claim)
+                taken += self._minimum_share(claim)
+        newcomer = next((claim for claim in queue if not claim.nodes), None)
+        if newcomer is None:
+            return running
+        # A large state is not suspended for a small one, which may then start beyond the equal share.
+        replaceable = [each for each in running if self._minimum_share(each) <= self._minimum_share(newcomer)]
+        if taken >= equal_share and replaceable:
+            if replaceable[-1].priority >= newcomer.priority:
+                return running
+            running.remove(replaceable[-1])
+        return [*running, newcomer]
+
+    def _fill(self, fraction: float) -> None:
+        """Share out the free threads until each run has this fraction of what it can use."""
+        steps = {owner: self._steps(queue, fraction) for owner, queue in self._queues.items()}
+        owners = sorted((self._weighted_threads(owner), owner) for owner in steps)  # A heap.
+        while owners and self._free_threads > 0:
+            _, owner = heapq.heappop(owners)
+            if step := next(steps[owner], None):
+                self._give(*step)
+                heapq.heappush(owners, (self._weighted_threads(owner), owner))
+
+    def _weighted_threads(self, owner: str) -> float:
+        """`_fill` evens these out. One who has long had the whole cluster gets half a newcomer's share."""
+        return (self._held[owner] + MINIMUM_SHARE_THREADS) * (1 + self._past_use[owner] / self._threads)
+
+    def _steps(self, queue: list[Claim], fraction: float) -> Iterator[tuple[Claim, float]]:
+        """How one owner spends their share: on the highest priority first, a few runs abreast."""
+        waiting = deque(queue)
+        abreast: list[Claim] = []
+        while waiting or abreast:
+            has_place = len(abreast) < RUNS_ABREAST
+            if not abreast or (waiting and has_place and waiting[0].priority == abreast[0].priority):
+                abreast.append(waiting.popleft())
+                continue
+            claim = min(abreast, key=lambda claim: self._shares.get(claim.run, 0.0))
+            if (threads := self._next_step(claim, fraction)) > 0:
+                yield claim, threads
+            else:
+                abreast.remove(claim)
+
+    def _next_step(self, claim: Claim, fraction: float) -> float:
+        """The threads to give this run next. Not above 0 if it has enough, or cannot start."""
+        if share := self._shares.get(claim.run):
+            step = MINIMUM_SHARE_THREADS * max(1, share // 16)  # Steps grow, or large clusters take long.
+            return min(step, fraction * claim.useful_threads - share, self._free_threads)
+        can_start = self._fits_in_memory(claim) and self._minimum_share(claim) <= self._free_threads
+        return self._minimum_share(claim) if can_start else 0
+
+    def _give(self, claim: Claim, threads: float) -> None:
+        if claim.run not in self._shares:
+            self._free_memory -= self._state_bytes(claim)
+            self._growth_bytes[claim.owner] += self._room_to_grow(claim)
+        self._shares[claim.run] = self._shares.get(claim.run, 0.0) + threads
+        self._held[claim.owner] += threads
+        self._free_threads -= threads
+
+    def _fits_in_memory(self, claim: Claim) -> bool:
+        """State that exists competes only with other such state. Room to grow only delays runs that wait.
+
+        An owner whose runs want no more room than an equal share of the free memory never waits for it.
+        Beyond that, each other owner's room counts too, up to what a single run may have.
+        """
+        free_bytes = self._free_memory - self._state_bytes(claim)
+        if claim.nodes or free_bytes < 0:
+            return free_bytes >= 0
+        own_bytes = self._growth_bytes[claim.owner] + self._room_to_grow(claim)
+        others = (size for owner, size in self._growth_bytes.items() if owner != claim.owner)
+        others_bytes = sum(min(size, GROWTH_SHARE * self._memory) for size in others)
+        return own_bytes <= max(free_bytes / len(self._queues), free_bytes - others_bytes)
+
+    def _state_bytes(self, claim: Claim) -> float:
+        """What its state is counted as, which is never so much that the run could not start."""
+        return min(claim.state_bytes, 0.9 * self._memory)
+
+    def _room_to_grow(self, claim: Claim) -> float:
+        """It is kept only during the run's turn, since the bound on its state may never be reached."""
+        likely_bytes = min(claim.state_bytes_bound, GROWTH_SHARE * self._memory)
+        return 0.0 if claim.run in self._had_turn else max(0.0, likely_bytes - claim.state_bytes)
+
+    def _minimum_share(self, claim: Claim) -> float:
+        """The same share of the threads as its state has of the memory, in whole threads, or half of one."""
+        threads = self._threads * min(1.0, claim.state_bytes / max(self._memory, 1))
+        return MINIMUM_SHARE_THREADS if threads <= MINIMUM_SHARE_THREADS else math.ceil(threads)
