@@ -143,6 +143,7 @@ and 209 seeds told the same stories before and after, line for line.
 | The traps `gate`, `task`, `harmful gate` and `load` | They wrap `perform`, and spring at the same moments |
 | Six planted bugs | Each is planted in the function to which its line has moved |
 | `test_garbage.py` | The malformed site is inside a `SiteBatch`, so that the decoder still gets as far as the site |
+| Planted bugs, the census and the trap `migration`, later | They follow renamed methods and fields of a node. The hashes of 280 seeds' stories stayed the same |
 
 ## The move into a folder for each actor (not yet checked)
 The scenes went to `tests/faults/scenes/`, the campaign's faults to `tests/faults/harm/`, and the simulator to

@@ -47,14 +47,13 @@ BUGS = {
     ),
     "a site dropped in a migration": (
         "one place",
-        NodeSites.adopt,
+        NodeSites.adopt_plan,
         "sorted(resting,",
-        "sorted((each for each in resting "
-        "if each.bond != plan.layout.by_node.get(self._node.name, range(0)).stop),",
+        "sorted((each for each in resting if each.bond != self._attempt.owned_sites.stop),",
     ),
     "a site doubled in a migration": (
         "one place",
-        NodeSites.adopt,
+        NodeSites.adopt_plan,
         "self.saver.hand_on_if_leaving()",
         "self._parked |= {each.site.index: each for each in resting}\n    self.saver.hand_on_if_leaving()",
     ),
@@ -66,9 +65,10 @@ BUGS = {
     ),
     "a site that a swinging cut lends out also stays where it was": (
         "one place",
-        NodeSites._sort_out,
+        NodeSites._place,
         "leaving[node].append(tracked)",
-        "leaving[node].append(tracked); node == self._layout.owner(tracked.bond) or going_on.append(tracked)",
+        "leaving[node].append(tracked); "
+        "node == self._attempt.plan.layout.owner(tracked.bond) or going_on.append(tracked)",
     ),
     "a tile runs past the horizon and the layers that are to be read": (
         "assertion",
@@ -112,9 +112,9 @@ BUGS = {
     "a deposed leader's orders obeyed": (
         "deposed leader",
         Node._follow,
-        "orders.sequence_number <= self._sequence_number",
-        "orders.sequence_number[0] == self._sequence_number[0] and orders.sequence_number <= "
-        "self._sequence_number",
+        "orders.sequence_number <= self.orders.sequence_number",
+        "orders.sequence_number[0] == self.orders.sequence_number[0] and orders.sequence_number <= "
+        "self.orders.sequence_number",
     ),
     "a restart from an older manifest": (
         "newest manifest",

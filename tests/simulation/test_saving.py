@@ -256,7 +256,7 @@ def test_a_write_that_fails_after_its_checkpoint_was_dropped_is_still_in_the_his
         cluster.until(lambda: any(isinstance(task, WriteShard) for task in machine.tasks))
         pending = cluster.run.plan.pending_checkpoint
         # As if it heard too late.
-        cluster.processes["n2"].core.run_shares["r1"].node_sites.saver.snapshot.miss()
+        cluster.processes["n2"].core.run_shares["r1"].sites.saver.snapshot.miss()
         cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending)
         assert not tally["history: checkpoint_failed"]
         machine.volume.full = True

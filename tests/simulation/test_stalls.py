@@ -42,7 +42,7 @@ def seconds_for_small_runs(cluster, owners, depth):
 
 
 def has_loaded(node):
-    return any(share.node_sites for share in node.core.run_shares.values())
+    return any(share.sites for share in node.core.run_shares.values())
 
 
 def test_a_finished_reading_is_copied_to_a_machine_that_can_reach_it():
@@ -155,7 +155,7 @@ def test_a_checkpoint_whose_retained_values_are_gone_is_given_up_at_once():
         pending = cluster.until(
             lambda: (pending := cluster.run.plan.pending_checkpoint) and pending.from_retained and pending
         )
-        retained = cluster.processes["n2"].core.run_shares["r1"].node_sites.saver.retained
+        retained = cluster.processes["n2"].core.run_shares["r1"].sites.saver.retained
         assert retained.take(pending.layer)
         cluster.until(lambda: cluster.run.plan.pending_checkpoint != pending, within_s=4)
         controller = cluster.leader().core.term.controllers["r1"]

@@ -20,6 +20,7 @@ from msgspec import Struct
 from bondchain.schemas.shards import content_of, is_old_name
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
+PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
 
 
 class FetchError(OSError):

@@ -24,9 +24,9 @@ from bondchain.schemas.shards import Shard
 
 
 class Task(Struct, eq=False, kw_only=True):
-    """Two are equal only if they are the same object, so an answer always finds the very one that asked."""
+    """Two are equal only if they are the same object, so answers are never mixed up."""
 
-    run: str = ""  # That it works for. Empty for those that look after a machine's files.
+    run: str = ""  # The run that it serves. Empty for those that look after a machine's files.
     place: ProgramPlace | None = None  # Where in the run it works, should it fail or take the process down.
     memory_bytes: int = 0  # The most that it allocates. Its result is OutOfMemory if that cannot be had.
 
@@ -41,15 +41,15 @@ class TaskDone(Struct):
 
 
 class ComputeTask(Task, kw_only=True):
-    """A task that needs a core. A node never has more tasks under way than it has threads."""
+    """A task that needs a core. A node never has more of these under way than it has threads."""
 
-    cost_s: float  # By the model.
+    cost_s: float = 0.0  # How long mps/cost.py expects it to take.
 
 
 class RunTiles(ComputeTask):
     """Stay in the native loop for a while, and run whichever gates are ready there. Gives `Advanced`."""
 
-    loop: TileLoop  # Shared by all threads of the node: the one thing here that is not an immutable value.
+    loop: TileLoop  # Shared by all threads of the node: a handle, and not an immutable value.
     pace: TilePace
     most_sites: int  # To take out of the loop afterwards.
 
@@ -61,7 +61,7 @@ class RunGate(ComputeTask):
     left: Site
     right: Site
     truncation: Truncation
-    threads: int  # That may come to help.
+    threads: int  # So many cores may come to help.
 
 
 class Advanced(NamedTuple):
@@ -126,6 +126,8 @@ class Scanned(NamedTuple):
 
 
 class FetchFile(Task):
+    """Raises FetchError if the other machine does not deliver."""
+
     transfer: Transfer
 
 

@@ -5,6 +5,7 @@ next four times as much.
 """
 
 import math
+from collections import deque
 from typing import Annotated
 
 from msgspec import Meta
@@ -19,6 +20,8 @@ Timings = Annotated[
 ]
 MODELLED, WALL, CPU = range(3)  # The places of those sums.
 NO_TIMINGS: Timings = ((0.0, 0.0, 0.0),) * len(CLASS_COSTS_S)
+
+WINDOW_S = 1.5  # A node's share of a core is taken over so much work, and is reported for as long.
 
 
 class Stopwatch:
@@ -41,3 +44,28 @@ class Stopwatch:
     @property
     def busy_s(self) -> float:
         return max(sum(each[WALL] for each in self._sums), sum(each[CPU] for each in self._sums))
+
+
+class CoreShare:
+    """The share of one core that a node's tasks got, all together, while it had any.
+
+    Threads that wait for each other are no sign of starvation, so one whole core counts as enough.
+    The window slides, so that work from before the starvation hides it for as short a time as possible.
+    """
+
+    def __init__(self) -> None:
+        self._window: deque[tuple[float, float]] = deque()  # The time wanted and got, in each tick.
+        self._share, self._measured_s = 1.0, -WINDOW_S
+
+    def add(self, now_s: float, wanted_s: float, got_s: float) -> None:
+        window = self._window
+        window.append((wanted_s, got_s))
+        all_wanted_s = sum(wanted for wanted, _ in window)
+        while all_wanted_s - window[0][0] >= WINDOW_S:
+            all_wanted_s -= window.popleft()[0]
+        if all_wanted_s >= WINDOW_S and got_s:  # If it got nothing, a task hangs, which is another matter.
+            self._share = min(1.0, sum(got for _, got in window) / all_wanted_s)
+            self._measured_s = now_s
+
+    def recent(self, now_s: float) -> float | None:
+        return self._share if now_s - self._measured_s < WINDOW_S else None

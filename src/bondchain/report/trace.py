@@ -110,7 +110,7 @@ def transfers(nodes: list[NodeTrace]) -> Iterator[tuple[Passed, float]]:
     for node in nodes:
         for event in node.of(Passed):
             seen = sent if node.name == event.sender else arrived
-            seen[event.sender, event.receiver, event.attempt, event.sequence_number] = event
+            seen[event.sender, event.receiver, event.attempt, event.transmission] = event
     return ((event, arrived[key].at_s - event.at_s) for key, event in sent.items() if key in arrived)
 
 

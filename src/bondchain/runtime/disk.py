@@ -1,4 +1,4 @@
-"""A machine's folder, as protocol.files describes it. A file appears whole and durable, or not at all."""
+"""A machine's folder, as protocol/files.py describes it. A file appears whole and durable, or not at all."""
 
 import ctypes
 import errno
@@ -22,7 +22,8 @@ from bondchain.system.files import sync
 
 NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
-# A file keeper that starts may find a hundred thousand, and each takes four fsyncs.
+# From so many new folders on, one sync of everything is quicker. A file keeper that starts may find a hundred
+# thousand, and each would take four fsyncs.
 SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
@@ -60,7 +61,8 @@ class SyncTimer:
             since_s, until_s, took_s = self._spell or (now_s, now_s, 0.0)
         if (longest_s := max(waits_s, default=0.0)) >= SLOW_SPELL_S:
             return longest_s
-        return took_s if until_s - since_s >= SLOW_SPELL_S > now_s - until_s else 0.0
+        has_lasted, is_recent = until_s - since_s >= SLOW_SPELL_S, now_s - until_s < SLOW_SPELL_S
+        return took_s if has_lasted and is_recent else 0.0
 
 
 class FileSystem:
@@ -89,7 +91,7 @@ class FileSystem:
     def sync_folder(self, folder: str) -> None:
         """Make the folder's entries durable, and the way to it."""
         path = self.root / folder
-        for each in [path, *path.parents][: folder.count("/") + 3]:
+        for each in [path, *path.parents[: folder.count("/") + 2]]:  # Up to the root's own parent.
             with self.syncs.timing():
                 sync(each)
 
@@ -167,17 +169,14 @@ class Disk:
         return name
 
     def obtain(self, transfer: Transfer) -> None:
+        """Make sure that the file is here, intact and durable."""
+        name, folder = transfer.name, folder_of(transfer.name)
         try:
-            self.open(transfer.name).close()
+            self.open(name).close()
         except (FileNotFoundError, Corrupt):
-            self.write(
-                folder_of(transfer.name),
-                suffix_of(transfer.name),
-                lambda file: file.writelines(self.read(transfer)),
-                transfer.name,
-            )
+            self.write(folder, suffix_of(name), lambda file: file.writelines(self.read(transfer)), name)
         else:
-            self._system.sync_folder(folder_of(transfer.name))  # Its writer may have died before it did.
+            self._system.sync_folder(folder)  # Its writer may have died before it did.
 
     def load(self, sources: Sequence[Transfer]) -> bytes:
         """A file's bytes, from the first source that has them intact. It needs no room on this disk."""
@@ -205,16 +204,13 @@ class Disk:
         self._system.remove_folder(folder)
 
     def read(self, transfer: Transfer) -> Iterator[bytes]:
+        """The bytes of the transfer's origin, from this disk or another machine's. Raises FetchError."""
         try:
             if transfer.address is None:
                 with self.open(transfer.origin) as file:
-                    yield from _chunks(file)
+                    yield from iter(lambda: file.read(CHUNK_BYTES), b"")
             else:
                 assert self._fetch is not None
                 yield from self._fetch(transfer.address, transfer.origin)
         except OSError as error:
             raise FetchError(f"cannot get {transfer.origin}: {error}") from error
-
-
-def _chunks(file: IO[bytes]) -> Iterator[bytes]:
-    return iter(lambda: file.read(CHUNK_BYTES), b"")

@@ -1,7 +1,12 @@
-"""The shell around protocol.node.node: sockets, threads and a disk.
+"""A node's process: the sockets, threads and disk around the state machine of protocol/node/.
 
-Whichever thread has an event takes the lock and hands it to the node. So a worker that finishes a gate
-sends its sites and picks up the next gate itself, and wakes nobody.
+    the main thread       gives it ticks and orders
+    a thread for a peer   gives it that peer's packets
+    the workers           do its compute tasks, one on each core
+    the disk threads      do its other tasks
+
+Whichever thread has an event takes the lock, hands the event to the node, and carries out the effects. So a
+worker that finishes a gate sends its sites and picks up the next gate itself, and wakes nobody.
 """
 
 import logging
@@ -19,8 +24,7 @@ from bondchain.config.cluster import Config, MachineConfig, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
-from bondchain.protocol.effects import LogBug, Send, Tick
-from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, LoadSites, Task, TaskDone
@@ -34,11 +38,10 @@ from bondchain.runtime.trace import tracer_if_wanted
 from bondchain.system.memory import Budget, limit_heaps
 from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor
 
-TICK_S = 0.04
-IDLE_TICK_S = 0.2
+TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
 MEASURE_MEMORY_EVERY_S = 0.5
-LARGE_TASK_BYTES = 2**26
+LARGE_TASK_BYTES = 2**26  # A smaller task seldom waits for its memory.
 
 log = logging.getLogger(__name__)
 
@@ -101,23 +104,26 @@ class NodeProcess:
             for worker in self._workers:
                 worker.start()
             self._listener.start(self._services)
-            ticked_s = 0.0
             while True:
-                wait_s = ticked_s + (TICK_S if self._node.run_shares else IDLE_TICK_S) - time.monotonic()
-                if wait_s < 0.001:
-                    self._feed(self._tick(time.monotonic()))
-                    with self._lock:
-                        self._peers.close_idle()
-                    if self._tracer:
-                        self._tracer.flush()
+                self._feed(self._next_tick())
+                if self._tracer:
+                    self._tracer.flush()
+                with self._lock:
+                    self._peers.close_idle()
                     if notice and notice.is_given:
-                        with self._lock:
-                            notice.answer(self._node.identity.name, self._node.leave())
-                    ticked_s = time.monotonic()  # From its end, or slow ticks would leave no time for orders.
-                else:
-                    with suppress(Empty):
-                        self._feed(self._orders.get(timeout=wait_s))
-                        self._trust.revoked = self._node.revoked
+                        notice.answer(self._node.identity.name, self._node.leave())
+                self._follow_orders_until_next_tick()
+
+    def _follow_orders_until_next_tick(self) -> None:
+        """The pause counts from the end of a tick, or slow ticks would leave no time for orders."""
+        ticked_s = time.monotonic()
+        while True:
+            wait_s = ticked_s + (TICK_S if self._node.run_shares else IDLE_TICK_S) - time.monotonic()
+            if wait_s < 0.001:
+                return
+            with suppress(Empty):
+                self._feed(self._orders.get(timeout=wait_s))
+                self._trust.revoked = frozenset(self._node.orders.revoked)
 
     def _receive(self, message: Message) -> None:
         """Orders go to the main thread, which must tick more often once they have brought work."""
@@ -133,14 +139,13 @@ class NodeProcess:
         share = self._node.run_shares.get(message.run)
         return share is not None and share.joined == message.sender_joined
 
-    def _tick(self, now_s: float) -> Tick:
-        self._link_meter.tick(self._node.link_partners, is_busy=bool(self._node.run_shares))
+    def _next_tick(self) -> Tick:
+        now_s = time.monotonic()
+        self._link_meter.tick(self._node.orders.link_partners, is_busy=bool(self._node.run_shares))
         if now_s - self._measured_s >= MEASURE_MEMORY_EVERY_S:
             self._measured_s = now_s
-            self._memory_bytes, self._is_low_on_memory = (
-                self._budget.limit_bytes(),
-                self._budget.is_low_on_memory(),
-            )
+            self._memory_bytes = self._budget.limit_bytes()
+            self._is_low_on_memory = self._budget.is_low_on_memory()
             self._recorder.note_oom_kills()
         return Tick(
             now_s,
@@ -159,62 +164,62 @@ class NodeProcess:
             since = tracer.now()
         with self._lock:
             for effect in self._node.handle(event):
-                if isinstance(effect, Send):
-                    if tracer:
-                        tracer.passed(effect.message)
-                    to_flush.append(self._peers.post(effect.address, effect.message))
-                elif isinstance(effect, ComputeTask):
-                    if as_worker and own is None:
+                match effect:
+                    case Send(address, message):
+                        if tracer:
+                            tracer.passed(message)
+                        to_flush.append(self._peers.post(address, message))
+                    case ComputeTask() if as_worker and own is None:
                         own = effect
-                    else:
+                    case ComputeTask():
                         self._tasks.put(effect)
-                elif isinstance(effect, Task):
-                    self._disk_threads.submit(crash_on_error(self._do_task), effect)
-                elif isinstance(effect, LogBug):
-                    log.error("giving up %s on this node", effect.run, exc_info=effect.error)
-                else:
-                    log.error("a task hangs; leaving, to be started afresh")
-                    self._recorder.erase()  # This is no crash, and the task may only be slow.
-                    os._exit(1)
+                    case Task():
+                        self._disk_threads.submit(crash_on_error(self._do_task), effect)
+                    case LogBug(run, error):
+                        log.error("giving up %s on this node", run, exc_info=error)
+                    case Quit():
+                        log.error("a task hangs; leaving, to be started afresh")
+                        self._recorder.erase()  # This is no crash, and the task may only be slow.
+                        os._exit(1)
             if tracer:
                 tracer.waiting(*self._node.waiting())
-                tracer.worked(since)
+                tracer.worked(since, "deciding")
         for peer in filter(None, dict.fromkeys(to_flush)):  # Outside the lock, since it encrypts.
             peer.flush()
         return own
 
     def _work(self) -> None:
         """A worker holds a core of the pool (mps/kernel/work.c) for as long as it has tasks."""
-        task = None
         while True:
-            if task is None:
-                kernel.hold_core(0)
-                task = self._tasks.get()
-                kernel.hold_core(len(self._workers))
-            task = self._feed(self._perform(task), as_worker=True)
+            kernel.hold_core(0)
+            task: ComputeTask | None = self._tasks.get()
+            kernel.hold_core(len(self._workers))
+            while task:
+                task = self._do_task(task, as_worker=True)
 
-    def _do_task(self, task: Task) -> None:
-        self._feed(self._perform(task))
-
-    def _perform(self, task: Task) -> TaskDone:
+    def _do_task(self, task: Task, as_worker: bool = False) -> ComputeTask | None:
+        """Do the task, and tell the node. Returns what `_feed` does."""
         began_s, since = time.perf_counter(), self._tracer and self._tracer.now()
         try:
-            result = self._within_budget(task, task.place) if task.place else perform(task, self._disk)
+            result = self._perform(task)
         except Exception as error:
-            if not (isinstance(task, LoadSites) and isinstance(error, FileNotFoundError)):
+            result = error
+            is_file_on_its_way = isinstance(task, LoadSites) and isinstance(error, FileNotFoundError)
+            if not is_file_on_its_way:
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
-            result = error
             if isinstance(error, OutOfMemory):
                 self._measured_s = 0.0  # The leader should soon hear if this node is low on memory.
         if self._tracer and since:
-            self._tracer.worked(since, task)
-        return TaskDone(task, result, time.perf_counter() - began_s)
+            self._tracer.worked(since, task.place.work if task.place else type(task).__name__, task.place)
+        return self._feed(TaskDone(task, result, time.perf_counter() - began_s), as_worker)
 
-    def _within_budget(self, task: Task, place: ProgramPlace) -> object:
-        """Do a run's task once its memory is reserved, with a note of it in the flight recorder."""
+    def _perform(self, task: Task) -> object:
+        """A task that has a place in a run first reserves its memory, and is noted in the flight recorder."""
+        if task.place is None:
+            return perform(task, self._disk)
         self._reserve(task)
-        slot = self._recorder.begin(place)
+        slot = self._recorder.begin(task.place)
         try:
             return perform(task, self._disk)
         except MemoryError:  # It needed more than it declared, or another program was quicker.
@@ -236,6 +241,5 @@ class NodeProcess:
     def _task_cpu_s(self) -> float:
         if not hasattr(time, "pthread_getcpuclockid"):
             return time.process_time()
-        return sum(
-            time.clock_gettime(time.pthread_getcpuclockid(worker.ident or 0)) for worker in self._workers
-        )
+        clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
+        return sum(map(time.clock_gettime, clocks))

@@ -10,6 +10,7 @@ count has risen since its last note, the kernel killed it for its memory.
 
 import signal
 from collections.abc import Iterator
+from contextlib import suppress
 
 import msgspec
 
@@ -67,7 +68,6 @@ class Recorder:
     def _notes(self) -> Iterator[ProgramPlace]:
         for slot in self._slots:
             if length := self._page[slot]:
-                try:
-                    yield msgspec.msgpack.decode(self._page[slot + 1 : slot + 1 + length], type=ProgramPlace)
-                except msgspec.DecodeError:
-                    continue  # A process that crashes may scribble anywhere first.
+                note = self._page[slot + 1 : slot + 1 + length]
+                with suppress(msgspec.DecodeError):  # A process that crashes may scribble anywhere first.
+                    yield msgspec.msgpack.decode(note, type=ProgramPlace)

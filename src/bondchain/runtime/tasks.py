@@ -20,9 +20,9 @@ from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
 
 
-def perform(job: tasks.Task, disk: Disk) -> object:
-    """Do the job on this thread, and return its result."""
-    match job:
+def perform(task: tasks.Task, disk: Disk) -> object:
+    """Do the task on this thread, and return its result."""
+    match task:
         case tasks.RunTiles(loop, pace, most_sites):
             spent = Spent()
             return tasks.Advanced(loop.advance(pace, spent, most_sites), spent)
@@ -34,12 +34,12 @@ def perform(job: tasks.Task, disk: Disk) -> object:
         case tasks.RunReadingStep(reader, step, threads):
             return reader.run(step, threads)
         case tasks.LoadSites():
-            return _load_sites(job, disk)
+            return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
-            return disk.write(checkpoint_folder(job.run, serial), ".npz", partial(write_sites, sites=sites))
+            return disk.write(checkpoint_folder(task.run, serial), ".npz", partial(write_sites, sites=sites))
         case tasks.WritePoint(point):
             data = msgspec.msgpack.encode(point)
-            return disk.write(f"{job.run}/points", ".point", lambda file: file.write(data))
+            return disk.write(f"{task.run}/points", ".point", lambda file: file.write(data))
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -58,7 +58,7 @@ def perform(job: tasks.Task, disk: Disk) -> object:
                     read[name] = msgspec.msgpack.decode(file.read(), type=Point)
             return climber().climb({cap: [read[name] for name in own] for cap, own in files_by_cap.items()})
         case _:
-            raise NotImplementedError(type(job).__name__)
+            raise NotImplementedError(type(task).__name__)
     return None
 
 
@@ -68,16 +68,18 @@ def _open_program(program_name: str, request_name: str, probes: bool, disk: Disk
     return Program(disk.open(program_name)), replace(request, probes=request.probes or probes)
 
 
-def _load_sites(job: tasks.LoadSites, disk: Disk) -> tasks.Loaded:
-    names = work_name(job.run, job.inputs.program), work_name(job.run, job.inputs.request)
-    program, request = _open_program(*names, job.inputs.probes, disk)
+def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded:
+    names = work_name(task.run, task.inputs.program), work_name(task.run, task.inputs.request)
+    program, request = _open_program(*names, task.inputs.probes, disk)
     reader = Reader(program, request)
-    sites = [] if job.shards else [zero_site(index, reader.request.start_bits) for index in job.wanted]
-    for shard in job.shards:
+    sites = [] if task.shards else [zero_site(index, reader.request.start_bits) for index in task.wanted]
+    for shard in task.shards:
         with disk.open(shard.file) as file:
-            sites += read_sites(file, job.wanted)
-    assert sorted(site.index for site in sites) == list(job.wanted), "the shards do not hold each site once"
-    assert all(program.is_at(site, job.layer) for site in sites), f"a loaded site is not at layer {job.layer}"
+            sites += read_sites(file, task.wanted)
+    assert sorted(site.index for site in sites) == list(task.wanted), "the shards do not hold each site once"
+    assert all(program.is_at(site, task.layer) for site in sites), (
+        f"a loaded site is not at layer {task.layer}"
+    )
     return tasks.Loaded(program, reader, sites)
 
 

@@ -17,16 +17,11 @@ from msgspec import Struct
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.messages import Envelope, Identity, sites_in
 from bondchain.protocol.node.link import size_bytes
-from bondchain.protocol.tasks import Task
 
 FOLDER_VARIABLE = "BONDCHAIN_TRACE"
 SUFFIX = ".trace"
-_KINDS_OF_THREAD = {
-    "stream": "wire",
-    "MainThread": "wire",
-    "disk": "disk",
-    "helper": "helping",
-}
+# By how the thread's name begins.
+_KINDS_OF_THREAD = {"stream": "wire", "MainThread": "wire", "disk": "disk", "helper": "helping"}
 
 
 class _TraceEvent(Struct, array_like=True, tag=True):
@@ -67,7 +62,7 @@ class Passed(_TraceEvent):
     sender: str
     receiver: str
     attempt: str
-    sequence_number: int
+    transmission: int
     size_bytes: int
     content: str
 
@@ -86,13 +81,12 @@ class Tracer:
 
     @staticmethod
     def now() -> tuple[float, float]:
+        """The date, and this thread's CPU time."""
         return time.time(), time.thread_time()
 
-    def worked(self, since: tuple[float, float], task: Task | None = None) -> None:
+    def worked(self, since: tuple[float, float], label: str, place: ProgramPlace | None = None) -> None:
+        """This thread has done one thing since it called `now`."""
         (began_s, cpu_before_s), (now_s, cpu_s) = since, self.now()
-        label, place = "deciding", None
-        if task:
-            label, place = task.place.work if task.place else type(task).__name__, task.place
         thread = threading.current_thread().name
         self._events.append(Worked(began_s, now_s - began_s, cpu_s - cpu_before_s, thread, label, place))
 
@@ -106,13 +100,9 @@ class Tracer:
             sites = [tracked.site for tracked in sites_in(payload)]
             content = ", ".join(f"site {site.index} after layer {site.layer - 1}" for site in sites)
             content = content or type(payload).__name__
-            which = (
-                message.sender,
-                message.receiver,
-                f"{message.run} {message.attempt}",
-                message.packet.sequence_number,
-            )
-            self._events.append(Passed(time.time(), *which, size_bytes(payload), content))
+            link = message.sender, message.receiver, f"{message.run} {message.attempt}"
+            transmission = message.packet.transmission
+            self._events.append(Passed(time.time(), *link, transmission, size_bytes(payload), content))
 
     def flush(self) -> None:
         """Call it from one thread. A full disk costs the trace, and not the run."""

@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from bondchain.config import keys
-from bondchain.protocol.messages import FileOrders, Identity, Message, Orders, Report, SiteBatch
+from bondchain.protocol.messages import FileOrders, Identity, Message, Orders, Report
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net import copying, peers, stream
 from bondchain.runtime.net.encoding import FrameWriter
@@ -111,8 +111,8 @@ def claim_a_later_term(address: Address, cluster: Cluster) -> None:
 def nonsense(draw: random.Random) -> list[list[bytes]]:
     """What another version of the software might send."""
     site = {"index": 0, "tensor": [[1, 2, 1], b"", ["(,)f8", [1], None]]}
-    sites = {"type": SiteBatch.__name__, SiteBatch.__struct_fields__[0]: [{"site": site}]}
-    bad_packet = {"type": "Envelope", "packet": {"parcel": sites}}
+    sites = {"type": "SiteBatch", "tracked_sites": [{"site": site}]}
+    bad_packet = {"type": "Envelope", "packet": {"payload": sites}}
     heads = [
         b"",
         draw.randbytes(200),

@@ -173,11 +173,11 @@ def harm_is_not_hidden(take, gates):
     return [] if gates._program.site_count == 13 and gates._threads_in_loop else take(gates)
 
 
-@wrap("bondchain.protocol.node.sites", "NodeSites.adopt")
-def migration(adopt, node_sites, plan):
+@wrap("bondchain.protocol.node.sites", "NodeSites.adopt_plan")
+def migration(adopt, node_sites):
     """The node has given up sites that rested with it, and they are not yet sent."""
     before = len(list(node_sites.tracked_sites()))
-    adopt(node_sites, plan)
+    adopt(node_sites)
     if len(list(node_sites.tracked_sites())) < before:
         reach("migration")
 

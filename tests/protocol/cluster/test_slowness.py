@@ -2,7 +2,8 @@
 
 import pytest
 
-from bondchain.protocol.cluster.slowness import STARVED_BELOW, WINDOW_S, CoreShare
+from bondchain.protocol.cluster.slowness import STARVED_BELOW
+from bondchain.protocol.timings import WINDOW_S, CoreShare
 
 TICK_S = 0.05
 

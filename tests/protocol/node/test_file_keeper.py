@@ -5,9 +5,10 @@ from io import BytesIO
 import pytest
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.effects import NodeContext, Tick
+from bondchain.protocol.effects import Tick
 from bondchain.protocol.files import FetchError, Transfer
 from bondchain.protocol.messages import FileOrders, Identity, Orders
+from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.file_keeper import SCRUB_EVERY_S, FileKeeper
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import FetchFile, Task, TaskDone

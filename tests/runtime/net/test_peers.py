@@ -35,8 +35,8 @@ ORDERS = Orders((1, 1), "b-0", "127.0.0.1:9", 1.0, (), None)
 ENDLESS_NAME = Inventory((1, 1), 1, (f"r{'9' * 5000}/input/x",), (), True, True)  # Too long for int().
 
 
-def envelope(sequence_number: int, bond: int) -> Envelope:
-    rng = np.random.default_rng(sequence_number)
+def envelope(transmission: int, bond: int) -> Envelope:
+    rng = np.random.default_rng(transmission)
     site = Site(
         3, BlockTensor.from_dense(rng.normal(size=(bond, 2, 2 * bond)).view(complex)), rng.random(bond)
     )
@@ -48,14 +48,14 @@ def envelope(sequence_number: int, bond: int) -> Envelope:
         1,
         "b-0",
         1,
-        Packet(sequence_number, sequence_number, SiteBatch([TrackedSite(site)]), True, 0, (), 0),
+        Packet(transmission, transmission, SiteBatch([TrackedSite(site)]), True, 0, (), 0),
     )
 
 
 def contents(message: Envelope) -> tuple:
     site = message.packet.payload.tracked_sites[0].site
     return (
-        message.packet.sequence_number,
+        message.packet.transmission,
         site.tensor.shape,
         site.tensor.data.tobytes(),
         site.schmidt.tobytes(),
@@ -82,8 +82,7 @@ def test_a_peer_that_does_not_read_blocks_no_sender_and_later_gets_all_in_order(
 
     address, peers = listen(partial(receive_messages, deliver)), Peers(SENDER)
     sent = [
-        envelope(sequence_number, bond)
-        for sequence_number, bond in enumerate([2, 700, 1, 64, 65, 300, 700, 3])
+        envelope(transmission, bond) for transmission, bond in enumerate([2, 700, 1, 64, 65, 300, 700, 3])
     ]
     peers.post(address, sent[0]).flush()
     assert contents(arrived.get(timeout=60)) == contents(sent[0])
@@ -170,7 +169,7 @@ def test_a_malformed_array_ends_only_its_stream(array, monkeypatch):
     monkeypatch.setattr(os, "_exit", crashes.append)
     message = msgspec.msgpack.decode(FrameWriter().pieces(envelope(1, 2))[0][8:])
     assert is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))])
-    site = message["packet"]["payload"][SiteBatch.__struct_fields__[0]][0]["site"]
+    site = message["packet"]["payload"]["tracked_sites"][0]["site"]
     site["schmidt" if isinstance(site, dict) else 2] = array
     assert not is_delivered(SENDER, [frame(msgspec.msgpack.encode(message))]) and not crashes
 

@@ -63,9 +63,9 @@ class Census:
 def _sites_held_by(process):
     held = {}
     for run, share in process.core.run_shares.items():
-        if share.node_sites:
-            sites = [tracked.site for tracked in share.node_sites.tracked_sites()]
-            held[run, share.plan.attempt, share.joined] = sites
+        if share.sites:
+            sites = [tracked.site for tracked in share.sites.tracked_sites()]
+            held[run, share.attempt.plan.attempt, share.joined] = sites
     return held
 
 

@@ -9,9 +9,8 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.files import Transfer, checkpoint_folder, folder_of, size_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, checkpoint_folder, folder_of, size_of
 from bondchain.protocol.ledger import Draft, Ledger, Manifest, files_of
-from bondchain.protocol.node.file_keeper import PARALLEL_TRANSFERS
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 ANYWHERE = ""  # In place of a machine: for how long a file has been wanted at all.

@@ -1,14 +1,19 @@
 """A node: the process that holds sites, applies gates to them, reads them and saves them.
 
-    node.py         following orders, handing out threads, and reporting
-    share.py        the node's share of one attempt at one run
-    sites.py        where each site must stop, and where it goes next
-    gates.py        the tasks that apply gates
-    readings.py     the tasks that read the state
-    link.py         delivering to another node exactly once
-    saving.py       writing checkpoints and points
-    retained.py     old values of sites, kept for a checkpoint behind them
-    file_keeper.py  fetching, checking and deleting the machine's files
+`Node.handle` takes one event: orders, a packet from another node, a tick, or the end of a task. It returns
+effects: messages to send, and tasks to start. Start with node.py for that, or with sites.py for what happens
+to a site, at a cut and elsewhere.
 
-It may import the files of protocol/, but none of its other subfolders, and none of them may import it.
+    Node                node.py         follows orders, hands out threads, and reports
+    ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
+    └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
+       ├─ Links         link.py         deliver to other nodes exactly once
+       └─ NodeSites     sites.py        decides where each site stops, and where it goes next
+          ├─ GateQueue  gates.py        makes the tasks that apply gates
+          ├─ Readings   readings.py     makes the tasks that read the state
+          ├─ Points     saving.py       writes what was read
+          └─ Saver      saving.py       writes checkpoints, also from the old values of retained.py
+
+They all share what is in context.py. This folder may import the files of protocol/, but none of its other
+subfolders, and none of them may import it.
 """

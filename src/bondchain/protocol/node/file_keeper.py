@@ -1,24 +1,33 @@
-"""Looking after a machine's files: say what is there, fetch what is wanted, delete what is dead, find rot.
+"""Looking after a machine's files. Its nodes share a folder, and the leader appoints one of them as keeper.
 
-Nodes on one machine share a folder, and the leader appoints one of them as its keeper. A checkpoint's second
-copy, a repair, and bringing files to where an attempt needs them are all the same thing: a want.
+    scan     list the disk, to learn of files that nodes have written and of files that are gone
+    fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
+    delete   the folders that the leader calls dead
+    scrub    read every file now and then, so that rot is found while there is still another copy
 
-A machine may hold a hundred thousand files, so the leader is told only what has changed, and a keeper that a
-new leader appoints again goes on from what it knows. Only the scan, which is seldom, goes through them all.
+A machine may hold a hundred thousand files. So an *inventory* tells the leader only what has changed, and a
+new leader gets the whole list a page at a time. Only the scan, which is seldom, goes through all files.
 """
 
 from collections import OrderedDict
 from itertools import islice
 from typing import NamedTuple
 
-from bondchain.protocol.effects import NodeContext
-from bondchain.protocol.files import PARTIAL, FetchError, Listing, Transfer, run_of, size_of
+from bondchain.protocol.files import (
+    PARALLEL_TRANSFERS,
+    PARTIAL,
+    FetchError,
+    Listing,
+    Transfer,
+    run_of,
+    size_of,
+)
 from bondchain.protocol.messages import FileOrders, Inventory
+from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.tasks import CheckFiles, DeleteFolder, FetchFile, ScanFiles, Scanned, Task
 
-PARALLEL_TRANSFERS = 4
 RETRY_S = 0.5
-# A source that failed is shunned for as long as it kept us waiting, up to this. By then the leader, which
+# A source that failed is avoided for as long as it kept us waiting, up to this. By then the leader, which
 # takes the sources in turns of a second, has offered another.
 LONGEST_SOURCE_BACKOFF_S = 2.0
 SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
@@ -43,41 +52,41 @@ def _source(transfer: Transfer) -> str:
 
 class FileKeeper:
     def __init__(self, node: NodeContext, file_orders: FileOrders) -> None:
-        self.file_orders, self._node, self._clock = file_orders, node, node.clock
+        self._orders, self._node, self._clock = file_orders, node, node.clock
+        self.is_dismissed = False  # Then it starts no tasks, or each that ends would start the next for ever.
+        # What is on the disk.
         self._files = Listing()
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
-        self._serial = 0
-        self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
-        self._runs_to_list: list[str] = []  # The newest is last, and is listed first.
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
+        self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
         self._scan_began_s = self._scan_overdue_s = 0.0
+        # What the leader has been told.
+        self._serial = 0  # Of the newest inventory.
+        self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
+        self._runs_to_list: list[str] = []  # The newest is last, and is listed first.
+        # What may start next.
         self._under_way: dict[Task, _UnderWay] = {}
-        self._not_before_s: dict[str, float] = {}
-        self._changed: set[str] = set()  # Since the scan under way began, so it may be wrong about them.
-        self._is_dismissed = False
-
-    def dismiss(self) -> None:
-        """Start no more tasks. Otherwise each task that is still under way would start the next, for ever."""
-        self._is_dismissed = True
+        self._not_before_s: dict[str, float] = {}  # By key. "page" and the sources that failed have one too.
 
     def follow(self, file_orders: FileOrders) -> None:
-        is_appointed_anew = self._is_dismissed or file_orders.keeper_epoch != self.file_orders.keeper_epoch
-        self.file_orders, self._is_dismissed = file_orders, False
+        is_appointed_anew = self.is_dismissed or file_orders.keeper_epoch != self._orders.keeper_epoch
+        self._orders, self.is_dismissed = file_orders, False
         if is_appointed_anew:
             self._unheard, self._is_current = {}, False
             if self._serial:
                 self._list_afresh()
         else:
-            self._unheard = {name: n for name, n in self._unheard.items() if n > file_orders.inventory_seen}
+            seen = file_orders.inventory_seen
+            self._unheard = {name: serial for name, serial in self._unheard.items() if serial > seen}
         self.work()
 
     def inventory(self) -> Inventory | None:
         """What has changed on the disk, if the leader has not heard it yet."""
-        if self._is_dismissed or self._serial == self.file_orders.inventory_seen:
+        if self.is_dismissed or self._serial == self._orders.inventory_seen:
             return None
         return Inventory(
-            self.file_orders.keeper_epoch,
+            self._orders.keeper_epoch,
             self._serial,
             added=tuple(name for name in self._unheard if name in self._checked_s),
             removed=tuple(name for name in self._unheard if name not in self._checked_s),
@@ -86,14 +95,15 @@ class FileKeeper:
         )
 
     def work(self) -> None:
-        if self._is_dismissed:
+        """Start whatever is due."""
+        if self.is_dismissed:
             return
         now_s = self._clock.now_s
         self._not_before_s = {key: at_s for key, at_s in self._not_before_s.items() if at_s > now_s}
         if self._runs_to_list and len(self._unheard) < PAGE_FILES and self._may("page"):
             self._list_next_page()
         if self._is_readable and not self._is_current:
-            self._not_before_s.pop("scan", None)
+            self._not_before_s.pop("scan", None)  # A new leader is waiting for it.
         if self._may("scan"):
             self._scan()
         elif "scan" in self._busy_keys() and now_s > self._scan_overdue_s:
@@ -101,15 +111,12 @@ class FileKeeper:
             self._scan_failed(TimeoutError("the disk does not answer"))
         if not self._is_readable:
             return
-        for folder in self.file_orders.dead_folders:
+        for folder in self._orders.dead_folders:
             if self._has_room_for(folder):
                 self._start(DeleteFolder(folder), folder, RETRY_S)
-        for transfer in self.file_orders.transfers:
-            if (
-                transfer.name not in self._files
-                and self._has_room_for(transfer.name)
-                and self._may(_source(transfer))
-            ):
+        for transfer in self._orders.transfers:
+            is_lacking = transfer.name not in self._files
+            if is_lacking and self._has_room_for(transfer.name) and self._may(_source(transfer)):
                 self._start(FetchFile(transfer), transfer.name, 0.0)
         if self._may("scrub"):
             self._scrub()
@@ -117,7 +124,7 @@ class FileKeeper:
     def finish(self, task: Task, result: object) -> None:
         key, began_s, rest_s = self._under_way.pop(task)
         now_s, has_failed = self._clock.now_s, isinstance(result, Exception)
-        if not has_failed:
+        if not has_failed:  # The disk does answer, so a scan that is under way gets more time.
             latest_s = self._scan_began_s + SLOW_SCAN_FACTOR * HUNG_AFTER_S
             self._scan_overdue_s = max(self._scan_overdue_s, min(now_s + HUNG_AFTER_S, latest_s))
         match task, result:
@@ -132,7 +139,8 @@ class FileKeeper:
             case _, Exception() as error:
                 self._node.note_disk_error(error)
             case FetchFile(transfer), _:
-                self._add(transfer.name, now_s)
+                self._files.add(transfer.name)
+                self._note_checked(transfer.name)
                 self._note_change(transfer.name)
                 self._announce()
             case DeleteFolder(folder), _:
@@ -155,7 +163,7 @@ class FileKeeper:
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
         self._under_way[task] = _UnderWay(key, self._clock.now_s, rest_s)
-        self._node.emit(task)
+        self._node.effects.append(task)
 
     def _announce(self) -> None:
         """Issue a new inventory."""
@@ -163,6 +171,7 @@ class FileKeeper:
         self._node.has_news = True
 
     def _list_afresh(self) -> None:
+        # Ids are r1, r2 and so on, so a longer one is newer.
         self._runs_to_list = sorted(self._files.runs(), key=lambda run: (len(run), run))
         self._list_next_page()
 
@@ -173,11 +182,9 @@ class FileKeeper:
         self._not_before_s["page"] = self._clock.now_s + PAGE_EVERY_S
         self._announce()
 
-    def _add(self, name: str, checked_s: float | None) -> None:
-        """A file that has never been checked is the next to be scrubbed."""
-        self._files.add(name)
-        self._checked_s[name] = -SCRUB_EVERY_S if checked_s is None else checked_s
-        self._checked_s.move_to_end(name, last=checked_s is not None)
+    def _note_checked(self, name: str) -> None:
+        self._checked_s[name] = self._clock.now_s
+        self._checked_s.move_to_end(name)
 
     def _remove(self, name: str) -> None:
         self._files.discard(name)
@@ -185,28 +192,30 @@ class FileKeeper:
         self._note_change(name)
 
     def _note_change(self, name: str) -> None:
-        self._changed.add(name)
+        self._changed_during_scan.add(name)
         self._unheard[name] = self._serial + 1
 
     def _scan(self) -> None:
-        known, self._changed = frozenset(self._checked_s), set()
+        known, self._changed_during_scan = frozenset(self._checked_s), set()
         self._scan_began_s = self._clock.now_s
-        self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self.file_orders.scan_allowance_s
-        self._start(ScanFiles(known, self.file_orders.keeper_epoch), "scan", SCAN_EVERY_S + len(known) / 1000)
+        self._scan_overdue_s = self._clock.now_s + HUNG_AFTER_S + self._orders.scan_allowance_s
+        self._start(ScanFiles(known, self._orders.keeper_epoch), "scan", SCAN_EVERY_S + len(known) / 1000)
 
     def _take_scan(self, scanned: Scanned, keeper_epoch: tuple[int, int]) -> None:
-        new = [name for name in scanned.new if name not in self._changed]
-        gone = [name for name in scanned.gone if name not in self._changed]
+        new = [name for name in scanned.new if name not in self._changed_during_scan]
+        gone = [name for name in scanned.gone if name not in self._changed_during_scan]
         was_vouched_for = self._is_readable and self._is_current
-        self._is_readable, self._is_current = True, keeper_epoch == self.file_orders.keeper_epoch
+        self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
         for name in gone:
             self._remove(name)
-        if scanned.first_listing and not self._changed:
+        if scanned.first_listing and not self._changed_during_scan:
             self._files = scanned.first_listing
             self._checked_s = OrderedDict.fromkeys(new, -SCRUB_EVERY_S)
         else:
             for name in new:
-                self._add(name, None)
+                self._files.add(name)
+                self._checked_s[name] = -SCRUB_EVERY_S  # It has never been checked, so it is next.
+                self._checked_s.move_to_end(name, last=False)
         if len(new) > PAGE_FILES:
             self._list_afresh()
         elif new or gone or not was_vouched_for:
@@ -215,7 +224,8 @@ class FileKeeper:
 
     def _scan_failed(self, error: Exception) -> None:
         """What we last saw must not go on counting as a copy."""
-        if self._is_readable or not self._serial:
+        is_first_scan = not self._serial
+        if self._is_readable or is_first_scan:
             self._is_readable = False
             self._announce()
         self._node.note_disk_error(error)
@@ -226,12 +236,12 @@ class FileKeeper:
         for name, checked_s in list(islice(self._checked_s.items(), SCRUB_BATCH_FILES)):
             if now_s - checked_s < SCRUB_EVERY_S or size_bytes >= SCRUB_BATCH_BYTES:
                 break
-            self._checked_s[name] = now_s
-            self._checked_s.move_to_end(name)
+            self._note_checked(name)
             if not name.endswith(PARTIAL):
                 batch.append(name)
                 size_bytes += size_of(name)
         if batch:
+            # Rest long enough that neither the reading nor the bookkeeping takes much of the machine.
             rest_s = 0.02 + len(self._checked_s) / 10_000 + size_bytes / SCRUB_BYTES_PER_S
             self._start(CheckFiles(batch), "scrub", rest_s)
         else:

@@ -1,11 +1,12 @@
 """The sites that wait for a gate on one node, and the tasks that run those gates.
 
-Most gates run in the native loop (mps/tiles.py). Each site goes in with the layers at which it must be seen
-again: the next checkpoint, reading or horizon, and the layers at which its bonds pass to another node. A task
-is then one thread's stay in the loop, and its result is the sites that have come out meanwhile.
+Most gates run in the native loop (mps/tiles.py). Each site goes in with its *stops*, the layers at which it
+must come out again: the next checkpoint, reading or horizon, and the layers at which its bonds pass to
+another node. A task is then one thread's stay in the loop, and gives the sites that have come out meanwhile.
 
-Two kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory.
-A gate in the layers where the run has just failed runs alone, so that another failure names it.
+Two kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory. A gate in
+the *suspect layers*, where the run has just failed, runs alone so that another failure names it. The first
+site of such a pair still waits in the loop, which runs no gate on it and gives both back once they have met.
 
 Python knows a site in the loop only as it was when it went in. So that reports stay fresh, each tick calls
 some of the sites back, and they go in again.
@@ -13,24 +14,23 @@ some of the sites back, and they go in again.
 
 import heapq
 from collections.abc import Iterator
+from itertools import chain
 
 from bondchain.mps.cost import pair_cost_s, workspace_bytes
-from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import LAST_RANK, TileLoop, TilePace
-from bondchain.protocol.effects import NodeContext
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.layout import NEVER, Cut, Layout
-from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.layout import NEVER, Cut
 from bondchain.protocol.messages import TrackedSite
+from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.tasks import Advanced, RunGate, RunTiles
 
 SITES_AT_ONCE = 1024  # In one event. Each may need a page of the program, which takes up to 0.1 ms.
 WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by blocks, and takes over 70 MB.
-STAY_S = 0.02  # Of a thread in the loop: far longer than the Python between two stays.
-SHORTEST_TILE_S = 100e-6  # Long beside claiming its sites.
-LONGEST_TILE_S = 0.005  # Its sites stay in one core's cache for several layers.
+STAY_S = 0.02  # A thread stays in the loop this long, which is far longer than the Python between two stays.
+SHORTEST_TILE_S = 100e-6  # A tile should last much longer than it takes to claim its sites.
+LONGEST_TILE_S = 0.005  # The sites of such a tile stay in one core's cache for several layers.
 # A site that comes out may wait this long, divided by the node's threads, for others to share its message.
 # A message takes the time of one thread, and a wait at a cut can cost that of all.
 LONGEST_GATHER_S = 0.003
@@ -39,29 +39,26 @@ TICKS_PER_ROUND, MOST_CALLED_BACK = 3, 256  # How soon all sites are called back
 
 
 class GateQueue:
-    def __init__(
-        self, node: NodeContext, run: str, plan: AttemptPlan, program: Program, truncation: Truncation
-    ) -> None:
-        self._name, self._threads = node.name, node.threads
-        self._run, self._program, self._truncation = run, program, truncation
-        self._suspect_layers = range(*plan.suspect_layers)
-        self._loop = TileLoop(program, truncation, node.threads)
-        # By index, and each site in one of the three.
+    def __init__(self, attempt: AttemptContext, program: Program) -> None:
+        self._attempt, self._name, self._threads = attempt, attempt.node.name, attempt.node.threads
+        self._program, self._truncation = program, attempt.inputs.truncation
+        self._suspect_layers = range(*attempt.plan.suspect_layers)
+        self._loop = TileLoop(program, self._truncation, self._threads)
+        # Each site is in one of these three, under its index.
         self._in_loop: dict[int, TrackedSite] = {}
-        self._in_pairs: dict[int, TrackedSite] = {}  # Both sites of a gate that waits for a task of its own.
-        self._in_tasks: dict[int, TrackedSite] = {}
-        self._pairs: list[tuple[int, int, int]] = []  # A heap of clocks, ranks and bonds.
+        self._in_pairs: dict[int, TrackedSite] = {}  # Its gate waits for a task of its own.
+        self._in_tasks: dict[int, TrackedSite] = {}  # That task is under way.
+        self._pairs: list[tuple[int, int, int]] = []  # A heap of the waiting gates: clock, rank and bond.
         self._threads_in_loop = 0
         self._is_loop_moving = False  # The last thread that came out of it had run a gate.
         self._widest = 0  # The loop's tasks ask for the memory of a gate on bonds of this size.
         self._lowest_layer, self._highest_stop = NEVER, 0  # All gates in the loop lie between these.
-        self._gate_s = 0.0  # What a gate in the loop has lately taken.
+        self._gate_s = 0.0  # A moving mean of what a gate in the loop takes.
         self._next_called_back = 0
-        self._follow(plan.layout)
+        self._find_cuts()
 
     def __iter__(self) -> Iterator[TrackedSite]:
-        for tracked_sites in self._in_loop, self._in_pairs, self._in_tasks:
-            yield from tracked_sites.values()
+        return chain(self._in_loop.values(), self._in_pairs.values(), self._in_tasks.values())
 
     def __len__(self) -> int:
         return len(self._in_loop) + len(self._in_pairs) + len(self._in_tasks)
@@ -69,18 +66,7 @@ class GateQueue:
     def __contains__(self, index: int) -> bool:
         return index in self._in_loop or index in self._in_pairs or index in self._in_tasks
 
-    @property
-    def pair_count(self) -> int:
-        """How many gates wait for a task of their own."""
-        return len(self._pairs)
-
-    @property
-    def ready_count(self) -> int:
-        """How many more tasks could start now."""
-        counts = self._loop.counts
-        gate_count = counts.ready + counts.tiles * self._is_loop_moving
-        wanted = THREADS_PER_GATE * gate_count or min(1, counts.leaving)
-        return len(self._pairs) + max(0, int(wanted) - self._threads_in_loop)
+    # Sites come in.
 
     def next_stop(self, layer: int) -> int:
         """The next layer above this one at which the suspect layers begin or end."""
@@ -89,61 +75,113 @@ class GateQueue:
             return NEVER
         return suspect.start if layer < suspect.start else suspect.stop
 
-    def add(self, tracked_sites: list[TrackedSite], next_stops: dict[int, int]) -> None:
-        """Take sites whose next gates run here. For the layer of each, `next_stops` has that of its stop."""
-        others = {tracked.site.index: tracked for tracked in tracked_sites}
-        alone = {index for index, tracked in others.items() if self._needs_own_task(tracked)}
-        for bond in sorted({others[index].bond for index in alone}):
-            left, right = others.get(bond), others.get(bond + 1)
+    def add(self, tracked_sites: list[TrackedSite], stops: dict[int, int]) -> None:
+        """Take sites whose next gates run here. `stops` maps the layer of each to its next stop."""
+        entering = {tracked.site.index: tracked for tracked in tracked_sites}
+        alone = {index for index, tracked in entering.items() if self._needs_own_task(tracked)}
+        for bond in sorted({entering[index].bond for index in alone}):
+            left, right = entering.get(bond), entering.get(bond + 1)
             if left and right and (left.layer, left.bond) == (right.layer, right.bond):
-                self._in_pairs |= {bond: others.pop(bond), bond + 1: others.pop(bond + 1)}
-                heapq.heappush(self._pairs, (max(left.site.clock, right.site.clock), self._rank(bond), bond))
-        if not others:
+                self._in_pairs |= {bond: entering.pop(bond), bond + 1: entering.pop(bond + 1)}
+                clock = max(left.site.clock, right.site.clock)
+                heapq.heappush(self._pairs, (clock, self._ranks.get(bond, LAST_RANK), bond))
+        if not entering:
             return
         if not self._in_loop:
             self._lowest_layer, self._highest_stop = NEVER, 0
-        stops = {tracked.layer: next_stops[tracked.layer] for tracked in others.values()}
-        self._lowest_layer = min(self._lowest_layer, *stops)
-        self._highest_stop = max(self._highest_stop, *stops.values())
-        bonds = [max(each.site.tensor.shape) for index, each in others.items() if index not in alone]
+        self._in_loop |= entering
+        bonds = [max(each.site.tensor.shape) for index, each in entering.items() if index not in alone]
         # Leave room for the bonds to double before their sites have to come out.
         self._widest = max(self._widest, min(2 * max([16, *bonds]), WIDEST_IN_TILES))
-        self._in_loop |= others
-        for index, tracked in others.items():
-            self._put(tracked, stops[tracked.layer], 0 if index in alone else self._widest)
+        layers = {tracked.layer for tracked in entering.values()}
+        self._lowest_layer = min(self._lowest_layer, *layers)
+        self._highest_stop = max(self._highest_stop, stops[max(layers)])
+        for index, tracked in entering.items():
+            self._put(tracked, stops[tracked.layer], widest=0 if index in alone else self._widest)
 
-    def take(self) -> list[TrackedSite]:
-        """The sites that have come out of the loop, and that no task has taken."""
-        return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
+    def _needs_own_task(self, tracked: TrackedSite) -> bool:
+        return max(tracked.site.tensor.shape) > WIDEST_IN_TILES or tracked.layer in self._suspect_layers
 
-    def adopt(self, layout: Layout) -> list[TrackedSite]:
-        """Give up all sites, since their stops may be wrong now. Those that are not returned come later."""
-        self._loop.call_back(self._sites)
-        self._follow(layout)
-        waiting, self._in_pairs, self._pairs = self._in_pairs, {}, []
-        return [*waiting.values(), *self.take()]
+    def _put(self, tracked: TrackedSite, stop: int, widest: int) -> None:
+        """Put a site into the loop. Near a cut, it also stops where either bond passes to another node."""
+        index, layout = tracked.site.index, self._attempt.plan.layout
+        left_stop = right_stop = stop
+        if index not in self._inner_sites:
+            # A site has one gate in a layer, so its other bond matters only from the next layer on.
+            left_from = tracked.layer if tracked.bond == index - 1 else tracked.layer + 1
+            right_from = tracked.layer if tracked.bond == index else tracked.layer + 1
+            left_stop = min(stop, layout.runs_until(self._name, index - 1, left_from))
+            right_stop = min(stop, layout.runs_until(self._name, index, right_from))
+        self._loop.put(tracked.site, left_stop, right_stop, widest, self._ranks.get(index, LAST_RANK))
 
-    def tick(self) -> None:
-        if not (self._in_loop or self._threads_in_loop):
-            return
-        sites = self._sites
-        if self._next_called_back not in sites:
-            self._next_called_back = sites.start
-            self._lowest_layer = min((tracked.layer for tracked in self._in_loop.values()), default=NEVER)
-        start = self._next_called_back
-        self._next_called_back += min(len(sites) // TICKS_PER_ROUND + 1, MOST_CALLED_BACK)
-        self._loop.call_back(range(start, self._next_called_back))
+    def _find_cuts(self) -> None:
+        site_count = self._program.site_count
+        left, right = self._attempt.plan.layout.cuts_around.get(self._name, (Cut(0, 0), Cut(0, 0)))
+        self._cuts = [cut for cut in (left, right) if 0 < cut.home < site_count]  # Not the chain's ends.
+        self._sites = range(left.lowest, min(right.highest + 1, site_count))  # All that can ever be here.
+        self._inner_sites = range(left.highest + 1, right.lowest)  # Both of their bonds are always ours.
+        # A site's rank is its distance to the nearer cut. Among gates with equal clocks the lowest rank goes
+        # first, because a neighbour may be waiting for it.
+        self._ranks: dict[int, int] = {}
+        for distance in reversed(range(min(LAST_RANK, len(self._sites)))):
+            for cut in self._cuts:
+                self._ranks[cut.home - 1 - distance] = self._ranks[cut.home + distance] = distance
 
-    def free_threads(self, count: int) -> None:
-        """Other tasks are waiting, so up to so many threads should end their stay in the loop."""
-        if self._threads_in_loop:
-            self._loop.call_back(thread_count=min(count, self._threads_in_loop))
+    # Threads run their gates.
+
+    @property
+    def ready_count(self) -> int:
+        """How many more tasks could start now."""
+        counts = self._loop.counts
+        gate_count = counts.ready + (counts.tiles if self._is_loop_moving else 0)
+        # With no gate to run, one thread is still wanted to take out the sites that are waiting to leave.
+        wanted_in_loop = THREADS_PER_GATE * gate_count if gate_count else min(1, counts.leaving)
+        return len(self._pairs) + max(0, int(wanted_in_loop) - self._threads_in_loop)
 
     def next_task(self, may_wait: bool) -> RunTiles | RunGate | None:
         """With `may_wait`, a thread that finds no gate ready stays for those that others will make ready."""
         if self._pairs:
             return self._pair_task(heapq.heappop(self._pairs)[-1])
         return self._loop_task(may_wait) if self.ready_count else None
+
+    def free_threads(self, for_readings: int) -> None:
+        """Make threads leave the loop: so many, and one more for each gate that waits for its own task."""
+        if count := min(for_readings + len(self._pairs), self._threads_in_loop):
+            self._loop.call_back(thread_count=count)
+
+    def _pair_task(self, bond: int) -> RunGate:
+        left = self._in_tasks[bond] = self._in_pairs.pop(bond)
+        right = self._in_tasks[bond + 1] = self._in_pairs.pop(bond + 1)
+        run, outer_bonds = self._attempt.run, (left.site.tensor.shape[0], right.site.tensor.shape[2])
+        task = RunGate(self._program, left.site, right.site, self._truncation, self._threads, run=run)
+        task.place = ProgramPlace(run, "gates", bond, bond + 1, left.layer, left.layer)
+        task.memory_bytes = workspace_bytes(*outer_bonds, self._truncation.cutoff)
+        task.cost_s = pair_cost_s(left.site.tensor, right.site.tensor)
+        return task
+
+    def _loop_task(self, may_wait: bool) -> RunTiles:
+        self._threads_in_loop += 1
+        run, widest = self._attempt.run, min(self._widest, self._truncation.max_bond)
+        last_layer = max(0, self._highest_stop - 1)
+        first_layer = min(self._lowest_layer, last_layer)
+        task = RunTiles(self._loop, self._pace(may_wait), SITES_AT_ONCE, run=run, cost_s=STAY_S)
+        task.place = ProgramPlace(
+            run, "gates", self._sites.start, self._sites.stop - 1, first_layer, last_layer
+        )
+        task.memory_bytes = workspace_bytes(widest, widest, self._truncation.cutoff)
+        return task
+
+    def _pace(self, may_wait: bool) -> TilePace:
+        """A neighbour gets a site only after its tile and the gathering, so both are short at a cut."""
+        longest_tile_s, gather_s = LONGEST_TILE_S, LONGEST_GATHER_S
+        if self._cuts:
+            layer_s = self._gate_s * len(self._sites) / 2 / self._threads
+            swing_s = layer_s * min(cut.swing for cut in self._cuts)
+            gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
+            longest_tile_s = gather_s / 2
+        return TilePace(STAY_S, SHORTEST_TILE_S, longest_tile_s, gather_s, STAY_S if may_wait else 0.0)
+
+    # Sites go out.
 
     def finish(self, task: RunTiles | RunGate, advanced: Advanced) -> list[TrackedSite]:
         """Give up the sites that a task has brought back."""
@@ -156,82 +194,27 @@ class GateQueue:
             self._gate_s += (spent.cpu_s / spent.gate_count - self._gate_s) / 8
         return _take_from(self._in_loop, sites)
 
-    def _follow(self, layout: Layout) -> None:
-        self._layout = layout
-        left, right = layout.cuts_around.get(self._name, (Cut(0, 0), Cut(0, 0)))
-        self._sites = range(
-            left.lowest, min(right.highest + 1, self._program.site_count)
-        )  # That can be here.
-        self._inner_sites = range(left.highest + 1, right.lowest)  # Both of their bonds are always ours.
-        self._cuts = [cut for cut in (left, right) if 0 < cut.home < self._program.site_count]
-        distances = reversed(range(min(LAST_RANK, len(self._sites))))
-        self._ranks = {
-            at: d for d in distances for cut in self._cuts for at in (cut.home - 1 - d, cut.home + d)
-        }
+    def take(self) -> list[TrackedSite]:
+        """Give up the sites that have come out of the loop, and that no task has taken."""
+        return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
 
-    def _needs_own_task(self, tracked: TrackedSite) -> bool:
-        return max(tracked.site.tensor.shape) > WIDEST_IN_TILES or tracked.layer in self._suspect_layers
+    def adopt_plan(self) -> list[TrackedSite]:
+        """Give up all sites, since their stops may be wrong now. Those that are not returned come later."""
+        self._loop.call_back(self._sites)
+        self._find_cuts()
+        waiting, self._in_pairs, self._pairs = self._in_pairs, {}, []
+        return [*waiting.values(), *self.take()]
 
-    def _rank(self, index: int) -> int:
-        """The distance to a cut. A neighbour may be waiting for the gates that are near one."""
-        return self._ranks.get(index, LAST_RANK)
-
-    def _put(self, tracked: TrackedSite, stop: int, widest: int) -> None:
-        site, layer = tracked.site, tracked.layer
-        index = site.index
-        left_stop = right_stop = stop
-        if index not in self._inner_sites:
-            # A site has one gate in a layer, so its other bond matters only from the next layer on.
-            left_stop, right_stop = (
-                min(stop, self._layout.runs_until(self._name, bond, layer + (bond != tracked.bond)))
-                for bond in (index - 1, index)
-            )
-        self._loop.put(site, left_stop, right_stop, widest, self._rank(index))
-
-    def _pace(self, may_wait: bool) -> TilePace:
-        """A neighbour gets a site only after its tile and the gathering, so both are short at a cut."""
-        if not self._cuts:
-            return TilePace(STAY_S, SHORTEST_TILE_S, LONGEST_TILE_S, LONGEST_GATHER_S, STAY_S * may_wait)
-        layer_s = self._gate_s * len(self._sites) / 2 / self._threads
-        swing_s = layer_s * min(cut.swing for cut in self._cuts)
-        gather_s = min(swing_s / 4, LONGEST_GATHER_S / self._threads)
-        return TilePace(STAY_S, SHORTEST_TILE_S, gather_s / 2, gather_s, STAY_S * may_wait)
-
-    def _loop_task(self, may_wait: bool) -> RunTiles:
-        self._threads_in_loop += 1
-        widest, last_layer = min(self._widest, self._truncation.max_bond), max(0, self._highest_stop - 1)
-        layers = min(self._lowest_layer, last_layer), last_layer
-        return RunTiles(
-            self._loop,
-            self._pace(may_wait),
-            SITES_AT_ONCE,
-            run=self._run,
-            place=ProgramPlace(self._run, "gates", self._sites.start, self._sites.stop - 1, *layers),
-            memory_bytes=workspace_bytes(widest, widest, self._truncation.cutoff),
-            cost_s=STAY_S,
-        )
-
-    def _pair_task(self, bond: int) -> RunGate:
-        for index in bond, bond + 1:
-            self._in_tasks[index] = self._in_pairs.pop(index)
-        left, right, layer = (
-            self._in_tasks[bond].site,
-            self._in_tasks[bond + 1].site,
-            self._in_tasks[bond].layer,
-        )
-        return RunGate(
-            self._program,
-            left,
-            right,
-            self._truncation,
-            self._threads,
-            run=self._run,
-            place=ProgramPlace(self._run, "gates", bond, bond + 1, layer, layer),
-            memory_bytes=workspace_bytes(
-                left.tensor.shape[0], right.tensor.shape[2], self._truncation.cutoff
-            ),
-            cost_s=pair_cost_s(left.tensor, right.tensor),
-        )
+    def tick(self) -> None:
+        """Call back the next few sites, going round them all."""
+        if not (self._in_loop or self._threads_in_loop):
+            return
+        if self._next_called_back not in self._sites:
+            self._next_called_back = self._sites.start
+            self._lowest_layer = min((tracked.layer for tracked in self._in_loop.values()), default=NEVER)
+        start = self._next_called_back
+        self._next_called_back += min(len(self._sites) // TICKS_PER_ROUND + 1, MOST_CALLED_BACK)
+        self._loop.call_back(range(start, self._next_called_back))
 
 
 def _take_from(held: dict[int, TrackedSite], sites: list[Site]) -> list[TrackedSite]:

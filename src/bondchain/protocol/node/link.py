@@ -1,15 +1,19 @@
-"""One end of a link that delivers each payload exactly once, over a network that promises nothing.
+"""Links between nodes, which deliver each payload exactly once over a network that promises nothing.
 
-A payload is sent again only on evidence: the peer has seen a later transmission, but not this one. A timer
-could not tell a lost site from half a gigabyte on its way. When the peer is quiet, an empty packet asks for
-that evidence. A link needs no bound of its own: a site is in at most one link, and only once.
+Payloads are numbered, and so is each *transmission* of a packet. Every packet says which payloads its sender
+has, and *echoes* the newest transmission that it has seen. A payload is sent again only on evidence: the peer
+has seen a later transmission, but lacks this payload. A timer could not tell a lost site from half a gigabyte
+on its way. When the peer is quiet, an empty packet asks for that evidence.
+
+A link needs no bound of its own: a site is in at most one link, and only once.
 """
 
+from collections import defaultdict
 from dataclasses import dataclass
 
-from bondchain.protocol.effects import NodeContext, Send
-from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage
+from bondchain.protocol.node.context import AttemptContext
 
 ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small packet.
 SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called silent.
@@ -18,17 +22,18 @@ SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called s
 @dataclass(slots=True)
 class _Unacknowledged:
     payload: Payload
-    sequence_number: int = 0
+    transmission: int = 0  # The last that carried it.
 
 
 class Link:
+    """One end of a link."""
+
     def __init__(self) -> None:
-        self.sent = 0
-        self.received = 0
-        self.sent_at_last_move = 0
-        self._unacknowledged: dict[int, _Unacknowledged] = {}
-        self._also_received: set[int] = set()
-        self._sequence_number = self._echo = 0
+        self.sent = self.sent_at_last_move = 0  # How many payloads.
+        self.received = 0  # All payloads up to this number have come,
+        self._also_received: set[int] = set()  # and these.
+        self._unacknowledged: dict[int, _Unacknowledged] = {}  # By number.
+        self._transmission = self._echo = 0  # Our newest, and the peer's.
         self._owes_reply = False
         self._answered_s = self._asked_s = 0.0
 
@@ -49,7 +54,7 @@ class Link:
 
     def receive(self, packet: Packet, now_s: float) -> tuple[Payload | None, list[Packet]]:
         """Return the packet's payload if it is new, and the packets that must be sent again."""
-        self._echo = max(self._echo, packet.sequence_number)
+        self._echo = max(self._echo, packet.transmission)
         self._owes_reply |= packet.wants_reply
         is_new = packet.number > self.received and packet.number not in self._also_received
         if is_new:
@@ -63,15 +68,16 @@ class Link:
             if number <= packet.received or number in packet.also_received:
                 del self._unacknowledged[number]
                 self._answered_s = now_s
-            elif waiting.sequence_number < packet.echo:
+            elif waiting.transmission < packet.echo:
                 again.append(self._transmit(number))
         return (packet.payload if is_new else None), again
 
     def tick(self, now_s: float) -> Packet | None:
-        ask = not self.settled and now_s - max(self._answered_s, self._asked_s) >= ASK_AFTER_S
-        if ask:
+        """An empty packet, if the peer has been quiet for too long or is waiting for our acknowledgement."""
+        if not self.settled and now_s - max(self._answered_s, self._asked_s) >= ASK_AFTER_S:
             self._asked_s = now_s
-        return self._packet(0, None, ask) if ask or self._owes_reply else None
+            return self._packet(0, None, wants_reply=True)
+        return self._packet(0, None, wants_reply=False) if self._owes_reply else None
 
     def unanswered_s(self, now_s: float) -> float:
         """For how long the peer has acknowledged nothing, beyond the time that the bytes may need."""
@@ -82,24 +88,25 @@ class Link:
 
     def _transmit(self, number: int) -> Packet:
         waiting = self._unacknowledged[number]
-        packet = self._packet(number, waiting.payload, True)
-        waiting.sequence_number = packet.sequence_number
+        packet = self._packet(number, waiting.payload, wants_reply=True)
+        waiting.transmission = packet.transmission
         return packet
 
     def _packet(self, number: int, payload: Payload | None, wants_reply: bool) -> Packet:
-        self._sequence_number += 1
+        self._transmission += 1
         self._owes_reply = False
         also = tuple(self._also_received)
-        return Packet(self._sequence_number, number, payload, wants_reply, self.received, also, self._echo)
+        return Packet(self._transmission, number, payload, wants_reply, self.received, also, self._echo)
 
 
 class Links:
     """A node's links to the other participants of one attempt."""
 
-    def __init__(self, node: NodeContext, run: str, plan: AttemptPlan) -> None:
-        self._node, self._run, self._plan = node, run, plan
-        self._joined = plan.participants[node.name].joined
-        self.by_peer: dict[str, Link] = {}
+    def __init__(self, attempt: AttemptContext) -> None:
+        self._attempt, self._clock = attempt, attempt.node.clock
+        # A node can leave an attempt and join it again. The version at which it joined tells the two apart.
+        self._own_end = attempt.node.name, attempt.plan.participants[attempt.node.name].joined
+        self.by_peer: dict[tuple[str, int], Link] = defaultdict(Link)
 
     @property
     def are_settled(self) -> bool:
@@ -107,69 +114,55 @@ class Links:
 
     @property
     def has_move_arrived(self) -> bool:
+        """Has all arrived that was sent off when the layout last changed?"""
         return all(link.has_delivered(link.sent_at_last_move) for link in self.by_peer.values())
 
     def traffic(self) -> dict[str, tuple[int, int]]:
-        return {peer: (link.sent, link.received) for peer, link in self.by_peer.items()}
+        return {peer: (link.sent, link.received) for (peer, _), link in self.by_peer.items()}
 
     def unanswered_s(self) -> dict[str, float]:
-        now_s = self._node.clock.now_s
-        return {peer: wait_s for peer, link in self.by_peer.items() if (wait_s := link.unanswered_s(now_s))}
+        waits_s = {peer: link.unanswered_s(self._clock.now_s) for (peer, _), link in self.by_peer.items()}
+        return {peer: wait_s for peer, wait_s in waits_s.items() if wait_s}
 
-    def adopt(self, plan: AttemptPlan) -> None:
-        """A peer that has left loses its link. If it has joined again, it begins with a new one."""
-        for peer in list(self.by_peer):
-            if (
-                peer not in plan.participants
-                or plan.participants[peer].joined != self._plan.participants[peer].joined
-            ):
-                del self.by_peer[peer]
-        self._plan = plan
+    def forget_leavers(self) -> None:
+        for peer in [peer for peer in self.by_peer if not self._takes_part(*peer)]:
+            del self.by_peer[peer]
 
     def note_move(self) -> None:
         """The sites that a new layout gives to other nodes have just been sent off."""
         for link in self.by_peer.values():
             link.sent_at_last_move = link.sent
 
-    def send(self, peer: str, payload: Payload) -> None:
-        self._post(peer, self._link_to(peer).send(payload, self._node.clock.now_s))
+    def send(self, name: str, payload: Payload) -> None:
+        peer = name, self._attempt.plan.participants[name].joined
+        self._post(peer, self.by_peer[peer].send(payload, self._clock.now_s))
 
     def open(self, envelope: Envelope) -> Payload | None:
         """The envelope's payload, if it has one that is new and meant for us."""
-        sender = self._plan.participants.get(envelope.sender)
-        meant_for = envelope.attempt, envelope.receiver, envelope.receiver_joined
-        if meant_for != (self._plan.attempt, self._node.name, self._joined):
+        peer = envelope.sender, envelope.sender_joined
+        receiver = envelope.receiver, envelope.receiver_joined
+        if envelope.attempt != self._attempt.plan.attempt or receiver != self._own_end:
             return None  # From before a restart: that history no longer exists.
-        if sender is None or sender.joined != envelope.sender_joined:
+        if not self._takes_part(*peer):
             return None  # It left only after we had acknowledged all its payloads.
-        payload, again = self._link_to(envelope.sender).receive(envelope.packet, self._node.clock.now_s)
+        payload, again = self.by_peer[peer].receive(envelope.packet, self._clock.now_s)
         for packet in again:
-            self._post(envelope.sender, packet)
+            self._post(peer, packet)
         return payload
 
     def tick(self) -> None:
         for peer, link in self.by_peer.items():
-            if packet := link.tick(self._node.clock.now_s):
+            if packet := link.tick(self._clock.now_s):
                 self._post(peer, packet)
 
-    def _link_to(self, peer: str) -> Link:
-        if peer not in self.by_peer:
-            self.by_peer[peer] = Link()
-        return self.by_peer[peer]
+    def _takes_part(self, name: str, joined: int) -> bool:
+        participant = self._attempt.plan.participants.get(name)
+        return participant is not None and participant.joined == joined
 
-    def _post(self, peer: str, packet: Packet) -> None:
-        plan, participant = self._plan, self._plan.participants[peer]
-        envelope = Envelope(
-            self._run,
-            plan.attempt,
-            plan.version,
-            self._node.name,
-            self._joined,
-            peer,
-            participant.joined,
-            packet,
-        )
-        self._node.emit(Send(participant.address, envelope))
+    def _post(self, peer: tuple[str, int], packet: Packet) -> None:
+        run, plan, (name, joined) = self._attempt.run, self._attempt.plan, peer
+        envelope = Envelope(run, plan.attempt, plan.version, *self._own_end, name, joined, packet)
+        self._attempt.node.effects.append(Send(plan.participants[name].address, envelope))
 
 
 def size_bytes(payload: Payload) -> int:

@@ -1,56 +1,50 @@
-"""The readings of one attempt on one node: their steps as tasks, and their pieces as payloads.
+"""The readings of one attempt on one node. Their steps become tasks, and their pieces cross the links.
 
 A piece goes to the owner of its site. The step queue decides all the rest, as it does for the reference.
 """
 
 import math
 from bisect import bisect_right
+from collections.abc import Iterable
 
 from bondchain.mps.program import Program
-from bondchain.protocol.effects import NodeContext
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.layout import NEVER, Layout
-from bondchain.protocol.ledger import AttemptPlan
+from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
+from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.tasks import RunReadingStep
-from bondchain.readout import reading
+from bondchain.readout.reading import Reader
 from bondchain.readout.step_queue import StepQueue
 from bondchain.readout.steps import Piece, Purpose, Step, StepDone
 
-READINGS_SHARE = 0.25  # Of the threads. More would mostly queue for the interpreter.
+# Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
+# behind, the horizon stops the gates, and then readings get all threads.
+READINGS_SHARE = 0.25
 
 
 class Readings:
-    def __init__(
-        self,
-        node: NodeContext,
-        links: Links,
-        run: str,
-        plan: AttemptPlan,
-        program: Program,
-        reader: reading.Reader,
-    ) -> None:
-        self._node, self._links, self._run, self._program, self._reader = node, links, run, program, reader
-        self._layers = [layer for layer in reader.layers if layer > plan.read_after]  # Still to be read.
-        self._suspect_layers = range(*plan.suspect_layers)
-        self._layout, self.step_queue = plan.layout, StepQueue(reader, range(0))
+    def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
+        self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
+        self._layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
+        self._suspect_layers = range(*attempt.plan.suspect_layers)
+        self.queue = StepQueue(reader, range(0))
         self._running_tasks = 0
-        self.done_share = 0.0  # Of the last reading.
+        self.done_share = 0.0  # How much of the final reading has been done on this node.
 
     @property
-    def free_threads(self) -> int:
-        """While gates are ready. If readings fall behind, the horizon stops the gates, and they get all."""
-        return max(0, math.ceil(READINGS_SHARE * self._node.threads) - self._running_tasks)
+    def threads_owed(self) -> int:
+        """How many more threads readings could use now, within their share."""
+        share = math.ceil(READINGS_SHARE * self._attempt.node.threads)
+        return min(self.queue.ready_count, max(0, share - self._running_tasks))
 
     def next_stop(self, layer: int) -> int:
         """The next layer above this one that is read."""
         at = bisect_right(self._layers, layer)
         return self._layers[at] if at < len(self._layers) else NEVER
 
-    def adopt(self, layout: Layout) -> None:
-        self._layout = layout
-        self.step_queue.adopt(layout.by_node.get(self._node.name, range(0)))
+    def adopt_plan(self) -> None:
+        self.queue.adopt(self._attempt.owned_sites)
         self._send_off()
 
     def offer(self, tracked: TrackedSite, horizon: int) -> None:
@@ -62,41 +56,34 @@ class Readings:
                 break
             tracked.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-            self.step_queue.add(self._reader.begin(layer, site))
-            self._send_off()
+            self.add(self._reader.begin(layer, site))
 
-    def receive(self, piece: Piece) -> None:
-        self.step_queue.add([piece])
+    def add(self, pieces: Iterable[Piece]) -> None:
+        self.queue.add(pieces)
         self._send_off()
 
     def next_task(self) -> RunReadingStep:
-        layer = self.step_queue.next_layer
-        # So that a failure names it.
-        step = self.step_queue.take(one_site_only=layer in self._suspect_layers)
+        """In a suspect layer, a step takes a single site, so that another failure names it."""
+        run, layer = self._attempt.run, self.queue.next_layer
+        step = self.queue.take(one_site_only=layer in self._suspect_layers)
         self._send_off()
         self._running_tasks += 1
-        reading, first_site = self._reader.readings[step.piece.purpose], step.piece.site
-        last_site = step.sites[-1].site.index if step.sites else first_site
-        lowest, highest = sorted([first_site, last_site])
-        return RunReadingStep(
-            self._reader,
-            step,
-            self._node.threads,
-            run=self._run,
-            place=ProgramPlace(self._run, "reading", lowest, highest, layer, layer),
-            memory_bytes=reading.workspace_bytes(step),
-            cost_s=reading.cost_s(step),
-        )
+        reading = self._reader.readings[step.piece.purpose]
+        ends = step.piece.site, step.sites[-1].site.index if step.sites else step.piece.site
+        task = RunReadingStep(self._reader, step, self._attempt.node.threads, run=run)
+        task.place = ProgramPlace(run, "reading", min(ends), max(ends), layer, layer)
+        task.memory_bytes, task.cost_s = reading.workspace_bytes(step), reading.cost_s(step)
+        return task
 
     def finish(self, step: Step, done: StepDone) -> None:
         self._running_tasks -= 1
-        self.step_queue.finish(step, done)
+        self.queue.finish(step, done)
         self._send_off()
         if step.piece.purpose == Purpose.FINAL:
             self.done_share += self._reader.readings[Purpose.FINAL].progress(step, done)
 
     def _send_off(self) -> None:
-        if leaving := self.step_queue.leaving:
-            self.step_queue.leaving = []
-            for piece in leaving:
-                self._links.send(self._layout.owner(piece.site), PieceMessage(piece))
+        """Send the pieces whose sites belong to other nodes."""
+        leaving, self.queue.leaving = self.queue.leaving, []
+        for piece in leaving:
+            self._links.send(self._attempt.plan.layout.owner(piece.site), PieceMessage(piece))

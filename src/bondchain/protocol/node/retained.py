@@ -12,12 +12,11 @@ immutable, so retaining one costs memory and no copying; and only cheap sites, w
           +----------------------------------> site
 
 Nothing depends on these values but the age of the newest checkpoint, so any of them may be dropped.
-run_ahead.py has the leader's side.
+run/run_ahead.py has the leader's side.
 """
 
-from collections.abc import Iterator
-
 from bondchain.mps.site import Site
+from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import Retention, TrackedSite
 
 
@@ -35,10 +34,10 @@ class RetainedSites:
         for layer in [layer for layer in self._by_layer if layer < rule.from_layer]:
             self.take(layer)
 
-    def next_layer(self, layer: int) -> int | None:
+    def next_layer(self, layer: int) -> int:
         """The next layer above this one at which values are retained."""
         every = self.rule.every_layers
-        return (layer // every + 1) * every if every else None
+        return (layer // every + 1) * every if every else NEVER
 
     def newly_reached(self, tracked: TrackedSite, horizon: int) -> range:
         """The layers at which this site's present value is due. Each is given once for each site."""
@@ -49,7 +48,8 @@ class RetainedSites:
             return range(0)
         lowest = max(tracked.retained_through + 1, tracked.site.layer, self.rule.from_layer)
         tracked.retained_through = last
-        return range(lowest + -lowest % every, last + 1, every)
+        first = lowest + -lowest % every  # Rounded up to a retained layer.
+        return range(first, last + 1, every)
 
     def add(self, layer: int, site: Site) -> None:
         if layer >= self.rule.from_layer:
@@ -63,15 +63,11 @@ class RetainedSites:
         self.size_bytes -= sum(site.tensor.nbytes for site in sites)
         return sites
 
-    def take_all(self) -> Iterator[tuple[int, list[Site]]]:
-        for layer in sorted(self._by_layer):
-            yield layer, self.take(layer)
-
 
 def _worth(layer: int) -> tuple[int, int]:
     """A layer is of use only if every node retains it, so nodes that lack room must all drop the same ones.
 
-    They drop the layers that are divisible by the lowest power of two, farthest first, which doubles the
-    spacing of the rest.
+    They drop every other layer, farthest first, which doubles the spacing of the rest.
     """
-    return layer & -layer, -layer
+    power_of_two = layer & -layer  # The highest that divides it.
+    return power_of_two, -layer

@@ -1,17 +1,24 @@
-"""What a node writes to its disk for a run: the shards of a checkpoint, and points."""
+"""What a node writes to its disk for a run: the shards of a checkpoint, and points.
+
+A checkpoint is the value of every site at one layer, which the plan names. Whichever node holds a site as it
+gets there keeps that value, and notes in the `TrackedSite` that it has. Sites are immutable, so the site goes
+on at once while its old value is written. A node that finds a site already past the layer has *missed* the
+checkpoint, and says so. The leader commits it only when the shards hold each site once (run/checkpoints.py).
+"""
 
 import math
 from collections import deque
 from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 from itertools import groupby
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, same_from_cap
-from bondchain.protocol.effects import NodeContext
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
-from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, SavedPoint
-from bondchain.protocol.messages import OldValues, TrackedSite
+from bondchain.protocol.ledger import PendingCheckpoint, SavedPoint
+from bondchain.protocol.messages import OldValues, RunReport, TrackedSite
+from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
@@ -22,22 +29,119 @@ from bondchain.schemas.shards import Shard
 SHARD_BYTES = 64 * 2**20  # Small enough to copy and repair in pieces, large enough for few fsyncs.
 GATHER_S = 2.0  # How long sites wait for slower ones, to share a shard with them.
 RETRY_WRITE_S = 1.0
-REWRITE_S = 5.0  # With the rate below, far longer than it takes to copy and commit a point.
-REWRITE_BYTES_PER_S = 1e6
+REWRITE_S, REWRITE_BYTES_PER_S = 5.0, 1e6  # Together, far longer than it takes to copy and commit a point.
+
+
+class Saver:
+    """Keeps the values of sites that the pending checkpoint needs, or that a later one may need."""
+
+    def __init__(self, attempt: AttemptContext, links: Links, program: Program) -> None:
+        self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
+        self.snapshot: Snapshot | None = None  # For the pending checkpoint.
+        self.retained = RetainedSites()
+        self.backlog: deque[OldValues] = deque()  # What was too much for one event.
+        self._failed_write = 0, ""  # As in a RunReport.
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.snapshot and self.snapshot.given_count)
+
+    def add_to(self, report: RunReport) -> None:
+        report.retained, report.failed_write = self.retained.counts(), self._failed_write
+        if snapshot := self.snapshot:
+            report.checkpoint_serial, report.missed = snapshot.checkpoint.serial, snapshot.missed
+            report.given_count, report.shards = snapshot.given_count, tuple(snapshot.shards)
+            report.write_s = snapshot.write_s
+
+    def next_stop(self, layer: int) -> int:
+        """The next layer above this one at which values are kept."""
+        checkpoint = self._attempt.plan.pending_checkpoint
+        checkpoint_stop = checkpoint.layer if checkpoint and checkpoint.layer > layer else NEVER
+        return min(checkpoint_stop, self.retained.next_layer(layer))
+
+    def adopt_plan(self) -> None:
+        checkpoint = self._attempt.plan.pending_checkpoint
+        if checkpoint is None:
+            self.snapshot = None
+        elif self.snapshot is None or self.snapshot.checkpoint != checkpoint:
+            self.snapshot = Snapshot(self._attempt, checkpoint)
+            if checkpoint.from_retained:
+                self.retain(checkpoint.layer, self.retained.take(checkpoint.layer))
+
+    def hand_on_if_leaving(self) -> None:
+        if not self._attempt.owned_sites:
+            for layer in sorted(self.retained.counts()):
+                self.retain(layer, self.retained.take(layer))
+
+    def offer(self, tracked: TrackedSite, horizon: int) -> None:
+        """Keep the site's present value, if it stands at the checkpoint's layer or at a retained one."""
+        site, snapshot = tracked.site, self.snapshot
+        if snapshot and snapshot.awaits(tracked) and tracked.layer >= snapshot.checkpoint.layer:
+            checkpoint = snapshot.checkpoint
+            tracked.checkpoint_serial = checkpoint.serial
+            if checkpoint.from_retained and tracked.retained_through >= checkpoint.layer:
+                pass  # Some node has retained the value that is needed, and will give it.
+            elif site.layer > checkpoint.layer:
+                snapshot.miss()
+            else:
+                self._give(snapshot, site)
+        for layer in self.retained.newly_reached(tracked, horizon):
+            was_just_given = snapshot and snapshot.takes_retained(layer)
+            if not was_just_given:
+                self.retain(layer, [site])
+
+    def retain(self, layer: int, sites: Sequence[Site]) -> None:
+        """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""
+        if len(sites) > SITES_AT_ONCE:
+            self.backlog.append(OldValues(layer, tuple(sites[SITES_AT_ONCE:])))
+            sites = sites[:SITES_AT_ONCE]
+        if self.snapshot and self.snapshot.takes_retained(layer):
+            for site in sites:
+                self._give(self.snapshot, site)
+        elif self._attempt.owned_sites:
+            for site in sites:
+                self.retained.add(layer, site)
+        else:
+            layout, in_order = self._attempt.plan.layout, sorted(sites, key=lambda site: site.index)
+            for owner, own in groupby(in_order, lambda site: layout.owner(site.index)):
+                self._links.send(owner, OldValues(layer, tuple(own)))
+
+    def tick(self, sites_here: Iterable[TrackedSite]) -> None:
+        if self.backlog:
+            old = self.backlog.popleft()
+            self.retain(old.layer, old.sites)
+        if self.snapshot:
+            self.snapshot.tick(sites_here)
+
+    def finish(self, write: WriteShard, result: str | Exception) -> None:
+        """An error is reported even if its checkpoint has been dropped meanwhile."""
+        if not isinstance(result, Exception):
+            self._node.has_news = True
+        elif self._node.note_disk_error(result) and write.serial >= self._failed_write[0]:
+            self._failed_write = write.serial, str(result)
+        if self.snapshot:
+            self.snapshot.finish(write, result)
+
+    def _give(self, snapshot: "Snapshot", site: Site) -> None:
+        layer = snapshot.checkpoint.layer
+        assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
+        snapshot.add(site)
 
 
 class Snapshot:
-    """The sites that reached one checkpoint's layer on this node. Sites are immutable, so nothing waits."""
+    """The values that this node has for one checkpoint. It gathers them into shards, and writes those."""
 
-    def __init__(self, node: NodeContext, run: str, checkpoint: PendingCheckpoint) -> None:
-        self._node, self._run, self.checkpoint = node, run, checkpoint
-        self.shards: list[Shard] = []
+    def __init__(self, attempt: AttemptContext, checkpoint: PendingCheckpoint) -> None:
+        self._node, self._run, self.checkpoint = attempt.node, attempt.run, checkpoint
+        self.shards: list[Shard] = []  # That are on the disk.
         self.missed = False  # The checkpoint cannot be completed.
-        self.write_s = 0.0
-        self.given_count = 0
+        self.given_count, self.write_s = 0, 0.0  # As in a RunReport.
         self._gathered: list[Site] = []  # For the next shard.
         self._gathered_bytes, self._gathering_since_s = 0, 0.0
         self._writing_since_s: dict[WriteShard, float] = {}
+
+    def awaits(self, tracked: TrackedSite) -> bool:
+        return tracked.checkpoint_serial < self.checkpoint.serial
 
     def takes_retained(self, layer: int) -> bool:
         return self.checkpoint.from_retained and self.checkpoint.layer == layer
@@ -58,13 +162,11 @@ class Snapshot:
             self.missed, self._gathered = True, []
             self._node.has_news = True
 
-    def tick(self, tracked_sites: Iterable[TrackedSite]) -> None:
-        if self._gathered:
-            more_are_coming = any(
-                tracked.checkpoint_serial < self.checkpoint.serial for tracked in tracked_sites
-            )
-            if not more_are_coming or self._node.clock.now_s - self._gathering_since_s > GATHER_S:
-                self._write()
+    def tick(self, sites_here: Iterable[TrackedSite]) -> None:
+        """Write what has been gathered, unless more is coming soon."""
+        has_waited_enough = self._node.clock.now_s - self._gathering_since_s > GATHER_S
+        if self._gathered and (has_waited_enough or not any(map(self.awaits, sites_here))):
+            self._write()
 
     def finish(self, write: WriteShard, result: str | Exception) -> None:
         if write not in self._writing_since_s:
@@ -78,107 +180,17 @@ class Snapshot:
         self.write_s = max(self.write_s, took_s)
 
     def _write(self) -> None:
-        write = WriteShard(
-            self.checkpoint.serial, sorted(self._gathered, key=lambda site: site.index), run=self._run
-        )
+        sites = sorted(self._gathered, key=lambda site: site.index)
         self._gathered, self._gathered_bytes = [], 0
+        write = WriteShard(self.checkpoint.serial, sites, run=self._run)
         self._writing_since_s[write] = self._node.clock.now_s
-        self._node.emit(write)
+        self._node.effects.append(write)
 
 
-class Saver:
-    """Keeps the values of sites that the pending checkpoint needs, or that a later one may need."""
-
-    def __init__(
-        self, node: NodeContext, links: Links, run: str, plan: AttemptPlan, program: Program
-    ) -> None:
-        self._node, self._links, self._run, self._program = node, links, run, program
-        self._layout = plan.layout
-        self.snapshot: Snapshot | None = None
-        self.retained = RetainedSites()
-        self.backlog: deque[OldValues] = deque()  # More than one event may deal with.
-        self.failed_write = 0, ""  # As in a report.
-
-    @property
-    def is_empty(self) -> bool:
-        return not (self.snapshot and self.snapshot.given_count)
-
-    def next_stop(self, layer: int) -> int:
-        """The next layer above this one at which values are kept."""
-        stop = self.retained.next_layer(layer) or NEVER
-        if self.snapshot and self.snapshot.checkpoint.layer > layer:
-            return min(stop, self.snapshot.checkpoint.layer)
-        return stop
-
-    def adopt(self, plan: AttemptPlan) -> None:
-        self._layout = plan.layout
-        if plan.pending_checkpoint is None:
-            self.snapshot = None
-        elif self.snapshot is None or self.snapshot.checkpoint != plan.pending_checkpoint:
-            self.snapshot = Snapshot(self._node, self._run, plan.pending_checkpoint)
-            if plan.pending_checkpoint.from_retained:
-                self.retain(plan.pending_checkpoint.layer, self.retained.take(plan.pending_checkpoint.layer))
-
-    def hand_on_if_leaving(self) -> None:
-        if self._node.name not in self._layout.by_node:
-            for layer, sites in self.retained.take_all():
-                self.retain(layer, sites)
-
-    def offer(self, tracked: TrackedSite, horizon: int) -> None:
-        """Keep the site's present value, if it stands at the checkpoint's layer or at a retained one."""
-        site, snapshot = tracked.site, self.snapshot
-        if (
-            snapshot
-            and tracked.checkpoint_serial < snapshot.checkpoint.serial
-            and tracked.layer >= snapshot.checkpoint.layer
-        ):
-            tracked.checkpoint_serial = snapshot.checkpoint.serial
-            if snapshot.checkpoint.from_retained and tracked.retained_through >= snapshot.checkpoint.layer:
-                pass  # The node that retains its value gives that.
-            elif site.layer > snapshot.checkpoint.layer:
-                snapshot.miss()
-            else:
-                self._add_to(snapshot, site)
-        for layer in self.retained.newly_reached(tracked, horizon):
-            if not (snapshot and snapshot.takes_retained(layer)):  # Or it has just been given.
-                self.retain(layer, [site])
-
-    def retain(self, layer: int, sites: Sequence[Site]) -> None:
-        """Old values go to the checkpoint that needs them, or else stay on a node that will not leave."""
-        if len(sites) > SITES_AT_ONCE:
-            self.backlog.append(OldValues(layer, tuple(sites[SITES_AT_ONCE:])))
-            sites = sites[:SITES_AT_ONCE]
-        if self.snapshot and self.snapshot.takes_retained(layer):
-            for site in sites:
-                self._add_to(self.snapshot, site)
-        elif self._node.name in self._layout.by_node:
-            for site in sites:
-                self.retained.add(layer, site)
-        else:
-            in_order = sorted(sites, key=lambda site: site.index)
-            for owner, own in groupby(in_order, lambda site: self._layout.owner(site.index)):
-                self._links.send(owner, OldValues(layer, tuple(own)))
-
-    def tick(self, tracked_sites: Iterable[TrackedSite]) -> None:
-        if self.backlog:
-            old = self.backlog.popleft()
-            self.retain(old.layer, old.sites)
-        if self.snapshot:
-            self.snapshot.tick(tracked_sites)
-
-    def finish(self, write: WriteShard, result: str | Exception) -> None:
-        """An error is reported even if its checkpoint has been dropped meanwhile."""
-        if not isinstance(result, Exception):
-            self._node.has_news = True
-        elif self._node.note_disk_error(result) and write.serial >= self.failed_write[0]:
-            self.failed_write = write.serial, str(result)
-        if self.snapshot:
-            self.snapshot.finish(write, result)
-
-    def _add_to(self, snapshot: Snapshot, site: Site) -> None:
-        layer = snapshot.checkpoint.layer
-        assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
-        snapshot.add(site)
+@dataclass
+class _HeldPoint:
+    point: Point
+    write_at_s: float  # Infinite while a write is under way.
 
 
 class Points:
@@ -187,48 +199,39 @@ class Points:
     They stay in memory, and are written again now and then: until it is copied, a file may rot unseen.
     """
 
-    def __init__(self, node: NodeContext, run: str) -> None:
-        self._node, self._run = node, run
-        self._points: dict[int, Point] = {}  # All three are by layer.
-        self._written: dict[int, SavedPoint] = {}
-        self._write_at_s: dict[int, float] = {}
-
-    @property
-    def written(self) -> tuple[SavedPoint, ...]:
-        return tuple(self._written.values())
+    def __init__(self, attempt: AttemptContext) -> None:
+        self._node, self._run = attempt.node, attempt.run
+        self._held: dict[int, _HeldPoint] = {}  # By layer.
+        self._written: dict[int, SavedPoint] = {}  # Those of them that are on the disk.
 
     @property
     def is_empty(self) -> bool:
-        return not self._points
+        return not self._held
 
-    @property
-    def is_writing(self) -> bool:
-        return len(self._written) < len(self._points)
+    def add_to(self, report: RunReport) -> None:
+        report.points = tuple(self._written.values())
+        report.is_writing_point = len(self._written) < len(self._held)
 
-    def add(self, point: Point) -> None:
-        self._points[point.layer] = point
-        self._write(point)
+    def write(self, point: Point) -> None:
+        self._held[point.layer] = _HeldPoint(point, math.inf)
+        self._node.effects.append(WritePoint(point, run=self._run))
 
     def forget_through(self, saved_layer: int) -> None:
         for layer in [layer for layer in self._written if layer <= saved_layer]:
-            del self._points[layer], self._written[layer], self._write_at_s[layer]
+            del self._held[layer], self._written[layer]
 
     def tick(self) -> None:
-        for layer, at_s in self._write_at_s.items():
-            if at_s <= self._node.clock.now_s:
-                self._write(self._points[layer])
+        for held in self._held.values():
+            if held.write_at_s <= self._node.clock.now_s:
+                self.write(held.point)
 
     def finish(self, point: Point, result: str | Exception) -> None:
-        layer, now_s = point.layer, self._node.clock.now_s
+        held, now_s = self._held.get(point.layer), self._node.clock.now_s
         if isinstance(result, Exception):
             self._node.note_disk_error(result)
-            if layer in self._points:
-                self._write_at_s[layer] = now_s + RETRY_WRITE_S
-        elif layer in self._points:
-            self._written[layer] = SavedPoint(layer, result, point.final, point.same_from_cap)
-            self._write_at_s[layer] = now_s + REWRITE_S + size_of(result) / REWRITE_BYTES_PER_S
+            if held:
+                held.write_at_s = now_s + RETRY_WRITE_S
+        elif held:
+            self._written[point.layer] = SavedPoint(point.layer, result, point.final, point.same_from_cap)
+            held.write_at_s = now_s + REWRITE_S + size_of(result) / REWRITE_BYTES_PER_S
             self._node.has_news = True
-
-    def _write(self, point: Point) -> None:
-        self._write_at_s[point.layer] = math.inf
-        self._node.emit(WritePoint(point, run=self._run))

@@ -1,4 +1,8 @@
-"""A node's share of one attempt of one run: it loads the node's sites, follows the plan, and reports."""
+"""A node's share of one attempt at one run. It loads the node's sites, follows the plan, and reports.
+
+loading ──> computing ──> closed, when the orders no longer name this attempt
+   └────────────┴──> failed: the sites are let go, and reports say why until the leader ends the attempt
+"""
 
 import math
 from collections.abc import Sequence
@@ -9,141 +13,115 @@ import numpy as np
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.site import Array
-from bondchain.protocol.effects import NodeContext
 from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
+from bondchain.protocol.node.context import AttemptContext, NodeContext
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.tasks import Loaded, LoadSites, Task
 
-RETRY_LOAD_S = 0.04  # The files are on their way.
-NARROW_SITES = 256
-PAGE_SITES = 2048
-PAGE_EVERY_S = 0.25  # So a wide run takes a few percent of a core.
+RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
+NARROW_SITES = 256  # Up to so many sites are described afresh in every report.
+PAGE_SITES, PAGE_EVERY_S = 2048, 0.25  # For more. Describing them then takes a few percent of a core.
 
 
 class RunShare:
     def __init__(self, node: NodeContext, assignment: Assignment) -> None:
         assert assignment.plan is not None and assignment.inputs is not None
-        self._node, self.assignment = node, assignment
-        self.run, self.plan = assignment.run, assignment.plan
-        self._inputs, self._shards = assignment.inputs, assignment.shards
-        self.joined = self.plan.participants[node.name].joined
-        self.links = Links(node, self.run, self.plan)
-        self.node_sites: NodeSites | None = None  # Until the sites are loaded, and again after a failure.
-        self._site_table = SiteTable()
+        self._node, self.assignment, self._shards = node, assignment, assignment.shards
+        self.attempt = AttemptContext(node, assignment.run, assignment.inputs, assignment.plan)
+        self.joined = assignment.plan.participants[node.name].joined
+        self.links = Links(self.attempt)
+        self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
-        self._load_at_s: float | None = 0.0  # None while the sites are being loaded, and ever after.
+        self._site_table = SiteTable()
+        self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
 
     def follow(self, assignment: Assignment) -> None:
         self.assignment, plan = assignment, assignment.plan
-        if plan is not None and plan.version > self.plan.version:
-            is_move = plan.epoch > self.plan.epoch
-            self.plan = plan
-            self.links.adopt(plan)
-            if self.node_sites:
-                self.node_sites.adopt(plan)
-            if is_move:
+        if plan is not None and plan.version > self.attempt.plan.version:
+            has_new_layout = plan.epoch > self.attempt.plan.epoch
+            self.attempt.plan = plan
+            self.links.forget_leavers()
+            if self.sites:
+                self.sites.adopt_plan()
+            if has_new_layout:
                 self.links.note_move()
-        if self.node_sites:
-            self.node_sites.follow(assignment)
+        if self.sites:
+            self.sites.follow(assignment)
         self._try_to_load()
 
     def can_open(self, envelope: Envelope) -> bool:
-        """False if the sender knows more than we do, or our sites are not loaded yet."""
-        return self.node_sites is not None and envelope.version <= self.plan.version
+        """False if the sender has a newer plan than we have, or our sites are not loaded yet."""
+        return self.sites is not None and envelope.version <= self.attempt.plan.version
 
     def open(self, envelope: Envelope) -> None:
-        assert self.node_sites is not None
-        if payload := self.links.open(envelope):
-            self.node_sites.receive(payload)
+        if self.sites and (payload := self.links.open(envelope)):
+            self.sites.receive(payload)
 
     def tick(self) -> None:
         self._try_to_load()
-        if self.node_sites:
-            self.node_sites.tick()
+        if self.sites:
+            self.sites.tick()
             self.links.tick()
 
     def finish(self, task: Task, result: object) -> None:
         match task, result:
+            case LoadSites(), Loaded(program, reader, sites):
+                self.sites = NodeSites(self.attempt, self.links, program, reader)
+                self.sites.follow(self.assignment)
+                self.sites.take_loaded(sites)
+                self._node.has_news = True
             case LoadSites(), OSError():  # A file is missing or damaged, and the file keeper will bring it.
                 self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
-            case _, Exception() as error if task.place:
+            case _, Exception() as error if task.place:  # A write has no place, and may fail without harm.
                 self.fail(error, task.place)
-            case LoadSites(), Loaded() as loaded:
-                self._begin(loaded)
-            case _ if self.node_sites:
-                self.node_sites.finish(task, result)
+            case _ if self.sites:
+                self.sites.finish(task, result)
 
     def held_bytes(self) -> int:
-        return self.node_sites.held_bytes() if self.node_sites else 0
+        return self.sites.held_bytes() if self.sites else 0
 
     def fail(self, error: Exception, place: ProgramPlace | None = None) -> None:
         """Give up the attempt, and let go of its sites. The leader will start another, or end the run."""
         self.failure = self.failure or classify(error, place, self.held_bytes())
-        self._load_at_s, self.node_sites, self._site_table = None, None, SiteTable()
+        self._load_at_s, self.sites, self._site_table = math.inf, None, SiteTable()
         self._node.has_news = True
 
     def close(self) -> None:
         """Let go of the sites now. A task that is still under way could keep them beyond the next load."""
-        self.node_sites, self._site_table = None, SiteTable()
+        self.sites, self._site_table = None, SiteTable()
         self.links.by_peer.clear()
 
     def report(self) -> RunReport:
-        node_sites = self.node_sites
-        columns = self._site_table.columns(node_sites, self._node.clock.now_s) if node_sites else NO_SITES
-        report = RunReport(
-            self.run,
-            self.plan.attempt,
-            self.plan.version,
-            *columns,
-            traffic=self.links.traffic(),
-            unanswered_s=self.links.unanswered_s(),
-            settled_epoch=self.plan.epoch if self.links.has_move_arrived else 0,
-            failure=self.failure,
-        )
-        if node_sites is None:
+        sites, plan = self.sites, self.attempt.plan
+        columns = self._site_table.columns(sites, self._node.clock.now_s) if sites else describe([])
+        report = RunReport(self.attempt.run, plan.attempt, plan.version, *columns, failure=self.failure)
+        report.traffic, report.unanswered_s = self.links.traffic(), self.links.unanswered_s()
+        report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
+        if sites is None:
             return report
-        report.loaded, report.horizon = True, node_sites.horizon
-        report.finished_tasks, report.busy = node_sites.finished_tasks, node_sites.is_busy
-        report.empty = node_sites.is_empty and self.links.are_settled
-        report.reading_done = node_sites.readings.done_share
-        report.points, report.is_writing_point = node_sites.points.written, node_sites.points.is_writing
-        report.retained, report.failed_write = (
-            node_sites.saver.retained.counts(),
-            node_sites.saver.failed_write,
-        )
-        if snapshot := node_sites.saver.snapshot:
-            report.checkpoint_serial, report.shards = snapshot.checkpoint.serial, tuple(snapshot.shards)
-            report.given_count, report.missed = snapshot.given_count, snapshot.missed
-            report.write_s = snapshot.write_s
+        report.loaded, report.horizon = True, sites.horizon
+        report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy
+        report.empty = sites.is_empty and self.links.are_settled
+        report.reading_done = sites.readings.done_share
+        sites.points.add_to(report)
+        sites.saver.add_to(report)
         return report
 
     def _try_to_load(self) -> None:
-        if self._load_at_s is None or self._node.clock.now_s < self._load_at_s:
+        if self._node.clock.now_s < self._load_at_s:
             return
-        self._load_at_s = None
-        wanted, layer = range(*self.plan.participants[self._node.name].loads), self.plan.start_layer
-        size_bytes = 0
+        self._load_at_s = math.inf
+        run, plan, layer = self.attempt.run, self.attempt.plan, self.attempt.plan.start_layer
+        wanted = range(*plan.participants[self._node.name].loads)
+        load = LoadSites(self.attempt.inputs, self._shards, wanted, layer, run=run)
+        load.place = ProgramPlace(run, "load", 0, plan.layout.ranges[-1].stop - 1, layer, layer)
         for shard in self._shards:
-            size_bytes += (
-                size_of(shard.file) * sum(site in wanted for site in shard.sites) // len(shard.sites)
-            )
-        place = ProgramPlace(self.run, "load", 0, self.plan.layout.ranges[-1].stop - 1, layer, layer)
-        self._node.emit(
-            LoadSites(
-                self._inputs, self._shards, wanted, layer, run=self.run, place=place, memory_bytes=size_bytes
-            )
-        )
-
-    def _begin(self, loaded: Loaded) -> None:
-        self.node_sites = NodeSites(
-            self._node, self.links, self.run, self.plan, self._inputs.truncation, loaded
-        )
-        self.node_sites.follow(self.assignment)
-        self.node_sites.take_loaded(loaded.sites, self.plan.start_layer)
-        self._node.has_news = True
+            wanted_count = sum(site in wanted for site in shard.sites)
+            load.memory_bytes += size_of(shard.file) * wanted_count // len(shard.sites)
+        self._node.effects.append(load)
 
 
 class Columns(NamedTuple):
@@ -171,9 +149,6 @@ def describe(tracked_sites: Sequence[TrackedSite]) -> Columns:
     )
 
 
-NO_SITES = describe([])
-
-
 class SiteTable:
     """What reports say about each of a node's sites, at a cost that does not grow with the run's width.
 
@@ -183,18 +158,18 @@ class SiteTable:
     """
 
     def __init__(self) -> None:
-        self._page = NO_SITES
+        self._page = describe([])
         self._undescribed: list[TrackedSite] = []  # The rest of this round of pages.
         self._due_s, self._finished_tasks = -math.inf, 0
 
-    def columns(self, node_sites: NodeSites, now_s: float) -> Columns:
-        if node_sites.site_count <= NARROW_SITES:
+    def columns(self, sites: NodeSites, now_s: float) -> Columns:
+        if sites.count <= NARROW_SITES:
             self._undescribed = []
-            return describe(list(node_sites.tracked_sites()))
-        # It may have run into the horizon, which the leader will not raise before it knows.
-        has_just_stopped = not node_sites.gates and node_sites.finished_tasks != self._finished_tasks
+            return describe(list(sites.tracked_sites()))
+        # The node may have run into the horizon, which the leader will not raise before it knows.
+        has_just_stopped = not sites.gates and sites.finished_tasks != self._finished_tasks
         if now_s >= self._due_s or has_just_stopped:
-            waiting = self._undescribed or list(node_sites.tracked_sites())
+            waiting = self._undescribed or list(sites.tracked_sites())
             self._page, self._undescribed = describe(waiting[:PAGE_SITES]), waiting[PAGE_SITES:]
-            self._due_s, self._finished_tasks = now_s + PAGE_EVERY_S, node_sites.finished_tasks
+            self._due_s, self._finished_tasks = now_s + PAGE_EVERY_S, sites.finished_tasks
         return self._page

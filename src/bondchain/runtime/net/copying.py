@@ -17,7 +17,7 @@ TRUST_PER_CHECK_S = 50  # A file that took a second to check is not checked agai
 
 
 def file_service(system: FileSystem) -> Service:
-    """Answer a name with that file's bytes, and then an empty frame. With only that if it cannot be had."""
+    """Answer a name with that file's bytes, and then an empty frame. If it cannot be had, send just that."""
     checker = _Checker(system)
 
     def frames_of(name: str) -> Iterator[bytes]:

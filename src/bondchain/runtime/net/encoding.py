@@ -32,6 +32,7 @@ class FrameWriter:
         return [head, *arrays]
 
     def _set_aside(self, array: np.ndarray) -> tuple[str, tuple[int, ...], memoryview | None]:
+        """What stands for an array in the msgpack: its type, its shape, and its bytes unless they follow."""
         data = _bytes_of(np.ascontiguousarray(array))
         if array.nbytes <= INLINE_BYTES or not self._is_packet:
             return array.dtype.str, array.shape, data
@@ -42,14 +43,13 @@ class FrameWriter:
 class FrameReader:
     def __init__(self, stream: Stream, most_bytes: int) -> None:
         self.stream, self._most_bytes, self._room_bytes = stream, most_bytes, 0
-        self._decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-            Message, dec_hook=self._read_array
-        )
+        self._decoder = msgspec.msgpack.Decoder(Message, dec_hook=self._read_array)
 
     def read(self) -> Message:
         """Raises OSError if the stream ends. Bytes that are no message may raise any exception."""
         self._room_bytes = self._most_bytes
-        return self._decoder.decode(self.stream.receive(self._most_bytes))
+        message: Message = self._decoder.decode(self.stream.receive(self._most_bytes))
+        return message
 
     def _read_array(self, _: type, description: Any) -> np.ndarray:
         dtype, shape, inline = description

@@ -20,7 +20,7 @@ SERVICE = b"echo"
 PATIENCE_S = 5.0
 ROUND_TRIPS, BURSTS = 5, 2  # TCP starts slowly, so the first burst says little.
 BURST_BYTES = 2**20
-FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # It doubles. A node's first moments are busy ones.
+FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 30.0  # Between measurements. A node's first moments are busy ones.
 
 
 def answer(stream: Stream) -> None:
@@ -71,6 +71,5 @@ class LinkMeter:
                 with stream.socket:
                     found.append(measure(stream))
         if found:
-            self.link = LinkSpeed(
-                min(each.delay_s for each in found), max(each.bytes_per_s for each in found)
-            )
+            shortest_delay_s = min(each.delay_s for each in found)
+            self.link = LinkSpeed(shortest_delay_s, max(each.bytes_per_s for each in found))

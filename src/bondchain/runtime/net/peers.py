@@ -30,10 +30,13 @@ CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are ne
 # A failed call is tried again after a pause that grows. Nodes often start just before their coordinator.
 SHORTEST_PAUSE_S, PAUSE_GROWTH, LONGEST_PAUSE_S = 0.005, 1.15, 0.4
 
+IsDue = Callable[[Message], bool]  # Is it still worth sending, now that its turn has come?
+
 log = logging.getLogger(__name__)
 
 
 def may_say(sender: Holder, message: Message) -> bool:
+    """Is the holder of this certificate the one that the message claims to be from?"""
     match message:
         case Envelope():
             return sender.runs(message.sender)
@@ -74,9 +77,8 @@ class Inbox:
         """The service. It takes the socket over, since the listener closes its own once this returns."""
         stream.set_patience(0)
         stream.socket = socket.socket(fileno=stream.socket.detach())
-        self._selector.register(
-            stream.socket, selectors.EVENT_READ, FrameReader(stream, LARGEST_REPORT_BYTES)
-        )
+        reader = FrameReader(stream, LARGEST_REPORT_BYTES)
+        self._selector.register(stream.socket, selectors.EVENT_READ, reader)
 
     def receive(self, timeout_s: float) -> Iterator[Message]:
         """At most one message from each stream."""
@@ -107,13 +109,14 @@ def _next_message(reader: FrameReader) -> Message:
 
 
 class Peer:
-    def __init__(
-        self, trust: Trust, address: str, most_queued: int, is_due: Callable[[Message], bool]
-    ) -> None:
+    """The messages for one address, and the thread that sends those that `flush` could not."""
+
+    def __init__(self, trust: Trust, address: str, for_packets: bool, is_due: IsDue) -> None:
         self._trust, self._address, self._is_due = trust, address, is_due
+        self._for_packets, most_queued = for_packets, QUEUED_PACKETS if for_packets else QUEUED_MESSAGES
         self.queue: deque[tuple[Message, list[memoryview]]] = deque(maxlen=most_queued)
         self._has_work, self._is_closed = threading.Event(), False
-        self._sending = threading.Lock()  # Guards the rest.
+        self._sending = threading.Lock()  # Guards the three below.
         self._stream: Stream | None = None
         self._unsent: deque[memoryview] = deque()  # What is left of the message under way.
         self._has_warned = False
@@ -144,10 +147,11 @@ class Peer:
             self._has_work.clear()
             if self._connect_and_send():
                 pause_s = SHORTEST_PAUSE_S
-            elif self.queue.maxlen == QUEUED_PACKETS:
+            elif self._for_packets:
                 self.queue.clear()  # They hold sites in memory, and their link knows which to send again.
             else:
-                time.sleep(pause_s := min(PAUSE_GROWTH * pause_s, LONGEST_PAUSE_S))
+                pause_s = min(PAUSE_GROWTH * pause_s, LONGEST_PAUSE_S)
+                time.sleep(pause_s)
                 self._has_work.set()
         with self._sending:
             self._disconnect()
@@ -187,9 +191,9 @@ class Peer:
 
 
 class Peers:
-    """Call it from one thread at a time. A message is dropped unless it still `is_due` in its turn."""
+    """All that one process sends to. Call it from one thread at a time."""
 
-    def __init__(self, trust: Trust, is_due: Callable[[Message], bool] = lambda _: True) -> None:
+    def __init__(self, trust: Trust, is_due: IsDue = lambda _: True) -> None:
         self._trust, self._is_due, self._writer = trust, is_due, FrameWriter()
         self._peers: dict[str, Peer] = {}
         self._used: set[str] = set()
@@ -198,11 +202,11 @@ class Peers:
     def post(self, address: str, message: Message) -> Peer | None:
         """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
         if (peer := self._peers.get(address)) is None:
-            most_queued = QUEUED_MESSAGES if isinstance(message, Orders | Ping | Report) else QUEUED_PACKETS
             try:
-                peer = self._peers[address] = Peer(self._trust, address, most_queued, self._is_due)
+                peer = Peer(self._trust, address, isinstance(message, Envelope), self._is_due)
             except RuntimeError:
                 return None  # There is no room for a thread just now.
+            self._peers[address] = peer
         self._used.add(address)
         peer.queue.append((message, self._writer.pieces(message)))
         return peer

@@ -1,8 +1,8 @@
 """Connections between a cluster's machines: mutual TLS 1.3, by OpenSSL. Everything they say goes this way.
 
-Each side shows its machine's certificate (certificates.py). Until a caller has done so it is an *unknown
-caller*: it gets no thread, and holds one of a limited number of sockets for a limited time. Then it names the
-*service* that it wants. A *frame* is a length of eight bytes and so many bytes.
+Each side shows its machine's certificate (config/certificates.py). Until a caller has done so it is an
+*unknown caller*: it gets no thread, and holds one of a limited number of sockets for a limited time. Then it
+names the *service* that it wants. A *frame* is a length of eight bytes and so many bytes.
 
 TLS cuts everything into records of 16 KiB, and OpenSSL reads one at a time. A Python loop would queue for the
 interpreter's lock after each, which is 2,000 times for a site at bond 1,024. So that loop is in _records.c.
@@ -46,10 +46,12 @@ def _address_of(pointer: object) -> int:
 
 
 _SSL_READ, _SSL_WRITE = _address_of(Binding.lib.SSL_read), _address_of(Binding.lib.SSL_write)
+# Two ways to call the function `move` of _records.c.
 _MOVE = "move", ctypes.CDLL(getattr(importlib.util.find_spec("bondchain.runtime.net._records"), "origin", ""))
 _MOVE_TYPES = ctypes.c_long, *[ctypes.c_void_p] * 3, ctypes.c_long, ctypes.c_long
 _move = ctypes.CFUNCTYPE(*_MOVE_TYPES)(_MOVE)
-# For one record, with no waiting. Getting the interpreter's lock back may take far longer than it does.
+# This one keeps the interpreter's lock. It is for one record with no waiting, which takes far less time than
+# getting the lock back might.
 _move_without_yielding = ctypes.PYFUNCTYPE(*_MOVE_TYPES)(_MOVE)
 
 
@@ -84,11 +86,14 @@ class Stream:
         self.socket, self._trust, self._tls = connection, trust, SSL.Connection(trust.context, connection)
         self._pointer = _address_of(self._tls._ssl)  # The one private name that we use of pyOpenSSL.
         self._may_wait = True
-        self._frame_under_way: tuple[memoryview, memoryview] | None = None
-        self._tls.set_connect_state() if is_caller else self._tls.set_accept_state()
+        self._frame_under_way: tuple[memoryview, memoryview] | None = None  # See `_begin_frame`.
+        if is_caller:
+            self._tls.set_connect_state()
+        else:
+            self._tls.set_accept_state()
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        for option, value in ("TCP_NODELAY", 1), ("TCP_KEEPIDLE", 60):
-            _set_tcp_option(connection, option, value)
+        _set_tcp_option(connection, "TCP_KEEPIDLE", 60)
+        _set_tcp_option(connection, "TCP_NODELAY", 1)
 
     def shake_hands(self) -> bool:
         """Take the handshake as far as the bytes that have come allow, and say whether it is complete."""
@@ -132,8 +137,9 @@ class Stream:
     def receive(self, most_bytes: int = RECORD_BYTES) -> memoryview:
         """The next frame. After a TimeoutError, the next call goes on where this one stopped."""
         data, lacking = self._frame_under_way or self._begin_frame(most_bytes)
-        if lacking and (lacking := lacking[self._run(_SSL_READ, lacking, len(lacking)) :]):
-            self._frame_under_way = data, lacking
+        count = self._run(_SSL_READ, lacking, len(lacking)) if lacking else 0
+        if count < len(lacking):
+            self._frame_under_way = data, lacking[count:]
             raise TimeoutError("the other side is silent")
         self._frame_under_way = None
         return data
@@ -160,6 +166,7 @@ class Stream:
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
     def _run(self, step: int, data: memoryview, least: int) -> int:
+        """Read or write at least so many of these bytes, if patience allows, and return how many."""
         move = _move if self._may_wait or len(data) > RECORD_BYTES else _move_without_yielding
         self._check_peer()
         count: int = move(step, self._pointer, _address_of(Binding.ffi.from_buffer(data)), least, len(data))
@@ -181,6 +188,7 @@ def frame(data: bytes) -> memoryview:
 
 
 def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
+    """Open a stream to a service of another process."""
     host, _, port = address.rpartition(":")
     connection = socket.create_connection((host.strip("[]"), int(port)), min(CONNECT_S, patience_s))
     try:
@@ -237,15 +245,18 @@ class StreamListener:
 
 
 class _Acceptor:
-    """Takes unknown callers through their handshakes, and never waits for any one of them."""
+    """Takes unknown callers through their handshakes, and never waits for any one of them.
+
+    Several acceptors may listen on one socket. Each may then hold its `share` of the unknown callers.
+    """
 
     def __init__(
-        self, door: socket.socket, trust: Trust, services: Mapping[bytes, Service], share: float
+        self, port: socket.socket, trust: Trust, services: Mapping[bytes, Service], share: float
     ) -> None:
-        self._socket, self._trust, self._services, self._share = door, trust, services, share
+        self._socket, self._trust, self._services, self._share = port, trust, services, share
         self._unknown_callers: dict[socket.socket, _UnknownCaller] = {}  # Oldest first.
         self._selector = selectors.DefaultSelector()
-        self._selector.register(door, selectors.EVENT_READ)
+        self._selector.register(port, selectors.EVENT_READ)
 
     def admit(self) -> None:
         """Each round accepts one caller and hears all the others, so a flood cannot keep one unheard."""
@@ -284,10 +295,8 @@ class _Acceptor:
         self._selector.register(connection, selectors.EVENT_READ)
 
     def _hear(self, connection: socket.socket) -> None:
-        unknown_caller = self._unknown_callers[connection]
-        stream = unknown_caller.stream = unknown_caller.stream or Stream(
-            self._trust, connection, is_caller=False
-        )
+        caller = self._unknown_callers[connection]
+        stream = caller.stream = caller.stream or Stream(self._trust, connection, is_caller=False)
         if stream.shake_hands():
             self._forget(connection)
             threading.Thread(None, crash_on_error(self._serve), "stream", [stream], daemon=True).start()

@@ -1,0 +1,39 @@
+"""What the parts of a node share. They never call upward: they add effects here, and set `has_news`."""
+
+from dataclasses import dataclass, field
+
+from bondchain.protocol.effects import Clock, NodeEffect
+from bondchain.protocol.ledger import AttemptPlan, Inputs
+
+
+@dataclass(slots=True)
+class NodeContext:
+    name: str
+    threads: int
+    clock: Clock = field(default_factory=Clock)
+    effects: list[NodeEffect] = field(default_factory=list)  # Of the event that is being handled.
+    has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.
+    disk_errors: int = 0
+    disk_error: str = ""  # The last one.
+
+    def note_disk_error(self, error: Exception) -> bool:
+        """Say whether it counts. A missing file does not: its folder was deleted under a late write."""
+        if isinstance(error, FileNotFoundError):
+            return False
+        self.disk_errors, self.disk_error, self.has_news = self.disk_errors + 1, str(error), True
+        return True
+
+
+@dataclass(slots=True)
+class AttemptContext:
+    """One attempt at one run, as this node knows it."""
+
+    node: NodeContext
+    run: str
+    inputs: Inputs
+    plan: AttemptPlan  # The newest that the node has been sent.
+
+    @property
+    def owned_sites(self) -> range:
+        """The node's range in the layout. It is empty while the node leaves the attempt."""
+        return self.plan.layout.by_node.get(self.node.name, range(0))
