@@ -33,4 +33,4 @@ The first two were timed once each, on a busy Xeon; the first is the best of 15 
 
 ## Wrong guesses
 
-We expected the readout to shrink. Its kinds of piece each do something that no other does, so it kept its length, and was only divided by what is read.
+We expected the readout to shrink by much more than it did, from 1,705 lines of code to 1,602. Each of its kinds of piece does something that no other does.
