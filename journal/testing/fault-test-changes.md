@@ -82,6 +82,7 @@ as strict as before. New faults and new tests need no entry.
 | The checker, the nemesis and the campaign | The checks have moved to `promises/`, and the nemesis's waits to `lookout.py`. Conditions are named, and comments are added. Two messages for a wait that ran out are worded otherwise. No check, limit, draw or order of draws changed | Both files had 500 lines | Not yet checked |
 | `test_check.py`, "import nothing of the cluster" | It allows the module of example circuits, and its folder's empty opening | The load's circuits moved there from `benchmarks/`, and the test failed. Whatever that module imports is still judged | Not yet checked |
 | The simulator's harness | Its faults are now in `harm/`, its last checks in `promises/ending.py` and its patches in `substitutes.py`. The census and the observer are split into named steps, and a fuse has named fields. No check, limit or draw changed | To be readable. 320 seeds of all six kinds have the same hash of their stories before and after | Not yet checked |
+| Planted bugs "leaves before it has handed on" and "older manifest"; `test_saving.py`'s stale layer; `overlapping_moves` | The same bugs and substitutes, planted in the functions that now hold those lines: `RunController._steer` and `_try_to_start`, `RunAhead.nearer_layer`, `has_settled` | The controller was rewritten, with the same stories for the same seeds | Not yet checked |
 
 ## The lost rack, reviewed
 

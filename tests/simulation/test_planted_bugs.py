@@ -84,9 +84,9 @@ BUGS = {
     ),
     "a node leaves before it has handed on its sites": (
         "one place",
-        RunController._release_leavers,
-        "not may_go(name, m.left)",
-        "False",
+        RunController._steer,
+        "not may_go(name, plan, reports)",
+        "each.left is None or len(reports) < len(plan.participants)",
     ),
     "a manifest committed with one copy": (
         "two copies",
@@ -118,9 +118,9 @@ BUGS = {
     ),
     "a restart from an older manifest": (
         "newest manifest",
-        RunController._start,
-        "_newest(saved)",
-        "_newest(replace(saved, manifests=saved.manifests[-1:]))",
+        RunController._try_to_start,
+        "restart_point(draft.saved)",
+        "draft.saved.manifests[-1] if draft.saved.manifests else restart_point(draft.saved)",
     ),
     "a silent machine taken for an empty one": (
         "nothing saved is lost",

@@ -4,8 +4,8 @@ import pytest
 
 from bondchain.protocol.leader.commands import Declare
 from bondchain.protocol.node.retained import RetainedSites
-from bondchain.protocol.run.checkpoints import Checkpoints
-from bondchain.protocol.run.controller import reports_on
+from bondchain.protocol.run.participants import reports_on
+from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.tasks import WriteShard
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -232,7 +232,7 @@ def test_a_pending_checkpoint_that_is_older_than_the_newest_is_dropped(monkeypat
     with scene(gate_s=0.005) as cluster:
         start_a_run_that_gathers_pace(cluster)
         stale = [max(stale_retained_layers(cluster))]
-        monkeypatch.setattr(Checkpoints, "_nearer", lambda *_: stale.pop() if stale else None)
+        monkeypatch.setattr(RunAhead, "nearer_layer", lambda *_: stale.pop() if stale else None)
         cluster.until(
             lambda: cluster.run.plan.pending_checkpoint and cluster.run.plan.pending_checkpoint.from_retained
         )

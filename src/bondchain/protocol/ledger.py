@@ -85,6 +85,10 @@ class Participant(Struct, frozen=True):
     loads: tuple[int, int] = (0, 0)  # The sites that it brings into the attempt.
     left: int | None = None  # The version since which it owns nothing. It stays until it has handed all on.
 
+    @property
+    def brings_sites(self) -> bool:
+        return self.loads != (0, 0)
+
 
 class PendingCheckpoint(Struct, frozen=True):
     """A checkpoint that has been named but is not yet saved."""

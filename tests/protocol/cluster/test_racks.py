@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.cluster.roster import FileCopy, KnownMachine, Roster
 from bondchain.protocol.effects import Clock
 
 NAMES = [f"hq-{k:02}" for k in range(96)]
@@ -16,13 +16,13 @@ def pairs(roster: Roster, turn: int) -> list[tuple[str, str]]:
     asked = list[str]()
 
     class Noting(Replicator):
-        def bring(self, name: str, machine: str, made_at: object = None) -> bool:
+        def bring(self, name: str, machine: str, original: object = None) -> bool:
             asked.append(machine)
             return False
 
     found = []
     for name in NAMES:
-        Noting(roster).secure(f"r1/checkpoint-1/{'0' * 32}-1.npz", turn, (name, "shard"))
+        Noting(roster).secure(f"r1/checkpoint-1/{'0' * 32}-1.npz", turn, FileCopy(name, "shard"))
         found.append((name, asked[-1]))
     return found
 

@@ -75,7 +75,7 @@ def overlapping_moves(moves_per_s):
     """Forced moves do not wait for the one before. Real moves overlap too, but only when nodes must go."""
     if not moves_per_s:
         return nullcontext()
-    return patch("bondchain.protocol.run.controller._has_settled", lambda *_: True)
+    return patch("bondchain.protocol.run.participants.has_settled", lambda *_: True)
 
 
 class RestlessBalancer(Balancer):

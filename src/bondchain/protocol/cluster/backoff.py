@@ -1,9 +1,10 @@
 """What the leader avoids for a while: who, why, and until when. It is forgotten when a coordinator restarts.
 
-Nothing here is a verdict. Whoever is avoided is still used if there is no other, and is tried again later.
+Nothing here is final. Whoever is avoided is still used if there is no other, and is tried again later.
 """
 
 from enum import Enum, auto
+from typing import NamedTuple
 
 from bondchain.protocol.effects import Clock
 
@@ -16,33 +17,38 @@ class Why(Enum):
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
     UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has made it hand over.
-    MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. It starts no other yet.
-    CHECKPOINT_FAILED = auto()  # A run. No other checkpoint of it is begun yet.
+    MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. Its next attempt waits.
+    CHECKPOINT_FAILED = auto()  # A run whose last checkpoint failed. Its next checkpoint waits.
     LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.
     WORKERS_APART = auto()  # All links between workers, under the empty name.
+
+
+class _Entry(NamedTuple):
+    until_s: float
+    detail: str  # For people.
 
 
 class Backoff:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._entries: dict[Why, dict[str, tuple[float, str]]] = {why: {} for why in Why}
+        self._entries: dict[Why, dict[str, _Entry]] = {why: {} for why in Why}
 
     def add(self, who: str, why: Why, for_s: float, detail: str = "") -> None:
-        """`detail` is for people."""
-        now_s, entries = self._clock.now_s, self._entries[why]
-        if who not in entries:  # The table grows, so it is time to drop what has expired.
-            entries = self._entries[why] = {name: each for name, each in entries.items() if each[0] > now_s}
-        entries[who] = now_s + for_s, detail
+        if who not in self._entries[why]:  # The table grows, so it is time to drop what has expired.
+            self._entries[why] = self._in_force(why)
+        self._entries[why][who] = _Entry(self._clock.now_s + for_s, detail)
 
     def clear(self, why: Why) -> None:
         self._entries[why] = {}
 
     def holds(self, who: str, *whys: Why) -> bool:
         """Is it avoided just now, for any of these reasons?"""
-        return any(
-            who in self._entries[why] and self._entries[why][who][0] > self._clock.now_s for why in whys
-        )
+        entries = (self._entries[why].get(who) for why in whys)
+        return any(entry and entry.until_s > self._clock.now_s for entry in entries)
 
     def details(self, why: Why) -> dict[str, str]:
         """Of all that are avoided for this reason just now."""
-        return {who: entry[1] for who, entry in sorted(self._entries[why].items()) if self.holds(who, why)}
+        return {who: entry.detail for who, entry in sorted(self._in_force(why).items())}
+
+    def _in_force(self, why: Why) -> dict[str, _Entry]:
+        return {who: entry for who, entry in self._entries[why].items() if entry.until_s > self._clock.now_s}

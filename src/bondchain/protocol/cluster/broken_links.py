@@ -29,11 +29,16 @@ class BrokenLinks:
         self._add(one, other)
         links = self._links()
         touched = set[str]().union(*links)
-        if not set.intersection(*links) and 2 * len(touched) > len(touched.union(busy_machines)):
+        is_one_machines_fault = bool(set.intersection(*links))
+        touches_most = 2 * len(touched) > len(touched.union(busy_machines))
+        if touches_most and not is_one_machines_fault:
             self._keep_apart()
 
     def see_copy(self, source: str, target: str, has_arrived: bool) -> None:
-        """An arrival counts only between machines that had broken links, as coordinators reach them all."""
+        """While the workers are apart, a copy that arrives shows that they no longer are.
+
+        It counts only between two machines that had broken links, since coordinators reach them all.
+        """
         if source == target or not self.are_workers_apart:
             return
         if not has_arrived:

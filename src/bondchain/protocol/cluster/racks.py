@@ -29,18 +29,16 @@ def partners(roster: Roster, anchor: str, turn: int) -> list[str]:
     third of it that is farthest from the anchor comes first. `turn` rotates the choice, so that consecutive
     checkpoints do not depend on the same pairs.
     """
-    storage_machines = roster.storage_machines()
-    # Guests have no place in the ring, and must not all pick the same pair.
-    if anchor not in storage_machines:
-        return _rotated(storage_machines, turn + crc32(anchor.encode()))
+    machines = roster.storage_machines()
+    if anchor not in machines:  # Guests have no place in the ring, and must not all pick the same pair.
+        return _rotated(machines, turn + crc32(anchor.encode()))
     if rack := roster.rack(anchor):
-        turn += storage_machines.index(anchor)  # Or the whole rack would pick the same machine.
-        others = [name for name in storage_machines if roster.rack(name) != rack]
-        own = [name for name in storage_machines if roster.rack(name) == rack]
+        turn += machines.index(anchor)  # Or the whole rack would pick the same machine.
+        others = [name for name in machines if roster.rack(name) != rack]
+        own = [name for name in machines if roster.rack(name) == rack]
         return _rotated(others, turn) + _rotated(own, turn + 1)
-    ring = [name for name in storage_machines if name > anchor] + [
-        name for name in storage_machines if name < anchor
-    ]
+    at = machines.index(anchor)
+    ring = machines[at + 1 :] + machines[:at]
     margin = len(ring) // 3 if len(ring) > FEW_MACHINES else 0
     far, near = ring[margin : len(ring) - margin], ring[:margin] + ring[len(ring) - margin :]
     return [*_rotated(far, turn), *near, anchor]
@@ -54,7 +52,7 @@ def spread_first(roster: Roster, machines: list[str]) -> list[str]:
 def able_outside(roster: Roster, machine: str) -> list[str]:
     """The machines outside this one's rack that could take a copy now."""
     others = (name for name in roster.storage_machines() if roster.rack(name) != roster.rack(machine))
-    return [name for name in others if not roster.is_passed_over(name) and name not in roster.declared]
+    return [name for name in others if not roster.is_backed_off(name) and name not in roster.declared]
 
 
 def rack_warnings(saved: Saved, roster: Roster) -> list[str]:

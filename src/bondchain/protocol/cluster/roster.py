@@ -1,7 +1,14 @@
-"""What a coordinator knows about nodes and machines, from their reports. None of it is in the store."""
+"""What a coordinator knows about nodes and machines, from their reports. None of it is in the store.
 
-from collections.abc import Collection, Iterator
+A node is *responsive* while it echoes our orders, *silent* once it has not for a moment, and *lost* once that
+has lasted for the grace period. On each machine the leader appoints one responsive node as file keeper. The
+machine is *listed* while that node vouches for its files. Of a machine that is not listed we know neither
+that it has a file, nor that it lacks one: silence is never taken for loss.
+"""
+
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
@@ -18,12 +25,17 @@ FORGET_AFTER_S = 24 * 3600.0
 FORGET_GUEST_AFTER_S = 60.0
 
 
+class FileCopy(NamedTuple):
+    machine: str
+    name: str  # Of the file there. Two runs have different names for the same bytes.
+
+
 @dataclass(slots=True)
 class KnownNode:
     report: Report
     runs: dict[str, RunReport]
     answered_s: float  # When it last showed that it hears us, as well as we hear it.
-    earlier_lives: frozenset[int] = frozenset()
+    earlier_lives: frozenset[int] = frozenset()  # Incarnations that this one has replaced.
     core_share: float | None = None  # The last that it has reported, however long ago.
 
     @property
@@ -64,9 +76,9 @@ class Roster:
     copy_count: int  # 2, unless the cluster is a single machine.
     own_machine: str = ""  # This coordinator's.
     term: int = 0  # 0 on a follower.
-    led_since_s: float = 0.0
+    led_since_s: float = 0.0  # When the term last changed.
     has_candidates: bool = False  # There are other coordinators, which could lead.
-    declared: dict[str, MachineState] = field(default_factory=dict)
+    declared: dict[str, MachineState] = field(default_factory=dict)  # By the operator: draining, and so on.
     closing: bool = False  # The whole cluster is about to be stopped, so no node gets work.
     nodes: dict[str, KnownNode] = field(default_factory=dict)
     machines: dict[str, KnownMachine] = field(default_factory=dict)
@@ -111,21 +123,16 @@ class Roster:
         if self.is_revoked(identity.machine):
             return
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
-        node, runs = self.nodes.get(identity.name), {run.run: run for run in report.runs}
-        if node is None or node.identity.incarnation != identity.incarnation:
-            if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
-                return
-            lives = node.earlier_lives | {node.identity.incarnation} if node else frozenset()
-            node = self.nodes[identity.name] = KnownNode(report, runs, now_s, lives)
-        elif report.serial <= node.report.serial:
+        if (node := self._sender_if_news(report)) is None:
             return
-        if not self.term or (report.echo[0] == self.term and report.echo > node.report.echo):
+        echoes_newer_orders = report.echo[0] == self.term and report.echo > node.report.echo
+        if echoes_newer_orders or not self.term:  # A follower gives no orders, so to it any report counts.
             node.answered_s = now_s
         if report.disk_errors > node.report.disk_errors:
             self.backoff.add(identity.machine, Why.DISK_FAILED, DISK_TROUBLE_S, report.disk_error)
         self._note_slowness(node, report)
-        node.report, node.runs, machine.data_dir = report, runs, identity.data_dir
-        machine.guest = identity.guest
+        node.report, node.runs = report, {each.run: each for each in report.runs}
+        machine.data_dir, machine.guest = identity.data_dir, identity.guest
         if identity.rack or identity.threads:  # A coordinator's file keeper does not know of `node --rack`.
             machine.rack = identity.rack
         self.highest_term = max(self.highest_term, report.echo[0])
@@ -135,6 +142,7 @@ class Roster:
             self._take_inventory(machine, inventory)
 
     def appoint_keepers(self) -> None:
+        """Replace file keepers that are silent or have restarted, and forget nodes that are long gone."""
         now_s = self.clock.now_s
         for machine in self.machines.values():
             keeper = machine.keeper
@@ -142,13 +150,21 @@ class Roster:
                 self._dismiss_keeper(machine)
             if machine.is_listed:
                 machine.listed_s = now_s
-        for name, node in sorted(self.nodes.items(), key=lambda item: not item[1].report.is_keeper):
-            machine = self.machines[node.identity.machine]
+        # A node that has been the keeper before knows the files already, so it is asked first.
+        for node in sorted(self.nodes.values(), key=lambda node: not node.report.is_keeper):
+            name, machine = node.identity.name, self.machines[node.identity.machine]
             if machine.keeper is None and self.responsive(name):
                 machine.keeper, machine.inventory_serial = node.identity, 0
                 machine.keeper_epoch = self.next_sequence_number()
             elif now_s - node.answered_s > (FORGET_GUEST_AFTER_S if machine.guest else FORGET_AFTER_S):
                 del self.nodes[name]
+
+    def machine_of(self, node: str) -> str:
+        return self.nodes[node].identity.machine
+
+    def identities(self, names: Iterable[str]) -> list[Identity]:
+        """Of those of these nodes that have been heard from."""
+        return [self.nodes[name].identity for name in names if name in self.nodes]
 
     def silence_s(self, name: str) -> float:
         node = self.nodes.get(name)
@@ -158,9 +174,8 @@ class Roster:
         """Has the node been silent for so long that its runs should go on without it?
 
         The silence may be our own: we may have been cut off just as the node came back from a short fault.
-        That shows only once the other nodes count as silent too, so a leader that has other candidates waits
-        for that long beyond the grace period. By then it knows whether one of them reaches more
-        (handover.py).
+        That shows only once the other nodes count as silent too. So if another coordinator could lead, we
+        wait for that long beyond the grace period, and then know whether it reaches more (handover.py).
         """
         node = self.nodes.get(name)
         waited_s = self.clock.waited_s(node.answered_s if node else self.led_since_s)
@@ -212,7 +227,7 @@ class Roster:
         """Are the machine's files known right now?"""
         return machine in self.machines and self.machines[machine].is_listed
 
-    def is_passed_over(self, machine: str) -> bool:
+    def is_backed_off(self, machine: str) -> bool:
         """Should copies go to another machine, if there is one?"""
         return self.is_excluded(machine) or self.is_slow(machine) or self.backoff.holds(machine, Why.LATE)
 
@@ -231,13 +246,13 @@ class Roster:
         return sorted(filter(self.is_listed, self.machines))
 
     def storage_machines(self) -> list[str]:
-        """Those of them on which a copy counts."""
+        """The listed machines on which a copy counts."""
         return [name for name in self.listed_machines() if not self.is_guest(name)]
 
-    def places(self, name: str) -> list[tuple[str, str]]:
+    def places(self, name: str) -> list[FileCopy]:
         """Each reachable machine that has the same bytes as this file, and its best name for them."""
         return sorted(
-            (machine, known.files.name_for(name))
+            FileCopy(machine, known.files.name_for(name))
             for machine, known in self.machines.items()
             if known.is_listed and known.files.has_content(name)
         )
@@ -248,37 +263,49 @@ class Roster:
         The `holders` that the ledger names come last if they have not listed it. They are tried even if they
         are silent, since a node that is too busy to report may still serve files.
         """
-        keepers = [(self.machines[machine].keeper, equal) for machine, equal in self.places(name)]
-        listed = [Transfer(name, equal, keeper.files_address) for keeper, equal in keepers if keeper]
+        sources = [Transfer(name, name, None)]
+        for copy in self.places(name):
+            if keeper := self.machines[copy.machine].keeper:
+                sources.append(Transfer(name, copy.name, keeper.files_address))
+
         unlisted = {machine for machine in holders if self.has(machine, name) is None}
         nodes = [node for node in self.nodes.values() if node.identity.machine in unlisted]
-        nodes.sort(key=lambda node: -node.answered_s)
-        addresses: dict[str, str] = {}
-        for node in nodes:
+        addresses: dict[str, str] = {}  # Of the node on each that has answered last.
+        for node in sorted(nodes, key=lambda node: -node.answered_s):
             addresses.setdefault(node.identity.machine, node.identity.files_address)
-        return [
-            Transfer(name, name, None),
-            *listed,
-            *(Transfer(name, name, each) for each in addresses.values()),
-        ]
+        return sources + [Transfer(name, name, address) for address in addresses.values()]
 
     def has(self, machine: str, name: str) -> bool | None:
         """Whether the machine has this file; None if there is no telling."""
         known = self.machines.get(machine)
         if known is None or not known.is_listed:
             return False if self.declared.get(machine) in ("gone", "revoked") else None
-        return name in known.files or (False if known.is_complete else None)
+        if name in known.files:
+            return True
+        return False if known.is_complete else None
 
     def is_listing(self, machine: str) -> bool:
         """Does its file keeper answer, and has it yet to say all that is on the disk?"""
         known = self.machines.get(machine)
         if known is None or known.keeper is None:
             return False
-        return not known.is_complete if known.is_listed else not known.inventory_serial
+        has_sent_nothing = known.inventory_serial == 0  # Or else its disk cannot be read.
+        return not known.is_complete if known.is_listed else has_sent_nothing
 
     def unlisted_s(self, machine: str) -> float:
         known = self.machines.get(machine)
         return self.clock.waited_s(known.listed_s if known else self.led_since_s)
+
+    def _sender_if_news(self, report: Report) -> KnownNode | None:
+        """None if the report was overtaken, or is from an earlier life while the present one answers."""
+        identity, node = report.identity, self.nodes.get(report.identity.name)
+        if node and node.identity.incarnation == identity.incarnation:
+            return node if report.serial > node.report.serial else None
+        if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
+            return None
+        earlier_lives = node.earlier_lives | {node.identity.incarnation} if node else frozenset()
+        self.nodes[identity.name] = KnownNode(report, {}, self.clock.now_s, earlier_lives)
+        return self.nodes[identity.name]
 
     def _note_slowness(self, node: KnownNode, report: Report) -> None:
         machine = report.identity.machine

@@ -37,7 +37,7 @@ class Scrubber:
         runs, urgent, file_count = list(repairing), self._roster.runs_that_lost_files, 0
         while (urgent or self._round) and file_count < FILES_PER_TICK:
             run = urgent.popitem()[0] if urgent else self._round.popleft()
-            file_count += 1
+            file_count += 1  # A run with no files is not free either.
             if run in ledger.runs:
                 runs.append(run)
                 file_count += len(ledger.saved[run].copies)

@@ -27,7 +27,7 @@ from functools import partial
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster import replication
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.cluster.scrubbing import Scrubber
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.files import Transfer, size_of
@@ -428,11 +428,11 @@ class Coordinator:
         if self.clock.waited_s(since_s) > UPLOAD_LASTS_S + _copying_s(run.input_names):
             folder = ""  # Or machines would be taken for late, for not copying what is not there.
         replicator.begin()
-        made_at = {
-            name: (self._machine, f"{folder}/{content_of(name)}") if folder else None
+        originals = {
+            name: FileCopy(self._machine, f"{folder}/{content_of(name)}") if folder else None
             for name in run.input_names
         }
-        if copies := replicator.secure_all(made_at, run.number):
+        if copies := replicator.secure_all(originals, run.number):
             draft.save(copies)
             draft.update(phase="active")
             draft.record("submitted", owner=run.spec.owner, name=run.spec.name)

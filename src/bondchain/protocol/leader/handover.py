@@ -6,7 +6,7 @@ answer it, and posts that count, its *reachability*, in the store, which is the 
 sure to reach. One rule then serves leader and followers alike: a coordinator that another has beaten for a
 while does not lead.
 
-The coordinator that reaches the most is never beaten, so somebody can always lead. And each hand-over
+The coordinator that reaches the most is never beaten, so somebody can always lead. And each handover
 goes to one that reaches more, so leadership does not go round in circles while the network stays as it is.
 When the nodes are really down, all count the same and nothing changes.
 
@@ -18,6 +18,7 @@ as having no room.
 import math
 from collections import Counter
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec import Struct
 
@@ -54,18 +55,28 @@ class PostedReachability:
     posted: dict[str, Reachability]
 
 
+class _Candidate(NamedTuple):
+    post: Reachability
+    renewed_s: float  # When we saw its post change.
+
+
+class _Echo(NamedTuple):
+    serial: int  # Of the ping that a node last echoed,
+    at_s: float  # and when we first heard that.
+
+
 class Handover:
     def __init__(self, address: str, machine: str, roster: Roster) -> None:
         self._address, self._machine, self._roster, self._clock = address, machine, roster, roster.clock
-        self._candidates: dict[str, tuple[Reachability, float]] = {}  # And when each was seen to be renewed.
-        self._echoes: dict[str, tuple[int, float]] = {}  # By node: the ping that it last echoed, and when.
+        self._candidates: dict[str, _Candidate] = {}
+        self._echoes: dict[str, _Echo] = {}  # By node.
         self._post_serial = self._ping_serial = 0
         self._free_bytes = AMPLE_ROOM_BYTES
         self._pinged_s = -math.inf
-        self._disk_worked_s = self._held_own_s = 0.0
-        self._better_posts: Counter[str] = Counter()  # By candidate, since we last held our own.
-        self.is_beaten = False
+        self._disk_worked_s = self._unbeaten_s = 0.0  # When each was last so.
+        self._better_posts: Counter[str] = Counter()  # By candidate, since we were last unbeaten.
         self.better_candidate = ""  # Who would lead better than we do at this moment, and why.
+        self.is_beaten = False  # That has been so for long enough to be believed.
 
     @property
     def is_unfit(self) -> bool:
@@ -75,33 +86,33 @@ class Handover:
     def reachability(self, free_bytes: int) -> Reachability:
         """What to post now, with so much room on this machine's disk."""
         roster, machine = self._roster, self._machine
-        is_unfit = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
-        would_serve = machine in roster.machines and not is_unfit
-        free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
-        self._post_serial, self._free_bytes = self._post_serial + 1, free_bytes
-        return Reachability(
-            self._post_serial, self._count_nodes(CLAIM_WITHIN_S) if would_serve else 0, free_bytes
-        )
+        has_failing_disk = roster.backoff.holds(machine, Why.DISK_FAILED, Why.UNFIT_TO_LEAD)
+        could_lead = machine in roster.machines and not has_failing_disk
+        node_count = self._count_nodes(CLAIM_WITHIN_S) if could_lead else 0
+        self._free_bytes = 0 if roster.backoff.holds(machine, Why.SLOW_DISK) else free_bytes
+        self._post_serial += 1
+        return Reachability(self._post_serial, node_count, self._free_bytes)
 
-    def compare(self, posted_reachability: PostedReachability) -> None:
-        self._roster.has_candidates |= bool(posted_reachability.posted)
-        for name, reachability in posted_reachability.posted.items():
+    def compare(self, others: PostedReachability) -> None:
+        self._roster.has_candidates |= bool(others.posted)
+        for name, post in others.posted.items():
             if name not in self._candidates:
-                self._candidates[name] = reachability, -math.inf  # It may have been there for days.
-            elif reachability != self._candidates[name][0]:
-                self._candidates[name] = reachability, self._clock.now_s
-                self._better_posts[name] += self._is_better(reachability, self._count_nodes(SILENT_AFTER_S))
+                self._candidates[name] = _Candidate(post, -math.inf)  # It may have been there for days.
+            elif post != self._candidates[name].post:
+                self._candidates[name] = _Candidate(post, self._clock.now_s)
+                self._better_posts[name] += self._is_better(post, self._count_nodes(SILENT_AFTER_S))
 
     def hear(self, report: Report) -> None:
         name, echo = report.identity.name, report.pings.get(self._address)
-        if echo is not None and (name not in self._echoes or echo != self._echoes[name][0]):
-            self._echoes[name] = echo, self._clock.now_s
+        if echo is not None and (name not in self._echoes or echo != self._echoes[name].serial):
+            self._echoes[name] = _Echo(echo, self._clock.now_s)
 
     def tick(self) -> list[Send]:
-        roster, now_s = self._roster, self._clock.now_s
-        works = roster.has_working_disk
-        if not roster.term or works(self._machine) or not any(map(works, roster.machines)):
-            self._disk_worked_s = now_s
+        """Judge who should lead. A follower also pings the nodes, as it gives no orders for them to echo."""
+        roster, works = self._roster, self._roster.has_working_disk
+        is_disk_the_problem = roster.term and not works(self._machine) and any(map(works, roster.machines))
+        if not is_disk_the_problem:
+            self._disk_worked_s = self._clock.now_s
         elif self.is_unfit:
             roster.backoff.add(self._machine, Why.UNFIT_TO_LEAD, UNFIT_FOR_S)
         self._compare_reach()
@@ -109,18 +120,18 @@ class Handover:
 
     def _is_better(self, candidate: Reachability, own_count: int) -> bool:
         is_roomier = candidate.free_bytes > ROOMIER_BY * max(self._free_bytes, LEAST_ROOM_BYTES)
-        is_needed_for_room = is_roomier and self._free_bytes < AMPLE_ROOM_BYTES and candidate.node_count > 0
-        return candidate.node_count > own_count or (candidate.node_count == own_count and is_needed_for_room)
+        wins_a_tie = is_roomier and self._free_bytes < AMPLE_ROOM_BYTES and candidate.node_count > 0
+        return candidate.node_count > own_count or (candidate.node_count == own_count and wins_a_tie)
 
     def _compare_reach(self) -> None:
         now_s, own = self._clock.now_s, self._count_nodes(SILENT_AFTER_S)
         better = [
-            (reachability.node_count, name)
-            for name, (reachability, renewed_s) in self._candidates.items()
-            if now_s - renewed_s < STALE_AFTER_S and self._is_better(reachability, own)
+            (post.node_count, name)
+            for name, (post, renewed_s) in self._candidates.items()
+            if now_s - renewed_s < STALE_AFTER_S and self._is_better(post, own)
         ]
         if not better:
-            self.better_candidate, self.is_beaten, self._held_own_s = "", False, now_s
+            self.better_candidate, self.is_beaten, self._unbeaten_s = "", False, now_s
             self._better_posts.clear()
             return
         most, name = max(better)
@@ -132,14 +143,14 @@ class Handover:
         is_narrow_lead = own < most < 2 * own
         patience_s = max(BEATEN_FOR_S, self._roster.grace_s / 2 if is_narrow_lead else 0.0)
         is_convinced = max(self._better_posts.values(), default=0) >= POSTS_TO_CONVINCE
-        self.is_beaten = is_convinced and now_s - self._held_own_s > patience_s
+        self.is_beaten = is_convinced and now_s - self._unbeaten_s > patience_s
 
     def _count_nodes(self, within_s: float) -> int:
-        """Those that have shown that they hear us, as well as we hear them: by its orders, for a leader."""
+        """Those that have shown that they hear us: by echoing a leader's orders, or a follower's pings."""
         roster, now_s = self._roster, self._clock.now_s
         if roster.term:
             return sum(roster.silence_s(name) < within_s for name in roster.nodes)
-        return sum(now_s - echoed_s < within_s for _, echoed_s in self._echoes.values())
+        return sum(now_s - echo.at_s < within_s for echo in self._echoes.values())
 
     def _ping(self) -> list[Send]:
         nodes, now_s = self._roster.nodes, self._clock.now_s

@@ -19,7 +19,7 @@ from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.controller import RunController
-from bondchain.protocol.run.health import Stall
+from bondchain.protocol.run.stalls import Stall
 from bondchain.protocol.tasks import JudgeLadder, Task
 from bondchain.readout.point import Point
 from bondchain.results.ladder import Climb, Climber, climb_given_caps, is_shared, join_rungs

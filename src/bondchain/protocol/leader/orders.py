@@ -1,4 +1,8 @@
-"""Turning what is committed into orders for each node. They go out when they change, and as a heartbeat."""
+"""Turning what is committed into orders for each node.
+
+A node's orders say all that it should be doing: an assignment for each run that it takes part in and, if it
+is its machine's file keeper, what to fetch and to delete. They go out when they change, and as a heartbeat.
+"""
 
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
@@ -12,8 +16,9 @@ from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.ledger import Ledger, Run, starting_shards
-from bondchain.protocol.messages import Assignment, FileOrders, Orders
-from bondchain.protocol.run.controller import RunController, reports_on, shards_for
+from bondchain.protocol.messages import Assignment, FileOrders, Identity, Orders
+from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.participants import reports_on, shards_for
 
 HEARTBEAT_S = 0.4
 SHORTEST_REPORT_S = 0.08
@@ -25,7 +30,7 @@ SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
 def transfers_to_send(transfers: Sequence[Transfer], now_s: float) -> tuple[Transfer, ...]:
     """As many as fit in one order. The most urgent get half of the room, and the rest take turns of a second.
 
-    Otherwise a few wants that can never be met, as of an upload that is gone, would starve all behind them.
+    Otherwise a few that can never be done, as of an upload that is gone, would starve all behind them.
     """
     if len(transfers) <= TRANSFERS_PER_ORDER:
         return tuple(transfers)
@@ -51,7 +56,7 @@ def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
 class Dispatcher:
     def __init__(self, address: str, roster: Roster, containment: Containment) -> None:
         self._address, self._roster, self._containment = address, roster, containment
-        self._sent: dict[str, tuple[float, object]] = {}
+        self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
     def orders(
         self,
@@ -65,39 +70,45 @@ class Dispatcher:
         for run in runs:
             for name, assignment in self._assignments(ledger, run, controllers.get(run.id)):
                 assignments[name].append(assignment)
-        self._sweep(ledger)
+        self._find_dead_folders(ledger)
 
         sequence_number, revoked = roster.next_sequence_number(), ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
         sends, partners = [], _link_partners(roster)
         for name, node in roster.nodes.items():
-            identity, file_orders = node.identity, None
-            machine = roster.machines[identity.machine]
-            if machine.keeper and machine.keeper.name == name:
-                wanted = transfers_to_send(transfers.get(identity.machine, ()), now_s)
-                dead = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
-                scan_s = ledger.copy_counts[identity.machine] // SLOWEST_SCAN_FILES_PER_S
-                file_orders = FileOrders(machine.keeper_epoch, machine.inventory_serial, wanted, dead, scan_s)
-            own = tuple(assignments.get(name, ()))
-            sent_s, sent = self._sent.get(name, (0.0, None))
+            identity, own = node.identity, tuple(assignments.get(name, ()))
+            file_orders = self._file_orders(identity, ledger, transfers.get(identity.machine, ()))
             content = identity.incarnation, own, file_orders, revoked
-            if content != sent or now_s - sent_s >= HEARTBEAT_S:
-                self._sent[name] = now_s, content
-                own_partners = partners.get(name, ())
-                orders = Orders(
-                    sequence_number,
-                    name,
-                    self._address,
-                    report_every_s,
-                    own,
-                    file_orders,
-                    revoked,
-                    link_partners=own_partners,
-                )
-                sends.append(Send(identity.address, orders))
+            sent_s, sent_content = self._sent.get(name, (0.0, None))
+            if content == sent_content and now_s - sent_s < HEARTBEAT_S:
+                continue
+            self._sent[name] = now_s, content
+            orders = Orders(
+                sequence_number,
+                name,
+                self._address,
+                report_every_s,
+                own,
+                file_orders,
+                revoked,
+                link_partners=partners.get(name, ()),
+            )
+            sends.append(Send(identity.address, orders))
         return sends
 
-    def _sweep(self, ledger: Ledger) -> None:
+    def _file_orders(
+        self, node: Identity, ledger: Ledger, transfers: Sequence[Transfer]
+    ) -> FileOrders | None:
+        """None unless the node is its machine's file keeper."""
+        machine = self._roster.machines[node.machine]
+        if machine.keeper is None or machine.keeper.name != node.name:
+            return None
+        to_fetch = transfers_to_send(transfers, self._roster.clock.now_s)
+        to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
+        scan_s = ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
+        return FileOrders(machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s)
+
+    def _find_dead_folders(self, ledger: Ledger) -> None:
         """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
         for machine in self._roster.machines.values():
             while machine.unswept_runs:
@@ -113,12 +124,13 @@ class Dispatcher:
         with self._containment.guard(run.id):
             return list(self._assign(ledger, run, controller))
         # Participants that were told nothing would drop their sites, while the attempt still counts on them.
-        stand_still = Assignment(run.id, 0, -1, self._roster.grace_s)
+        stand_still = Assignment(run.id, horizon=0, read_through=-1, patience_s=self._roster.grace_s)
         return [(name, stand_still) for name in (run.plan.participants if run.plan else ())]
 
     def _assign(
         self, ledger: Ledger, run: Run, controller: RunController | None
     ) -> Iterable[tuple[str, Assignment]]:
+        """Each participant is sent the plan, and the shards to load, until it reports that it has them."""
         if (plan := run.plan) is None:
             return
         saved, reports = ledger.saved[run.id], reports_on(run, self._roster)
@@ -128,8 +140,10 @@ class Dispatcher:
         brief = Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
         for name, participant in plan.participants.items():
-            if name in reports or not participant.loads[1]:
-                yield name, brief if name in reports and reports[name].version == plan.version else with_plan
+            if name in reports and reports[name].version == plan.version:
+                yield name, brief
+            elif name in reports or not participant.brings_sites:
+                yield name, with_plan
             elif (shards := starting_shards(run, saved, plan.start)) is not None:
                 yield name, replace(with_plan, shards=shards_for(participant, shards))
             else:

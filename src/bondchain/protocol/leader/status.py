@@ -9,10 +9,11 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.ledger import Run, Saved
-from bondchain.protocol.run.controller import RunController, reports_on
-from bondchain.protocol.run.health import Stall, why_no_node_can_run
+from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
+from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.result import Frame
 from bondchain.schemas.status import (

@@ -1,15 +1,17 @@
 """The leader's control of one run that has nodes.
 
-    state.py        the states of a run, and one table of their transitions
-    controller.py   starting an attempt, moving its cuts, and ending it
-    eligibility.py  which nodes the run may use just now
-    progress.py     how far an attempt has got, and how far it may go
-    timeline.py     its bonds and cuts over time
-    checkpoints.py  naming a checkpoint, and committing it
-    run_ahead.py    keeping the next checkpoint within reach
-    fallback.py     falling back to an older checkpoint
-    health.py       whether an attempt should go on, wait, or be given up
-    quarantine.py   what follows when a run may have harmed its nodes
+    state.py         the states of a run, and one table of their transitions
+    controller.py    starting an attempt, moving its cuts, and ending it
+    participants.py  the nodes that take part in an attempt
+    eligibility.py   which nodes the run may use just now
+    progress.py      how far an attempt has got, how far it may go, and the time left
+    timeline.py      its bonds and cuts over time
+    checkpoints.py   naming a checkpoint, and committing it
+    run_ahead.py     keeping the next checkpoint within reach
+    fallback.py      falling back to an older checkpoint
+    health.py        whether an attempt should go on, wait, or be given up
+    stalls.py        what people are told when a run cannot start or cannot save
+    quarantine.py    what follows when a run may have harmed its nodes
 
 It may import cluster/, placement/ and the files of protocol/.
 """

@@ -1,15 +1,35 @@
-"""The leader's side of saving: naming a checkpoint, and committing it or a point once it is safe."""
+"""The leader's side of saving: naming a checkpoint, and committing it or a point once it is safe.
 
+Nodes never stop for a checkpoint, and at any moment their sites are at different layers. Yet a checkpoint
+cannot be *torn*, with some sites older than others, or one missing. The reasons are its four steps:
+
+1. It is a layer, not a moment. The leader commits a *pending* checkpoint: a layer, and a serial that is never
+   used again. A site's value in it is the one with all of the site's gates below that layer, and none above.
+   A gate changes two sites in one layer, so it is in the checkpoint for both or for neither.
+2. Each site stops at that layer, and whichever node holds it there keeps that value, which never changes, and
+   writes it to a shard (node/saving.py). If the site was past the layer when its node heard, and no old value
+   was retained (run_ahead.py), the node reports a *miss*. The whole checkpoint is then dropped.
+3. The leader counts only shards that the present attempt reports under that serial. It waits until they hold
+   every site exactly once, and each is on the disks of two machines. A file's name is its digest, so half a
+   file or a damaged one is never taken for a shard.
+4. One transaction of the store, which a deposed leader cannot make, commits the *manifest* that lists those
+   shards. A restart reads only a manifest's shards, so until then the checkpoint does not exist.
+
+A crash at any step therefore leaves the last manifest as it was, and some files that nothing names.
+"""
+
+import math
 from collections import deque
 from collections.abc import Collection, Sequence
+from dataclasses import dataclass
 from statistics import median
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.ledger import AttemptPlan, Draft, Manifest, PendingCheckpoint, Run, Saved
-from bondchain.protocol.messages import RunReport
+from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.schemas.shards import Shard
@@ -25,14 +45,29 @@ LONGEST_INTERVAL_SHARE = 1 / 3
 COPY_PER_WRITE = 3  # A copy is given this many times what a write was seen to take, on top of the usual.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
-VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
-MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
+
+_BEGINNING = Manifest(serial=0, layer=0, gate_index=0, shards=())
+
+
+def restart_point(saved: Saved) -> Manifest:
+    """The newest checkpoint. If there is none, a stand-in for the first gate, with serial 0."""
+    return saved.manifests[0] if saved.manifests else _BEGINNING
 
 
 def _worth_keeping(run: Run, manifests: tuple[Manifest, ...]) -> tuple[Manifest, ...]:
     """The newest few; and in a ladder, the newest from which the next rung could start."""
     shared = next((each for each in manifests if run.spec.ladder and each.same_from_cap is not None), None)
     return tuple(each for at, each in enumerate(manifests) if at < KEPT_MANIFESTS or each is shared)
+
+
+@dataclass
+class _Headway:
+    """How the pending checkpoint is getting on."""
+
+    passed_s: float | None = None  # When the slowest site got to its layer,
+    passed_computed_s: float = 0.0  # and the run's work clock at that moment.
+    step_count: int = 0  # Shards written and copies made,
+    last_step_s: float = 0.0  # and when that count last rose.
 
 
 class Checkpoints:
@@ -44,23 +79,17 @@ class Checkpoints:
         replicator: Replicator,
         run_ahead: RunAhead,
     ) -> None:
-        self._program, self._readings, self._roster, self._replicator = program, readings, roster, replicator
-        self._run_ahead = run_ahead
-        # The newest that was drafted, until it is seen committed.
-        self._proposed: PendingCheckpoint | None = None
-        self._named_s = roster.clock.now_s
-        self._passed_s: float | None = None  # Since when every site has been past the pending checkpoint.
-        self._passed_computed_s: float | None = None  # The same moment, on the run's work clock.
+        self._program, self._readings, self._roster = program, readings, roster
+        self._replicator, self._run_ahead = replicator, run_ahead
+        self._named_s = roster.clock.now_s  # When the last checkpoint was named.
+        self._headway = _Headway()
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
-        self._lacked_values_count = 0  # Checkpoints in a row for which retained values were missing.
-        self._shortfall: tuple[int, float] | None = None  # A count of sites not yet given, and since when.
         self._problem = ""  # Why the last checkpoint failed, if it did.
         self._told_serial = 0  # Of the last checkpoint whose failure is in the history.
-        self._step_count, self._last_step_s = 0, 0.0  # Shards written and copies made, for the pending one.
-        self._misses = 0
+        self._misses = 0  # Each doubles how far ahead the next is named.
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
 
-    def name(self, draft: Draft, reports: dict[str, RunReport], progress: Progress, at_once: bool) -> None:
+    def name_next(self, draft: Draft, reports: Reports, progress: Progress, at_once: bool) -> None:
         """Choose the layer of the next checkpoint, if one is due.
 
         Usually the layer must be ahead of every site when the nodes hear of it. No site may pass the horizon,
@@ -69,179 +98,166 @@ class Checkpoints:
         which old values were retained is taken instead.
         """
         assert draft.run.plan is not None
-        now_s, pending = self._roster.clock.now_s, draft.run.plan.pending_checkpoint
+        pending, saved_layer = draft.run.plan.pending_checkpoint, draft.saved.newest_layer
         if pending:
-            nearer = None if pending.from_retained else self._nearer(draft, pending.layer, reports, progress)
-            if nearer:
-                self._propose(draft, nearer, from_retained=True)
-            return
-        every_s = self._interval_s(draft.run.spec.tuning)
-        is_due = at_once or now_s - self._named_s >= every_s
-        if not is_due or self._roster.backoff.holds(draft.run.id, Why.CHECKPOINT_FAILED):
-            return
-        lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
-        layer = min(progress.front + lead, progress.horizon)
-        nearer = self._nearer(draft, layer, reports, progress)
-        if layer > draft.saved.newest_layer and (layer > 0 or at_once):
-            self._propose(draft, nearer or layer, from_retained=bool(nearer))
+            retained_layer = self._run_ahead.nearer_layer(pending.layer, progress, reports, saved_layer)
+            if retained_layer and not pending.from_retained:
+                self._name(draft, retained_layer, from_retained=True)
+        elif self._is_due(draft.run, at_once):
+            lead = int((1 + progress.layers_per_s * LEAD_S) * 2**self._misses)
+            layer = min(progress.front + lead, progress.horizon)
+            retained_layer = self._run_ahead.nearer_layer(layer, progress, reports, saved_layer)
+            if layer > saved_layer and (layer > 0 or at_once):  # On request, even the start is saved.
+                self._name(draft, retained_layer or layer, from_retained=bool(retained_layer))
 
-    def lowest_needed_layer(self, plan: AttemptPlan, progress: Progress) -> int:
-        """Nodes may let go of old values below this. They hear of a checkpoint only once it is committed."""
-        proposed = self._proposed
-        if proposed and proposed.from_retained and plan.pending_checkpoint != proposed:
-            return min(proposed.layer, progress.slowest)
-        self._proposed = None
-        pending = plan.pending_checkpoint
-        return min(pending.layer, progress.slowest) if pending and pending.from_retained else progress.slowest
-
-    def _nearer(
-        self, draft: Draft, layer: int, reports: dict[str, RunReport], progress: Progress
-    ) -> int | None:
-        if self._lacked_values_count >= MOST_TRIES_WITH_RETAINED:
-            return None
-        return self._run_ahead.nearer_layer(
-            layer, progress.layers, reports.values(), draft.saved.newest_layer
-        )
-
-    def _propose(self, draft: Draft, layer: int, from_retained: bool) -> None:
-        self._named_s, self._passed_s, self._passed_computed_s = self._roster.clock.now_s, None, None
-        self._step_count, self._shortfall = 0, None
-        draft.update(checkpoint_serial=draft.run.checkpoint_serial + 1)
-        self._proposed = PendingCheckpoint(draft.run.checkpoint_serial, layer, from_retained)
-        draft.replan(pending_checkpoint=self._proposed)
-
-    def collect(self, draft: Draft, reports: dict[str, RunReport], progress: Progress) -> bool:
-        """Commit the named checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
-        plan, roster, now_s = draft.run.plan, self._roster, self._roster.clock.now_s
-        self._tell_of_late_failures(draft, reports)
-        if plan is None or (pending := plan.pending_checkpoint) is None:
+    def commit_if_safe(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
+        """Commit the pending checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
+        plan, headway = draft.run.plan, self._headway
+        assert plan is not None
+        self._tell_of_late_failures(draft, plan, reports)
+        if (pending := plan.pending_checkpoint) is None:
             return False
-        if pending.layer <= draft.saved.newest_layer:
-            return self._drop(draft, "")  # Saved work must never go backwards.
-        if self._passed_s is None and progress.slowest >= pending.layer:
-            self._passed_s, self._passed_computed_s = now_s, progress.computed_s
-        reports = {
-            name: report for name, report in reports.items() if report.checkpoint_serial == pending.serial
-        }
-        if missing := [name for name, report in reports.items() if report.missed]:
-            machines = sorted({roster.nodes[name].identity.machine for name in missing})
-            disk_errors = roster.backoff.details(Why.DISK_FAILED)
-            errors = [f"{machine}: {disk_errors[machine]}" for machine in machines if machine in disk_errors]
-            self._misses = min(self._misses + 1, 20)
-            return self._drop(draft, "; ".join(errors))
-        if pending.from_retained and self._lacks_values(plan, pending, reports, progress):
-            self._lacked_values_count += 1
-            return self._drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
+        if headway.passed_s is None and progress.slowest >= pending.layer:
+            headway.passed_s, headway.passed_computed_s = self._roster.clock.now_s, progress.computed_s
+        reports = _reports_about(pending, reports)
+        if self._drop_if_hopeless(draft, pending, reports, progress):
+            return False
 
-        shards = [(name, shard) for name, report in reports.items() for shard in report.shards]
-        made_at = {shard.file: (roster.nodes[name].identity.machine, shard.file) for name, shard in shards}
-        if writes_s := [report.write_s for report in reports.values() if report.shards]:
-            self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
-        copies = self._replicator.secure_all(made_at, draft.run.checkpoint_count)
-        whole = sum(len(shard.sites) for _, shard in shards) >= self._program.site_count
-        if not (whole and copies):
-            self._note_steps(made_at.keys())
-            limit_s = (
-                3 * roster.grace_s + progress.state_bytes / len(plan.participants) / SLOWEST_COPY_BYTES_PER_S
-            )
-            limit_s += self._replicator.disk_slack_s
-            idle_since_s = now_s if self._passed_s is None else max(self._passed_s, self._last_step_s)
-            if roster.clock.waited_s(idle_since_s) > limit_s * 2**self._timeouts:
+        shards = [shard for report in reports.values() for shard in report.shards]
+        copies = self._copy_shards(reports, turn=draft.run.checkpoint_count)
+        is_whole = sum(len(shard.sites) for shard in shards) >= self._program.site_count
+        if not (is_whole and copies):
+            bytes_per_node = progress.state_bytes / len(plan.participants)
+            if self._is_overdue({shard.file for shard in shards}, bytes_per_node):
                 self._timeouts = min(self._timeouts + 1, 8)
-                self._lacked_values_count += pending.from_retained and not whole
-                goal = f"reach {roster.copy_count} machines" if whole else "all get written"
-                return self._drop(draft, f"its shards did not {goal} in time")
+                self._run_ahead.failed_tries += pending.from_retained and not is_whole
+                goal = f"reach {self._roster.copy_count} machines" if is_whole else "all get written"
+                self._drop(draft, f"its shards did not {goal} in time")
             return False
-        if any(draft.saved.read_through < layer < pending.layer for layer in self._readings):
+        if self._has_unsaved_reading(draft.saved, below_layer=pending.layer):
             return False  # A restart from here could not make that point again.
 
-        computed_s = self._passed_computed_s or progress.computed_s
-        self._commit(draft, pending, [shard for _, shard in shards], copies, computed_s)
-        self._writes_s.append(max(report.write_s for report in reports.values()))
-        self._problem, self._lacked_values_count = "", 0
-        self._misses = max(0, self._misses - 1)
-        if self._passed_s is None or now_s - self._passed_s < roster.grace_s * 2**self._timeouts:
-            self._timeouts = max(0, self._timeouts - 1)  # Half the time would have been ample.
+        self._commit(draft, pending, shards, copies, headway.passed_computed_s or progress.computed_s)
+        self._learn_from_success(write_s=max(report.write_s for report in reports.values()))
         return True
 
-    def collect_points(self, draft: Draft, reports: dict[str, RunReport], progress: Progress) -> bool:
+    def commit_points(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
         """Commit points in order as they become safe. Say whether one is held up for want of disks."""
         roster, saved = self._roster, draft.saved
         written = {
-            point.layer: (point, roster.nodes[name].identity.machine)
+            point.layer: (point, roster.machine_of(name))
             for name, report in reports.items()
             for point in report.points
             if point.layer > saved.read_through
         }
-        if not (written or any(saved.read_through < layer <= progress.slowest for layer in self._readings)):
+        if not written and not self._has_unsaved_reading(saved, below_layer=progress.slowest + 1):
             return False
-        copies = {
-            point.file: self._replicator.secure(point.file, layer, (machine, point.file))
-            for layer, (point, machine) in written.items()
-        }
+
+        safe_points, copies = {}, {}
+        for layer, (point, machine) in written.items():
+            if machines := self._replicator.secure(point.file, layer, FileCopy(machine, point.file)):
+                safe_points[layer], copies[point.file] = point, machines
         points = list(saved.points)
         for layer in (layer for layer in self._readings if layer > saved.read_through):
-            if layer not in written or not copies[written[layer][0].file] or (points and points[-1].final):
+            if layer not in safe_points or (points and points[-1].final):
                 break
-            points.append(written[layer][0])
+            points.append(safe_points[layer])
         if len(points) > len(saved.points):
-            draft.save(
-                {name: machines for name, machines in copies.items() if machines}, points=tuple(points)
-            )
+            draft.save(copies, points=tuple(points))
             return False
-        return (
-            sum(not roster.is_excluded(machine) for machine in roster.storage_machines()) < roster.copy_count
-        )
+        working_disks = [machine for machine in roster.storage_machines() if not roster.is_excluded(machine)]
+        return len(working_disks) < roster.copy_count
+
+    def written_share(self, plan: AttemptPlan, reports: Reports) -> float:
+        """Of the sites, for the pending checkpoint."""
+        reports = _reports_about(plan.pending_checkpoint, reports) if plan.pending_checkpoint else {}
+        written_count = sum(len(shard.sites) for report in reports.values() for shard in report.shards)
+        return written_count / self._program.site_count
 
     def why_unsaved(self, run: Run, saved: Saved, progress: Progress) -> str:
         """Why the newest checkpoint is as old as it is."""
         pending, every_s = run.plan and run.plan.pending_checkpoint, run.spec.tuning.checkpoint_every_s
         if self._problem:
             return f"the last checkpoint failed: {self._problem}"
-        if pending and progress.slowest < pending.layer:
-            return (
-                f"the next checkpoint is at layer {pending.layer}, which the slowest sites have not reached"
-            )
-        if pending and any(saved.read_through < layer < pending.layer for layer in self._readings):
-            return "the next checkpoint waits for an earlier reading to be saved"
         if pending:
+            layer = pending.layer
+            if progress.slowest < layer:
+                return f"the next checkpoint is at layer {layer}, which the slowest sites have not reached"
+            if self._has_unsaved_reading(saved, below_layer=layer):
+                return "the next checkpoint waits for an earlier reading to be saved"
             return "the next checkpoint is still being written and copied"
-        if any(saved.read_through < layer <= progress.slowest for layer in self._readings):
+        if self._has_unsaved_reading(saved, below_layer=progress.slowest + 1):
             return "the state is being read, and a reading is saved only when it is whole"
         if every_s is not None and every_s > run.spec.tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE:
             return f"the run asks for a checkpoint only every {every_s:g} s"
         return "no site has got beyond the last checkpoint"
 
-    def _lacks_values(
-        self, plan: AttemptPlan, pending: PendingCheckpoint, reports: dict[str, RunReport], progress: Progress
-    ) -> bool:
-        """Have more sites passed the layer than the checkpoint was given? Then it can never be whole.
-
-        A value may be dropped, or never retained, while the pending checkpoint is on its way. No node can
-        notice that, since a site's old value may lie on any of them. Only the leader can add up.
-        """
-        roster, given_count = self._roster, sum(report.given_count for report in reports.values())
-        all_have_heard = all(name in reports and roster.responsive(name) for name in plan.participants)
-        if not all_have_heard or given_count >= (progress.layers >= pending.layer).sum():
-            self._shortfall = None
+    def _is_due(self, run: Run, at_once: bool) -> bool:
+        if self._roster.backoff.holds(run.id, Why.CHECKPOINT_FAILED):
             return False
-        if self._shortfall is None or given_count >= self._shortfall[0]:
-            self._shortfall = int((progress.layers >= pending.layer).sum()), roster.clock.now_s
-        return roster.clock.waited_s(self._shortfall[1]) > VALUES_COME_WITHIN_S
-
-    def _note_steps(self, written: Collection[str]) -> None:
-        """A checkpoint that is getting on is never dropped, as the next would be no quicker."""
-        roster = self._roster
-        lacking = sum(name in written for _, name in self._replicator.transfers)
-        count = len(written) * (1 + roster.copy_count) - lacking
-        if count > self._step_count:
-            self._step_count, self._last_step_s = count, roster.clock.now_s
+        return at_once or self._roster.clock.now_s - self._named_s >= self._interval_s(run.spec.tuning)
 
     def _interval_s(self, tuning: Tuning) -> float:
         if tuning.checkpoint_every_s is not None:
             return tuning.checkpoint_every_s
         affordable_s = max(SHORTEST_INTERVAL_S, median(self._writes_s) * INTERVAL_PER_WRITE_S)
         return min(affordable_s, tuning.max_unsaved_s * LONGEST_INTERVAL_SHARE)
+
+    def _name(self, draft: Draft, layer: int, from_retained: bool) -> None:
+        pending = PendingCheckpoint(draft.run.checkpoint_serial + 1, layer, from_retained)
+        draft.update(checkpoint_serial=pending.serial)
+        draft.replan(pending_checkpoint=pending)
+        self._named_s, self._headway = self._roster.clock.now_s, _Headway()
+        self._run_ahead.see_named(pending)
+
+    def _has_unsaved_reading(self, saved: Saved, below_layer: int) -> bool:
+        return any(saved.read_through < layer < below_layer for layer in self._readings)
+
+    def _drop_if_hopeless(
+        self, draft: Draft, pending: PendingCheckpoint, reports: Reports, progress: Progress
+    ) -> bool:
+        plan, roster = draft.run.plan, self._roster
+        assert plan is not None
+        if pending.layer <= draft.saved.newest_layer:
+            self._drop(draft)  # Saved work must never go backwards.
+        elif missed_on := {roster.machine_of(name) for name, report in reports.items() if report.missed}:
+            self._misses = min(self._misses + 1, 20)
+            errors = roster.backoff.details(Why.DISK_FAILED).items()
+            self._drop(draft, "; ".join(f"{name}: {error}" for name, error in errors if name in missed_on))
+        elif pending.from_retained and self._run_ahead.lacks_values(plan, pending.layer, reports, progress):
+            self._run_ahead.failed_tries += 1
+            self._drop(draft, f"some sites' values at layer {pending.layer} had not been retained")
+        else:
+            return False
+        return True
+
+    def _copy_shards(self, reports: Reports, turn: int) -> dict[str, tuple[str, ...]] | None:
+        """See that the shards that are written so far get to two machines, and name those once all have."""
+        if writes_s := [report.write_s for report in reports.values() if report.shards]:
+            self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
+        originals = {
+            shard.file: FileCopy(self._roster.machine_of(name), shard.file)
+            for name, report in reports.items()
+            for shard in report.shards
+        }
+        return self._replicator.secure_all(originals, turn)
+
+    def _is_overdue(self, written: Collection[str], bytes_per_node: float) -> bool:
+        """Has the checkpoint stood still for too long, although every site has passed its layer?
+
+        One that is getting on, however slowly, is never dropped, as the next would be no quicker.
+        """
+        roster, headway = self._roster, self._headway
+        copies_to_make = sum(name in written for _, name in self._replicator.transfers)
+        step_count = len(written) * (1 + roster.copy_count) - copies_to_make
+        if step_count > headway.step_count:
+            headway.step_count, headway.last_step_s = step_count, roster.clock.now_s
+        if headway.passed_s is None:
+            return False
+        copying_s = bytes_per_node / SLOWEST_COPY_BYTES_PER_S
+        limit_s = 3 * roster.grace_s + copying_s + self._replicator.disk_slack_s
+        idle_s = roster.clock.waited_s(max(headway.passed_s, headway.last_step_s))
+        return bool(idle_s > limit_s * 2**self._timeouts)
 
     def _commit(
         self,
@@ -254,8 +270,7 @@ class Checkpoints:
         assert draft.run.plan is not None
         roster, gate_index = self._roster, int(self._program.layer_starts[pending.layer])
         shards = sorted(shards, key=lambda shard: shard.sites)
-        owners = roster.nodes.keys() & draft.run.plan.layout.by_node.keys()
-        threads = sum(roster.nodes[name].identity.threads for name in owners)
+        threads = sum(node.threads for node in roster.identities(draft.run.plan.layout.by_node))
         manifest = Manifest(pending.serial, pending.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())
@@ -278,24 +293,38 @@ class Checkpoints:
             shards=list(map(describe, shards)),
         )
 
-    def _tell_of_late_failures(self, draft: Draft, reports: dict[str, RunReport]) -> None:
-        """A disk may refuse a shard after its checkpoint was dropped for merely coming too late.
+    def _learn_from_success(self, write_s: float) -> None:
+        """Take back one step of the caution that earlier failures have taught."""
+        self._writes_s.append(write_s)
+        self._problem, self._run_ahead.failed_tries = "", 0
+        self._misses = max(0, self._misses - 1)
+        passed_s = self._headway.passed_s
+        took_s = 0.0 if passed_s is None else self._roster.clock.now_s - passed_s
+        if took_s < self._roster.grace_s * 2**self._timeouts:  # Half the time allowed would have been ample.
+            self._timeouts = max(0, self._timeouts - 1)
 
-        The run then leaves that machine, so no later checkpoint would fail there and give the reason.
-        """
-        pending = draft.run.plan and draft.run.plan.pending_checkpoint
-        for name, report in reports.items():
-            serial, error = report.failed_write
-            if serial > self._told_serial and not (pending and pending.serial == serial):
-                self._told_serial, machine = serial, self._roster.nodes[name].identity.machine
-                draft.record("checkpoint_failed", reason=f"{machine}: {error}")
-
-    def _drop(self, draft: Draft, problem: str) -> bool:
+    def _drop(self, draft: Draft, problem: str = "") -> None:
         """A checkpoint that is dropped never existed. One that merely came too late is not worth a line."""
         draft.replan(pending_checkpoint=None)
-        self._named_s = -float("inf")
+        self._named_s = -math.inf
         if problem:
             self._problem, self._told_serial = problem, draft.run.checkpoint_serial
             self._roster.backoff.add(draft.run.id, Why.CHECKPOINT_FAILED, RETRY_AFTER_ERROR_S)
             draft.record("checkpoint_failed", reason=problem)
-        return False
+
+    def _tell_of_late_failures(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> None:
+        """A disk may refuse a shard after its checkpoint was dropped for merely coming too late.
+
+        The run then leaves that machine, so no later checkpoint would fail there and give the reason.
+        """
+        for name, report in reports.items():
+            serial, error = report.failed_write
+            is_pending = plan.pending_checkpoint is not None and plan.pending_checkpoint.serial == serial
+            if serial > self._told_serial and not is_pending:
+                self._told_serial = serial
+                draft.record("checkpoint_failed", reason=f"{self._roster.machine_of(name)}: {error}")
+
+
+def _reports_about(pending: PendingCheckpoint, reports: Reports) -> Reports:
+    """Those of the nodes that have heard of this checkpoint. The others still tell of an earlier one."""
+    return {name: report for name, report in reports.items() if report.checkpoint_serial == pending.serial}

@@ -1,4 +1,9 @@
-"""Which nodes a run may use just now. The scheduler deals out the sound nodes, and this amends its grant."""
+"""Which nodes a run may use just now.
+
+The scheduler deals out the sound nodes, and three things amend its grant. A quarantined run and the others
+must have left a node before the other side joins it. While workers cannot reach each other, a run keeps to
+one machine. And a run keeps a slow node that it already has, although the scheduler grants none.
+"""
 
 from collections import Counter
 
@@ -10,13 +15,14 @@ from bondchain.protocol.placement.speeds import Worker, room_for_state_bytes
 def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Roster) -> list[Worker]:
     workers = granted
     if roster.quarantined:
-        participants = run.plan.participants if run.plan else ()
-        workers = [
-            each for each in workers if each.name in participants or roster.may_join(run.id, each.name)
-        ]
-    if workers and roster.links.are_workers_apart:
+        joined = run.plan.participants if run.plan else ()
+        workers = [each for each in granted if each.name in joined or roster.may_join(run.id, each.name)]
+    if not workers:
+        return []
+    if roster.links.are_workers_apart:
+        # Sites stay where they are, since they might not arrive anywhere else.
         return _present_owners(run, roster) or _of_one_machine(workers, state_bytes)
-    return [*workers, *_slow_owners(run, workers, roster)] if workers else []
+    return workers + _slow_owners(run, workers, roster)
 
 
 def can_begin_quarantined(run: Run, workers: list[Worker], state_bytes: int) -> bool:
@@ -31,13 +37,12 @@ def _slow_owners(run: Run, workers: list[Worker], roster: Roster) -> list[Worker
     dropped = owners - {worker.name for worker in workers}
     if len(owners) < 2 or not dropped:
         return []
-    return [
-        each for each in roster.workers(or_slow=True) if each.name in dropped and roster.is_slow(each.machine)
-    ]
+    present = _present_owners(run, roster)
+    return [each for each in present if each.name in dropped and roster.is_slow(each.machine)]
 
 
 def _present_owners(run: Run, roster: Roster) -> list[Worker]:
-    """Sites stay where they are, whatever was granted, since they might not arrive anywhere else."""
+    """The workers that have the run's sites now, whatever was granted."""
     owners = run.plan.layout.by_node if run.plan else {}
     return [worker for worker in roster.workers(or_slow=True) if worker.name in owners]
 

@@ -37,8 +37,7 @@ def shards_out_of_reach(roster: Roster, shards: Sequence[Shard]) -> list[Shard]:
 
 def find_fallback(run: Run, saved: Saved, roster: Roster, threads: int) -> Fallback | None:
     """What the run could go on from with so many threads. None if no checkpoint is in the way of that."""
-    reachable = (m for m in saved.manifests if not shards_out_of_reach(roster, m.shards))
-    older = next(reachable, None)
+    older = next((each for each in saved.manifests if not shards_out_of_reach(roster, each.shards)), None)
     skipped = saved.manifests[: saved.manifests.index(older)] if older else saved.manifests
     needed = list(run.program_and_request)
     if older is None:
@@ -54,17 +53,18 @@ def find_fallback(run: Run, saved: Saved, roster: Roster, threads: int) -> Fallb
 
 def retire_if_overdue(draft: Draft, roster: Roster, fallback: Fallback) -> bool:
     """Retire the checkpoints that stand in the way of the fallback, if they have been waited for enough."""
-    saved = draft.saved
+    saved, skipped = draft.saved, fallback.skipped
 
     def missed_s(shard: Shard) -> float:
         """Since the last machine that may still have this shard could be asked for it."""
-        holders = (m for m in saved.copies[shard.file] if roster.has(m, shard.file) is None)
-        return min(map(roster.unlisted_s, holders), default=0.0)
+        silent = (machine for machine in saved.copies[shard.file] if roster.has(machine, shard.file) is None)
+        return min(map(roster.unlisted_s, silent), default=0.0)
 
-    longest_missed = [max(shards_out_of_reach(roster, m.shards), key=missed_s) for m in fallback.skipped]
+    # A checkpoint has been out of reach for as long as any one of its shards has.
+    longest_missed = [max(shards_out_of_reach(roster, each.shards), key=missed_s) for each in skipped]
     if min(map(missed_s, longest_missed)) <= fallback.wait_s:
         return False
-    for manifest, shard in zip(fallback.skipped, longest_missed, strict=True):
+    for manifest, shard in zip(skipped, longest_missed, strict=True):
         machines = saved.copies[shard.file]
         draft.record(
             "retired",
@@ -76,5 +76,5 @@ def retire_if_overdue(draft: Draft, roster: Roster, fallback: Fallback) -> bool:
             recompute_s=fallback.recompute_s,
             fallback_gate_index=fallback.gate_index,
         )
-    draft.save(manifests=saved.manifests[len(fallback.skipped) :])
+    draft.save(manifests=saved.manifests[len(skipped) :])
     return True

@@ -1,22 +1,29 @@
 """Is an attempt healthy, should it wait, or must it be given up?
 
-Giving up is always safe, since attempts are fenced off from each other; a wrong suspicion only costs time.
-Patience doubles after each stall, so that a run which is merely far slower than we think still gets through.
+Three things are checked, in this order:
+
+    nodes       Has a participant restarted, reported a failure, hung in a task, or fallen silent?
+    links       Do participants that answer the leader fail to answer each other?
+    idleness    All answer, but has none of them got anything done for a long time?
+
+Giving up is always safe, since attempts are fenced off from each other. A wrong suspicion only costs time.
+Patience doubles after each time-out, so that a run which is only far slower than we think still gets through.
 """
 
 from collections import Counter
-from dataclasses import dataclass, replace
+from dataclasses import replace
+from typing import NamedTuple
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.files import size_of
-from bondchain.protocol.ledger import AttemptPlan, Run
-from bondchain.protocol.messages import RunReport
+from bondchain.protocol.ledger import AttemptPlan
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run.fallback import Fallback
+from bondchain.protocol.run.participants import Reports, still_loading
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.quarantine import Loss
+from bondchain.protocol.run.stalls import Stall, name_some
 
 SLOWEST_LOAD_BYTES_PER_S = 5e6
 SLOWEST_LOAD_SITES_PER_S = 1000  # However small they are.
@@ -25,25 +32,23 @@ AVOID_FOR_PATIENCES = 6  # Whoever an attempt was given up for.
 COPY_PATIENCES = 4  # A finished reading is given so many more, to try one machine after another.
 
 
-@dataclass(frozen=True)
-class Stall:
-    reason: str
-    unreachable: tuple[str, ...] = ()
-    give_up: bool = False
-    loss: Loss | None = None  # Set if the attempt is given up for something that the run may have caused.
+class _Unanswered(NamedTuple):
+    """A link on which the sender has waited too long."""
+
+    sender: str
+    receiver: str
 
 
 class HealthCheck:
     def __init__(self, run: str, roster: Roster) -> None:
         self._run, self._roster = run, roster
         self._timeout_count = 0
-        self._signs_of_life: object = None
-        # The last life of each participant that got anything done.
-        self._steps: dict[str, tuple[int, int]] = {}
-        self._alive_s = self._checked_s = 0.0
+        self._broken_since_s: dict[_Unanswered, float] = {}
+        self._loaded_s: dict[tuple[str, int], float] = {}  # By name, and the plan version that added it.
+        self._steps_done: dict[str, tuple[int, int]] = {}  # By name: that version, and a count of its steps.
+        self._signs_of_life: object = None  # Anything that changes when the attempt gets on.
+        self._alive_s = self._checked_s = 0.0  # When they last changed, and when they were last looked at.
         self._busy_s = 0.0  # How much of the time since the last sign of life some node was busy.
-        self._cut_since_s: dict[tuple[str, str], float] = {}
-        self._loaded_s: dict[tuple[str, int, int], float] = {}  # By name, attempt and when it joined.
 
     @property
     def patience_s(self) -> float:
@@ -53,112 +58,44 @@ class HealthCheck:
         """A checkpoint was saved, so the run does get through."""
         self._timeout_count = max(0, self._timeout_count - 1)
 
-    def check(
-        self, plan: AttemptPlan, reports: dict[str, RunReport], progress: Progress, excused: bool
-    ) -> Stall | None:
-        """`excused`: the attempt is known to be waiting for something that a restart would not bring."""
+    def check(self, plan: AttemptPlan, reports: Reports, progress: Progress, excused: bool) -> Stall | None:
+        """`excused` says that the attempt is known to wait for something that a restart would not bring."""
         unanswered = _unanswered_links(reports)
         just_loaded = self._just_loaded(plan, reports)
-        cut = [(name, peer) for name, peer in unanswered if peer not in just_loaded]
-        stall = self._check_nodes(plan, reports) or self._check_links(cut)
-        excused |= len(cut) < len(unanswered)  # The answers that a load has held up are on their way.
-        # Participants that come and go with nothing done are no sign of life: cuts move during a stall too.
-        for name, report in reports.items():
-            participant = plan.participants[name]
-            if steps := report.finished_tasks + (report.loaded and participant.loads[1] > 0):
-                self._steps[name] = participant.joined, steps
-        signs = plan.attempt, progress.gates_done, dict(self._steps)
+        broken = [link for link in unanswered if link.receiver not in just_loaded]
+        stall = self._check_nodes(plan, reports) or self._check_links(broken)
+
+        loading = tuple(still_loading(plan, reports))
+        are_answers_coming = len(broken) < len(unanswered)  # A load has held them up.
+        # Nothing excuses a participant that cannot load: sites that were sent to it would wait for ever.
+        may_be_idle = (excused or are_answers_coming) and not loading
+        has_got_on = self._has_got_on(plan, reports, progress)
         now_s = self._roster.clock.now_s
-        late = tuple(name for name in plan.participants if name not in reports or not reports[name].loaded)
-        excused &= not late  # Sites that were sent to a participant that cannot load wait for it for ever.
         step_s, self._checked_s = now_s - self._checked_s, now_s
-        if stall or excused or signs != self._signs_of_life:
-            self._signs_of_life, self._alive_s, self._busy_s = signs, now_s, 0.0
+        if stall or may_be_idle or has_got_on:
+            self._alive_s, self._busy_s = now_s, 0.0
             return stall
         if any(report.busy for report in reports.values()):
             # This is not idle time, but nor does it undo any: a node is also busy when it merely moves sites.
             self._busy_s += step_s
             return None
-
-        return self._check_idleness(plan, reports, progress, late)
-
-    def _just_loaded(self, plan: AttemptPlan, reports: dict[str, RunReport]) -> set[str]:
-        """A participant answers no peer while it loads, so its time to answer begins when we see it
-        loaded.
-        """
-        clock = self._roster.clock
-        lives = (
-            (name, plan.attempt, plan.participants[name].joined) for name in reports if reports[name].loaded
-        )
-        self._loaded_s = {life: self._loaded_s.get(life, clock.now_s) for life in lives}
-        return {life[0] for life, at_s in self._loaded_s.items() if clock.now_s - at_s < SILENT_AFTER_S}
-
-    def _check_idleness(
-        self, plan: AttemptPlan, reports: dict[str, RunReport], progress: Progress, late: tuple[str, ...]
-    ) -> Stall | None:
-        """No node computes. People soon hear what is awaited, however long it is then waited for."""
-        idle_s = self._roster.clock.waited_s(self._alive_s) - self._busy_s
-        if idle_s <= TELL_OF_IDLENESS_S:
-            return None
-        moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / len(plan.participants)
-        suspects = late
-        if late:
-            idle_s -= moving_s + len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S / len(plan.participants)
-            if idle_s <= max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2):
-                return None
-            reason, more_s = f"{_listed(late)} cannot load the run's files", 0.0
-        elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
-            reason, more_s = f"a reading waits for the disk of {self._machines_of(suspects)}", moving_s
-        elif suspects := tuple(name for name, report in reports.items() if report.points):
-            reason = f"a reading on {self._machines_of(suspects)} waits for another machine to fetch a copy"
-            size_bytes = max(size_of(point.file) for name in suspects for point in reports[name].points)
-            more_s = COPY_PATIENCES * (self.patience_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
-        else:
-            reason, more_s = _why_all_wait(plan, reports), moving_s
-        if idle_s > 2 * self.patience_s + more_s:
-            return self._time_out(reason, suspects)
-        return Stall(reason, late)
+        return self._check_idleness(plan, reports, progress, loading)
 
     def check_loading(
-        self, plan: AttemptPlan, reports: dict[str, RunReport], progress: Progress, workers: list[Worker]
+        self, plan: AttemptPlan, reports: Reports, progress: Progress, workers: list[Worker]
     ) -> Stall | None:
         """A small state that is still loading through a slow or failing disk is loaded sooner elsewhere."""
         roster = self._roster
         if progress.state_bytes > SLOWEST_LOAD_BYTES_PER_S or not workers:
             return None
-        for name, participant in plan.participants.items():
-            if participant.loads[1] and name in reports and not reports[name].loaded:
-                machine = roster.nodes[name].identity.machine
+        for name, participant in still_loading(plan, reports).items():
+            is_still_granted = any(worker.name == name for worker in workers)
+            if participant.brings_sites and name in reports and not is_still_granted:
+                machine = roster.machine_of(name)
                 for why, ailment in (Why.DISK_FAILED, "failing"), (Why.SLOW_DISK, "slow"):
-                    if roster.backoff.holds(machine, why) and all(each.name != name for each in workers):
+                    if roster.backoff.holds(machine, why):
                         return Stall(f"the disk of {machine} is {ailment}", give_up=True)
         return None
-
-    def _machines_of(self, names: tuple[str, ...]) -> str:
-        return _listed(tuple(sorted({self._roster.nodes[name].identity.machine for name in names})))
-
-    def _check_nodes(self, plan: AttemptPlan, reports: dict[str, RunReport]) -> Stall | None:
-        roster = self._roster
-        for name, participant in plan.participants.items():
-            node = roster.nodes.get(name)
-            if node and node.identity.incarnation != participant.incarnation and roster.responsive(name):
-                return self._restarted(name, participant.incarnation)
-            if name in reports and (failure := reports[name].failure):
-                loss = None if failure.kind == "disk" else Loss(name, failure)
-                return Stall(f"{name}: {failure.text}", give_up=True, loss=loss)
-            if name in reports and node and node.report.stuck:
-                return replace(self._time_out(f"{name} answers, but makes no progress", ()), loss=Loss(name))
-        return self.check_silence(plan)
-
-    def _restarted(self, name: str, incarnation: int) -> Stall:
-        """If the node died in another run's task and in none of ours, this run is only a bystander."""
-        death = self._roster.nodes[name].report.last_death
-        if death is None or death.incarnation != incarnation or not death.places:
-            loss: Loss | None = Loss(name)
-        else:
-            failure = death.failure_of(self._run)
-            loss = Loss(name, failure) if failure else None
-        return Stall(f"{name} was restarted", give_up=True, loss=loss)
 
     def check_silence(self, plan: AttemptPlan) -> Stall | None:
         """Changes nothing, so a status can ask while the leader waits for a slow store."""
@@ -166,132 +103,151 @@ class HealthCheck:
         silent = tuple(name for name in plan.participants if roster.silence_s(name) >= SILENT_AFTER_S)
         if not silent:
             return None
-        machines = (roster.nodes[name].identity.machine for name in silent if name in roster.nodes)
-        if revoked := next(filter(roster.is_revoked, machines), None):
-            return Stall(f"{revoked} was revoked", silent, give_up=True)  # The run is not to blame.
-        give_up = any(map(roster.is_lost, silent))
-        return Stall(
-            f"no answer from {_listed(silent)}", silent, give_up, Loss(silent[0]) if give_up else None
-        )
-
-    def _check_links(self, links: list[tuple[str, str]]) -> Stall | None:
-        """A cut is timed from when we first see it: with no leader, a peer may only have lacked the plan."""
-        now_s, known = self._roster.clock.now_s, self._cut_since_s
-        self._cut_since_s = cut = {link: known.get(link, now_s - SILENT_AFTER_S) for link in links}
-        self._note_broken([link for link in cut if link not in known])
-        if not cut:
-            return None
-        failure_tracker = Counter([peer for _, peer in cut] + [name for name, _ in cut])
-        [(suspect, _)] = failure_tracker.most_common(1)
-        others = sorted({name for link in cut if suspect in link for name in link} - {suspect})
-        reason = f"{suspect} is cut off from {_listed(tuple(others))}"
-        cut_s = self._roster.clock.waited_s(min(cut.values()))
-        if cut_s > self._roster.grace_s + SILENT_AFTER_S * (2**self._timeout_count - 1):
-            avoided = self._whom_to_avoid(suspect, others)
-            return replace(self._time_out(reason, avoided), unreachable=(suspect,))
-        return Stall(reason, (suspect,))
-
-    def _note_broken(self, links: list[tuple[str, str]]) -> None:
-        nodes = self._roster.nodes
-        busy = {node.identity.machine for node in nodes.values() if node.runs} if links else set()
-        for name, peer in links:
-            if (one := nodes[name].identity.machine) != (other := nodes[peer].identity.machine):
-                self._roster.links.see_broken(one, other, busy)
-
-    def _whom_to_avoid(self, suspect: str, others: list[str]) -> tuple[str, ...]:
-        """Networks fail between machines, so the suspect's neighbours would only be found cut off next."""
-        machines = {name: node.identity.machine for name, node in self._roster.nodes.items()}
-        if any(machines[name] == machines[suspect] for name in others):
-            return (suspect,)
-        if self._roster.links.are_workers_apart:
-            return ()
-        return tuple(name for name in machines if machines[name] == machines[suspect])
+        for node in roster.identities(silent):
+            if roster.is_revoked(node.machine):
+                return Stall(f"{node.machine} was revoked", silent, give_up=True)  # The run is not to blame.
+        reason = f"no answer from {name_some(silent)}"
+        if any(map(roster.is_lost, silent)):
+            return Stall(reason, silent, give_up=True, loss=Loss(silent[0]))
+        return Stall(reason, silent)
 
     def _time_out(self, reason: str, suspects: tuple[str, ...]) -> Stall:
+        """Give the attempt up, avoid the suspects for a while, and be more patient next time."""
         for name in suspects:
             self._roster.backoff.add(name, Why.STALLED, AVOID_FOR_PATIENCES * self.patience_s)
         self._timeout_count = min(self._timeout_count + 1, 8)
         return Stall(reason, suspects, give_up=True)
 
+    # Nodes.
 
-def _unanswered_links(reports: dict[str, RunReport]) -> list[tuple[str, str]]:
-    """Each sender that has waited too long for a peer that has loaded, and that peer."""
+    def _check_nodes(self, plan: AttemptPlan, reports: Reports) -> Stall | None:
+        roster = self._roster
+        for name, participant in plan.participants.items():
+            node = roster.nodes.get(name)
+            if node and node.identity.incarnation != participant.incarnation and roster.responsive(name):
+                loss = self._loss_by_death(name, participant.incarnation)
+                return Stall(f"{name} was restarted", give_up=True, loss=loss)
+            if name in reports and (failure := reports[name].failure):
+                loss = None if failure.kind == "disk" else Loss(name, failure)
+                return Stall(f"{name}: {failure.text}", give_up=True, loss=loss)
+            if name in reports and node and node.report.stuck:
+                return replace(self._time_out(f"{name} answers, but makes no progress", ()), loss=Loss(name))
+        return self.check_silence(plan)
+
+    def _loss_by_death(self, name: str, incarnation: int) -> Loss | None:
+        """None if the node died in another run's task and in none of ours: this run is then a bystander."""
+        death = self._roster.nodes[name].report.last_death
+        if death is None or death.incarnation != incarnation or not death.places:
+            return Loss(name)
+        failure = death.failure_of(self._run)
+        return Loss(name, failure) if failure else None
+
+    # Links.
+
+    def _just_loaded(self, plan: AttemptPlan, reports: Reports) -> set[str]:
+        """A node answers no peer while it loads, so its time to answer begins when we see it loaded."""
+        now_s = self._roster.clock.now_s
+        loaded = ((name, plan.participants[name].joined) for name in reports if reports[name].loaded)
+        self._loaded_s = {each: self._loaded_s.get(each, now_s) for each in loaded}
+        return {name for (name, _), at_s in self._loaded_s.items() if now_s - at_s < SILENT_AFTER_S}
+
+    def _check_links(self, broken: list[_Unanswered]) -> Stall | None:
+        """A link is timed from when we first see it: with no leader, a peer may only have lacked the plan."""
+        roster, known = self._roster, self._broken_since_s
+        self._broken_since_s = {link: known.get(link, roster.clock.now_s - SILENT_AFTER_S) for link in broken}
+        if not broken:
+            return None
+        if new := [link for link in broken if link not in known]:
+            self._tell_the_roster(new)
+
+        ends = Counter([link.receiver for link in broken] + [link.sender for link in broken])
+        [(suspect, _)] = ends.most_common(1)
+        others = sorted({name for link in broken if suspect in link for name in link} - {suspect})
+        reason = f"{suspect} is cut off from {name_some(others)}"
+        broken_s = roster.clock.waited_s(min(self._broken_since_s.values()))
+        if broken_s > roster.grace_s + SILENT_AFTER_S * (2**self._timeout_count - 1):
+            avoided = self._whom_to_avoid(suspect, others)
+            return replace(self._time_out(reason, avoided), unreachable=(suspect,))
+        return Stall(reason, (suspect,))
+
+    def _tell_the_roster(self, broken: list[_Unanswered]) -> None:
+        """It pools the broken links of all runs: see cluster/broken_links.py."""
+        roster = self._roster
+        busy_machines = {node.identity.machine for node in roster.nodes.values() if node.runs}
+        for link in broken:
+            one, other = map(roster.machine_of, link)
+            if one != other:
+                roster.links.see_broken(one, other, busy_machines)
+
+    def _whom_to_avoid(self, suspect: str, others: list[str]) -> tuple[str, ...]:
+        """Networks fail between machines, so the suspect's neighbours would only be found cut off next."""
+        roster, machine = self._roster, self._roster.machine_of(suspect)
+        if machine in map(roster.machine_of, others):  # Its own neighbours miss it, so it is not the network.
+            return (suspect,)
+        if roster.links.are_workers_apart:
+            return ()
+        return tuple(name for name in roster.nodes if roster.machine_of(name) == machine)
+
+    # Idleness.
+
+    def _has_got_on(self, plan: AttemptPlan, reports: Reports, progress: Progress) -> bool:
+        """Has a gate been applied, a task finished or a share of the sites loaded, since the last check?
+
+        Participants that come and go with nothing done are no sign of life, since cuts move in a stall too.
+        """
+        for name, report in reports.items():
+            participant = plan.participants[name]
+            if step_count := report.finished_tasks + (report.loaded and participant.brings_sites):
+                self._steps_done[name] = participant.joined, step_count
+        before = self._signs_of_life
+        self._signs_of_life = plan.attempt, progress.gates_done, dict(self._steps_done)
+        return self._signs_of_life != before
+
+    def _check_idleness(
+        self, plan: AttemptPlan, reports: Reports, progress: Progress, loading: tuple[str, ...]
+    ) -> Stall | None:
+        """No node computes. People soon hear what is awaited, however long it is then waited for."""
+        idle_s = self._roster.clock.waited_s(self._alive_s) - self._busy_s
+        if idle_s <= TELL_OF_IDLENESS_S:
+            return None
+        node_count = len(plan.participants)
+        moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
+        if suspects := loading:
+            idle_s -= moving_s + len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S / node_count
+            if idle_s <= max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2):
+                return None
+            reason, extra_s = f"{name_some(loading)} cannot load the run's files", 0.0
+        elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
+            reason, extra_s = f"a reading waits for the disk of {self._name_machines(suspects)}", moving_s
+        elif suspects := tuple(name for name, report in reports.items() if report.points):
+            reason = f"a reading on {self._name_machines(suspects)} waits for another machine to fetch a copy"
+            size_bytes = max(size_of(point.file) for name in suspects for point in reports[name].points)
+            extra_s = COPY_PATIENCES * (self.patience_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
+        else:
+            reason, extra_s = _why_all_wait(plan, reports), moving_s
+        if idle_s > 2 * self.patience_s + extra_s:
+            return self._time_out(reason, suspects)
+        return Stall(reason, loading)
+
+    def _name_machines(self, nodes: tuple[str, ...]) -> str:
+        return name_some(sorted(set(map(self._roster.machine_of, nodes))))
+
+
+def _unanswered_links(reports: Reports) -> list[_Unanswered]:
+    """Those whose receiver has loaded, and so could answer."""
     return [
-        (name, peer)
+        _Unanswered(name, peer)
         for name, report in reports.items()
         for peer, waited_s in report.unanswered_s.items()
         if waited_s >= SILENT_AFTER_S and peer in reports and reports[peer].loaded
     ]
 
 
-def _why_all_wait(plan: AttemptPlan, reports: dict[str, RunReport]) -> str:
+def _why_all_wait(plan: AttemptPlan, reports: Reports) -> str:
     for name, report in reports.items():
-        for peer, (sent_count, _) in report.traffic.items():
-            _, received_count = (
-                reports[peer].traffic.get(name, (0, 0)) if peer in reports else (0, sent_count)
-            )
-            if received_count < sent_count:
+        for peer in report.traffic:
+            if peer in reports and reports[peer].received_from(name) < report.sent_to(peer):
                 return f"what {name} has sent to {peer} has not arrived"
-    return (
-        "the run waits for a checkpoint to be saved"
-        if plan.pending_checkpoint
-        else "no node has anything to do"
-    )
-
-
-def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
-    """None if the run merely waits its turn."""
-    kinds = roster.arithmetics()
-    if kinds and run.arithmetic is not None and run.arithmetic not in kinds:
-        return Stall(
-            f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
-            "Start nodes with the same bondchain, NumPy, SciPy and OPENBLAS_CORETYPE "
-            "as those that began it"
-        )
-    if kinds:
-        return None
-    expected = (name for name, node in roster.nodes.items() if not roster.is_revoked(node.identity.machine))
-    if silent := tuple(name for name in expected if not roster.responsive(name)):
-        return Stall(
-            f"no node is available: there is no answer from {_listed(silent)}. "
-            "If they are running, the network cuts them off from the coordinators; if not, start them",
-            silent,
-        )
-    return Stall("no node is available. Start one, or end a drain")
-
-
-def why_nothing_is_saved(roster: Roster) -> str:
-    enough = "a machine has" if roster.copy_count == 1 else f"{roster.copy_count} machines have"
-    return _still_listing(roster, sorted(roster.machines)) or (
-        f"the result cannot be saved until {enough} a working disk. "
-        "Bring a machine back, add one, or free some space"
-    )
-
-
-def why_sites_are_missing(
-    roster: Roster, sites: str, holders: list[str], fallback: Fallback | None = None
-) -> str:
-    outlook = (
-        f"Once they have been out of reach for {fallback.wait_s:.0f} s, the run computes them again "
-        f"from gate {fallback.gate_index}. "
-        if fallback
-        else "Nor can all be reached that the run would need to compute them again. "
-    )
-    return _still_listing(roster, holders) or (
-        f"sites {sites} are saved only on {', '.join(holders)}, which cannot be reached. {outlook}"
-        "Bring one of them back; or, if they are lost for good, "
-        "end the wait with `bondchain machine gone NAME`"
-    )
-
-
-def _still_listing(roster: Roster, names: list[str]) -> str:
-    """A machine whose file keeper has just been replaced is not lost, and nobody should be told to give it
-    up.
-    """
-    kept = [name for name in names if name in roster.machines and roster.machines[name].keeper]
-    listing = tuple(name for name in kept if not roster.is_listed(name) or roster.is_listing(name))
-    return f"waiting for {_listed(listing)} to list the files on disk" if listing else ""
-
-
-def _listed(names: tuple[str, ...]) -> str:
-    return ", ".join(names[:8]) + (f" and {len(names) - 8} more" if len(names) > 8 else "")
+    if plan.pending_checkpoint:
+        return "the run waits for a checkpoint to be saved"
+    return "no node has anything to do"

@@ -48,8 +48,9 @@ class Progress:
         computed_s: float = 0.0,
     ) -> None:
         self.computed_s, self._now_s = computed_s, now_s  # The work clock, and when it was last advanced.
+        # The arrays have an entry for each site. Most are columns of the reports: see `RunReport`.
         self.clocks = np.zeros(site_count, np.int64)
-        self.reached = np.full(site_count, start_layer)
+        self.reached = np.full(site_count, start_layer)  # The layer after each site's last gate.
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.is_reported = np.full(site_count, True)  # In the newest report of some node.
         self.bonds = np.ones(site_count + 1, np.int64)
@@ -58,7 +59,8 @@ class Progress:
         self.discarded = np.zeros(site_count)
         self._pessimistic_logs = np.zeros(site_count)
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
-            self.bonds[list(shard.sites)] = max(1, int((size_of(shard.file) / len(shard.sites) / 32) ** 0.5))
+            bond_squared = size_of(shard.file) / len(shard.sites) / 32  # Two matrices of 16-byte entries.
+            self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self.horizon = start_layer
         self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
         self._absorbed: dict[str, RunReport] = {}
@@ -66,10 +68,12 @@ class Progress:
 
     @property
     def slowest(self) -> int:
+        """The lowest layer that still has a gate to apply."""
         return int(self.layers.min())
 
     @property
     def front(self) -> int:
+        """The layer that the fastest site has reached."""
         return int(self.reached.max())
 
     @property
@@ -125,40 +129,52 @@ class Progress:
         return layers
 
     def absorb(self, reports: dict[str, RunReport]) -> None:
-        """A site is in two reports if it moved between them; the higher clock is the later one."""
+        """Take in each node's newest report."""
         fresh = [report for name, report in reports.items() if self._absorbed.get(name) is not report]
         self._absorbed = reports
-        if fresh:
-            self._reading_done |= {name: report.reading_done for name, report in reports.items()}
-            self.is_reported[:] = False
-            self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
-            rows = np.concatenate([report.sites for report in fresh])
-            order = np.argsort(rows[:, 1], kind="stable")
-            order = order[rows[order, 1] >= self.clocks[rows[order, 0]]]
-            sites, *columns = rows[order].T
-            self.clocks[sites], self.reached[sites], self.layers[sites], self.bonds[sites] = columns
-            self.fills[sites] = np.concatenate([report.fills for report in fresh])[order]
-            self.precision_costs[sites] = np.concatenate([each.precision_costs for each in fresh])[order]
-            self.discarded[sites] = np.concatenate([report.discarded for report in fresh])[order]
-            self._pessimistic_logs[sites] = np.concatenate([each.pessimistic_logs for each in fresh])[order]
-            self.horizon = max(self.horizon, *(report.horizon for report in fresh))
+        if not fresh:
+            return
+        self._reading_done |= {name: report.reading_done for name, report in reports.items()}
+        self.horizon = max(self.horizon, *(report.horizon for report in fresh))  # A new leader learns it so.
+        self.is_reported[:] = False
+        self.is_reported[np.concatenate([report.sites[:, 0] for report in reports.values()])] = True
+
+        # A site is in two reports if it moved between them. The row with the higher clock is the later one,
+        # so rows are written in the order of their clocks, and those older than what we know are left out.
+        sites, clocks, reached, layers, bonds = np.concatenate([report.sites for report in fresh]).T
+        rows = np.argsort(clocks, kind="stable")
+        rows = rows[clocks[rows] >= self.clocks[sites[rows]]]
+        at = sites[rows]
+        self.clocks[at], self.reached[at] = clocks[rows], reached[rows]
+        self.layers[at], self.bonds[at] = layers[rows], bonds[rows]
+        self.fills[at] = np.concatenate([report.fills for report in fresh])[rows]
+        self.precision_costs[at] = np.concatenate([report.precision_costs for report in fresh])[rows]
+        self.discarded[at] = np.concatenate([report.discarded for report in fresh])[rows]
+        self._pessimistic_logs[at] = np.concatenate([report.pessimistic_logs for report in fresh])[rows]
 
     def advance_horizon(
         self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], core_count: int, most_layers: int
     ) -> None:
-        """Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory."""
+        """Keep the horizon some way ahead of the slowest site. `run_ahead_layers` is the user's wish, if any.
+
+        Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory.
+        """
         layers_per_s = self.layers_per_s * (UNHINDERED_SPEEDUP if self.slowest >= self.horizon else 1)
-        useful = int(np.clip(layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
-        ahead = run_ahead_layers or min(useful, most_layers)
-        ahead = max(ahead, int(layers_per_s * LEAST_RUN_AHEAD_S))
-        spare = min(64, 1 + READING_BYTES_PER_CORE * core_count // self.state_bytes)
-        limit = unsaved_readings[min(spare, len(unsaved_readings) - 1)]
-        wanted = min(self.slowest + ahead, limit)
-        if wanted == limit or wanted - self.horizon >= ahead // 8:  # Each step costs a message to every node.
+        useful_lead = int(np.clip(layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))
+        lead = run_ahead_layers or min(useful_lead, most_layers)
+        lead = max(lead, int(layers_per_s * LEAST_RUN_AHEAD_S))
+
+        further_readings = min(64, 1 + READING_BYTES_PER_CORE * core_count // self.state_bytes)
+        last_reading_allowed = unsaved_readings[min(further_readings, len(unsaved_readings) - 1)]
+        wanted = min(self.slowest + lead, last_reading_allowed)
+        is_worth_an_order = wanted - self.horizon >= lead // 8  # Each step costs a message to every node.
+        if is_worth_an_order or wanted == last_reading_allowed:
             self.horizon = max(self.horizon, wanted)
 
 
 class Stage(Struct, frozen=True):
+    """What status says of a run's phase and of its time left."""
+
     phase: Phase | None = None  # None while the run waits, and after its end.
     done: float = 0.0  # The share of the phase that is behind it.
     left_s: float | None = None  # Until the answer. None if it is too early to say.
@@ -169,6 +185,7 @@ class TimeLeft:
     """Of one attempt. Work is in the cost model's seconds, whose scale cancels out."""
 
     def __init__(self, step_counts: Array, progress: Progress) -> None:
+        """`step_counts` says how many gates each site has in the whole program."""
         self._step_counts, self._progress = step_counts, progress
         self._work_rate, self._reading_rate = MovingRate(WORK_RATE_WINDOW_S), MovingRate(WORK_RATE_WINDOW_S)
         self._work_done_s = self._work_left_s = 0.0
@@ -201,7 +218,8 @@ class TimeLeft:
     def _weigh_work(self) -> None:
         progress, chain, now_s = self._progress, self._progress.chain(), self._progress.computed_s
         gate_costs_s = np.pad(chain.gate_costs_s(chain.bonds), 1)
-        step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4  # A gate is a step of two sites.
+        # A site's step is half of a gate, which is on the bond to its left as often as on that to its right.
+        step_costs_s = (gate_costs_s[:-1] + gate_costs_s[1:]) / 4
         self._work_done_s += float((progress.clocks - self._weighed_clocks) @ step_costs_s)
         self._work_rate.add(now_s, self._work_done_s)
         gates_left_s = (self._step_counts - progress.clocks) @ step_costs_s

@@ -2,47 +2,54 @@
 
 A checkpoint is whole only when the slowest site gets to its layer. Usually that layer is just ahead of the
 fastest site. If the slowest would need too long to get there, the leader takes a nearer layer at which the
-nodes have retained the values of the sites that are past it (retained.py). Where the state is too large for
-that, sites may run ahead only by as many layers as the slowest can make up in time.
+nodes have retained the values of the sites that are past it (node/retained.py). Where the state is too large
+for that, sites may run ahead only by as many layers as the slowest can make up in time.
 """
 
 from collections import Counter
-from collections.abc import Iterable
 
 import numpy as np
 
 from bondchain.mps.cost import gate_cost_s
-from bondchain.mps.site import Array
-from bondchain.protocol.ledger import Spec
-from bondchain.protocol.messages import Identity, Retention, RunReport
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
+from bondchain.protocol.messages import Identity, Retention
+from bondchain.protocol.run.participants import Reports
+from bondchain.protocol.run.progress import Progress
 
 CATCH_UP_SHARE = 1 / 4  # Of the bound on unsaved work: the time that the slowest site may need to catch up.
 RETAINED_MEMORY_SHARE = 0.05  # Of a node's memory.
 MOST_RETAINED_PER_S = 16  # Layers. Batches of small gates stop at each, and each costs a round of orders.
 LEAST_LEAD_LAYERS = 8  # With fewer, any slow gate would hold up the whole chain.
+VALUES_COME_WITHIN_S = 2.0  # For old values that a leaving node hands on, and for reports of different ages.
+MOST_TRIES_WITH_RETAINED = 3  # In a row. The next checkpoint then does without retained values.
 
 
 class RunAhead:
-    def __init__(self, spec: Spec) -> None:
-        self._site_count = spec.site_count
+    def __init__(self, spec: Spec, roster: Roster) -> None:
+        self._site_count, self._roster = spec.site_count, roster
         self._catch_up_s = spec.tuning.max_unsaved_s * CATCH_UP_SHARE
         cap = min(spec.inputs.truncation.max_bond, 2 ** min(spec.site_count, 30))
         self._dearest_gate_s = float(gate_cost_s(float(cap), float(cap)))
-        self.retention: Retention | None = None
-        self.reach_layers = 1  # How many layers the slowest site can make up in time, at its present pace.
-        self.most_lead_layers = LEAST_LEAD_LAYERS
+        self._catch_up_layers = 1  # How many the slowest site can make up in time, at its present pace.
+        self._just_named: PendingCheckpoint | None = None  # Until it is seen to be committed.
+        self._awaited_count: int | None = None  # How many values the pending checkpoint should have had,
+        self._awaited_since_s = 0.0  # at this time.
+        self.retention: Retention | None = None  # For the nodes' orders.
+        self.most_lead_layers = LEAST_LEAD_LAYERS  # For the horizon.
+        self.failed_tries = 0  # Checkpoints in a row for which retained values were missing.
 
-    def revise(
-        self, nodes: list[Identity], layers_per_s: float, state_bytes: int, needed_from: int, saved_layer: int
-    ) -> None:
-        """Layers below `needed_from`, or up to `saved_layer`, can no longer be those of a checkpoint."""
+    def revise(self, plan: AttemptPlan, nodes: list[Identity], progress: Progress, saved_layer: int) -> None:
+        """Choose the layers at which these nodes retain values, and how far sites may run ahead."""
+        needed_from = self._lowest_needed_layer(plan, progress)
         if not nodes:
             return
-        self.reach_layers = max(1, int(layers_per_s * self._catch_up_s))
+        layers_per_s = progress.possible_layers_per_s
+        self._catch_up_layers = max(1, int(layers_per_s * self._catch_up_s))
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = sum(node.threads for node in nodes)
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)
-        safe_layers = min(self._catch_up_s / slowest_layer_s, self.reach_layers)
+        safe_layers = min(self._catch_up_s / slowest_layer_s, self._catch_up_layers)
         every = _power_of_two_below(max(safe_layers, 2 * layers_per_s / MOST_RETAINED_PER_S, 1))
 
         room_bytes = int(RETAINED_MEMORY_SHARE * min(node.memory_bytes for node in nodes))
@@ -50,29 +57,57 @@ class RunAhead:
         # A step can be thousands of layers, and would spare values that were retained at a narrower spacing.
         from_layer = max(from_layer, saved_layer + 1)
         self.retention = Retention(every, from_layer, room_bytes)
-        affordable_layers = every * (room_bytes * len(nodes) // state_bytes)
-        self.most_lead_layers = max(LEAST_LEAD_LAYERS, self.reach_layers, affordable_layers)
+        affordable_layers = every * (room_bytes * len(nodes) // progress.state_bytes)
+        self.most_lead_layers = max(LEAST_LEAD_LAYERS, self._catch_up_layers, affordable_layers)
 
-    def nearer_layer(
-        self, layer: int, next_layers: Array, reports: Iterable[RunReport], saved_layer: int
-    ) -> int | None:
-        """If the slowest site would take too long to get to `layer`: a retained one to use instead.
-
-        `next_layers` has the layer of each site's next gate. To a new leader, a site that is in no report
-        seems to be where the attempt began, but none can be behind the newest checkpoint, at `saved_layer`.
-        """
-        slowest = max(int(next_layers.min()), saved_layer)
-        if layer - slowest <= self.reach_layers:
+    def nearer_layer(self, layer: int, progress: Progress, reports: Reports, saved_layer: int) -> int | None:
+        """If the slowest site would take too long to get to `layer`: a retained one to use instead."""
+        # To a new leader, a site that is in no report seems to be where the attempt began.
+        slowest = max(progress.slowest, saved_layer)
+        if layer - slowest <= self._catch_up_layers or self.failed_tries >= MOST_TRIES_WITH_RETAINED:
             return None
-        counts = sum((Counter(report.retained) for report in reports), Counter[int]())
-        complete = (
-            each
-            for each in sorted(counts)
-            if slowest < each < layer and counts[each] >= np.count_nonzero(next_layers >= each)
-        )
-        return next(complete, None)
+        retained_counts = sum((Counter(report.retained) for report in reports.values()), Counter[int]())
+        for candidate, count in sorted(retained_counts.items()):
+            if slowest < candidate < layer and count >= _count_past(candidate, progress):
+                return candidate
+        return None
+
+    def see_named(self, pending: PendingCheckpoint) -> None:
+        self._just_named, self._awaited_count = pending, None
+
+    def lacks_values(self, plan: AttemptPlan, layer: int, reports: Reports, progress: Progress) -> bool:
+        """Have more sites passed the pending checkpoint's layer than it was given? Then it is never whole.
+
+        A value may be dropped, or never retained, while the order is on its way. No node can notice that,
+        since a site's old value may lie on any of them. Only the leader can add up.
+        """
+        roster = self._roster
+        given_count = sum(report.given_count for report in reports.values())
+        past_count = _count_past(layer, progress)
+        have_all_heard = all(name in reports and roster.responsive(name) for name in plan.participants)
+        if not have_all_heard or given_count >= past_count:
+            self._awaited_count = None
+            return False
+        if self._awaited_count is None or given_count >= self._awaited_count:
+            self._awaited_count, self._awaited_since_s = past_count, roster.clock.now_s
+        return roster.clock.waited_s(self._awaited_since_s) > VALUES_COME_WITHIN_S
+
+    def _lowest_needed_layer(self, plan: AttemptPlan, progress: Progress) -> int:
+        """Nodes may let go of old values below this. They hear of a checkpoint only once it is committed."""
+        named, committed = self._just_named, plan.pending_checkpoint
+        if named and named.from_retained and named != committed:
+            return min(named.layer, progress.slowest)
+        self._just_named = None
+        if committed and committed.from_retained:
+            return min(committed.layer, progress.slowest)
+        return progress.slowest
+
+
+def _count_past(layer: int, progress: Progress) -> int:
+    """How many sites have had all their gates below this layer."""
+    return int(np.count_nonzero(progress.layers >= layer))
 
 
 def _power_of_two_below(number: float) -> int:
     """So that when the spacing changes, the layers of the wider one are also layers of the narrower."""
-    return 1 << int(number).bit_length() - 1
+    return 1 << (int(number).bit_length() - 1)

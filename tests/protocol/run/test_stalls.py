@@ -4,7 +4,7 @@ from unittest.mock import sentinel
 
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.run.health import why_nothing_is_saved, why_sites_are_missing
+from bondchain.protocol.run.stalls import why_nothing_is_saved, why_sites_are_missing
 
 
 def test_a_disk_is_not_blamed_while_a_new_file_keeper_lists_it():

@@ -1,0 +1,80 @@
+"""The nodes that take part in an attempt: how they join, what they have reported, and when they may go.
+
+A participant is one life of one node. It joins when a layout first gives it sites. When a later layout gives
+it none it is *leaving*, but it stays in the plan until nothing of the run is on it or on its way to it.
+"""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.layout import Layout
+from bondchain.protocol.ledger import AttemptPlan, Participant, Run
+from bondchain.protocol.messages import RunReport
+from bondchain.schemas.shards import Shard
+
+Reports = dict[str, RunReport]  # By the name of the node.
+
+
+def reports_on(run: Run, roster: Roster) -> Reports:
+    """The newest report of each participant in the run's present attempt. Some may have sent none yet."""
+    reports = {}
+    for name, participant in run.plan.participants.items() if run.plan else ():
+        node = roster.nodes.get(name)
+        if node and node.identity.incarnation == participant.incarnation:
+            report = node.runs.get(run.id)
+            if report and report.version >= participant.joined:
+                reports[name] = report
+    return reports
+
+
+def still_loading(plan: AttemptPlan, reports: Reports) -> dict[str, Participant]:
+    """Those that have yet to report that they have the program, and any sites that they are to bring."""
+    loaded = {name for name, report in reports.items() if report.loaded}
+    return {name: each for name, each in plan.participants.items() if name not in loaded}
+
+
+def has_settled(plan: AttemptPlan, reports: Reports) -> bool:
+    """Do all follow the plan's layout, and have the sites that it moved arrived?"""
+    return all(name in reports and reports[name].settled_epoch == plan.epoch for name in plan.participants)
+
+
+def shards_for(participant: Participant, shards: Sequence[Shard]) -> tuple[Shard, ...]:
+    """Those that hold any of the sites that it loads."""
+    start, stop = participant.loads
+    near = (shard for shard in shards if shard.sites[0] < stop and shard.sites[-1] >= start)
+    return tuple(shard for shard in near if any(start <= site < stop for site in shard.sites))
+
+
+def at_start(layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
+    """The first participants of an attempt. Each loads the sites of its own range."""
+    return {
+        each.node: _joining(each.node, version, roster, (each.start, each.stop)) for each in layout.ranges
+    }
+
+
+def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
+    """The participants under a new layout. Those that are new load nothing, since their sites are sent."""
+    owners = layout.by_node
+    present = {
+        name: replace(each, left=None if name in owners else each.left or version)
+        for name, each in plan.participants.items()
+    }
+    return present | {name: _joining(name, version, roster) for name in owners if name not in present}
+
+
+def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
+    """Can this participant be dropped from the plan, with no site lost?"""
+    left_in_version, have_all_reported = plan.participants[name].left, len(reports) == len(plan.participants)
+    if left_in_version is None or not have_all_reported:
+        return False
+    own = reports[name]
+    will_get_no_more = all(report.version >= left_in_version for report in reports.values())
+    has_received_all = all(reports[peer].sent_to(name) == own.received_from(peer) for peer in reports)
+    return will_get_no_more and has_received_all and own.empty
+
+
+def _joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0, 0)) -> Participant:
+    identity = roster.nodes[name].identity
+    return Participant(identity.incarnation, identity.files_address, version, loads)

@@ -1,0 +1,89 @@
+"""What a stall is, and the reasons that people are given when a run cannot start or cannot save.
+
+The stalls of an attempt that is under way are found in health.py. docs/operating.md lists all the reasons.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from bondchain.protocol.cluster.replication import name_sites
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.ledger import Run, Saved
+from bondchain.protocol.run.fallback import Fallback
+from bondchain.protocol.run.quarantine import Loss
+from bondchain.schemas.shards import Shard
+
+
+@dataclass(frozen=True)
+class Stall:
+    """Why a run makes no progress. Status calls such a run paused."""
+
+    reason: str
+    unreachable: tuple[str, ...] = ()  # The nodes that it waits for.
+    give_up: bool = False  # Waiting is over: the attempt must end.
+    loss: Loss | None = None  # Set if the attempt is given up for something that the run may have caused.
+
+
+def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
+    """None if the run merely waits its turn."""
+    if arithmetics := roster.arithmetics():
+        if run.arithmetic is None or run.arithmetic in arithmetics:
+            return None
+        return Stall(
+            f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
+            "Start nodes with the same bondchain, NumPy, SciPy and OPENBLAS_CORETYPE as those that began it"
+        )
+    expected = (name for name in roster.nodes if not roster.is_revoked(roster.machine_of(name)))
+    if silent := tuple(name for name in expected if not roster.responsive(name)):
+        return Stall(
+            f"no node is available: there is no answer from {name_some(silent)}. "
+            "If they are running, the network cuts them off from the coordinators; if not, start them",
+            silent,
+        )
+    return Stall("no node is available. Start one, or end a drain")
+
+
+def why_nothing_is_saved(roster: Roster) -> str:
+    enough = "a machine has" if roster.copy_count == 1 else f"{roster.copy_count} machines have"
+    return _still_listing(roster, sorted(roster.machines)) or (
+        f"the result cannot be saved until {enough} a working disk. "
+        "Bring a machine back, add one, or free some space"
+    )
+
+
+def why_not_loadable(
+    roster: Roster, saved: Saved, absent: Sequence[Shard], fallback: Fallback | None
+) -> Stall:
+    """For a run whose next attempt needs these shards, which are out of reach."""
+    holders = sorted({machine for shard in absent for machine in saved.copies.get(shard.file, ())})
+    nodes = (name for name in roster.nodes if roster.machine_of(name) in holders)
+    silent = tuple(name for name in nodes if not roster.responsive(name))
+    sites = name_sites(site for shard in absent for site in shard.sites)
+    return Stall(why_sites_are_missing(roster, sites, holders, fallback), silent)
+
+
+def why_sites_are_missing(
+    roster: Roster, sites: str, holders: list[str], fallback: Fallback | None = None
+) -> str:
+    outlook = (
+        f"Once they have been out of reach for {fallback.wait_s:.0f} s, the run computes them again "
+        f"from gate {fallback.gate_index}. "
+        if fallback
+        else "Nor can all be reached that the run would need to compute them again. "
+    )
+    return _still_listing(roster, holders) or (
+        f"sites {sites} are saved only on {', '.join(holders)}, which cannot be reached. {outlook}"
+        "Bring one of them back; or, if they are lost for good, "
+        "end the wait with `bondchain machine gone NAME`"
+    )
+
+
+def _still_listing(roster: Roster, machines: list[str]) -> str:
+    """A machine whose file keeper is new is not lost, and nobody should be told to give it up."""
+    with_keeper = [name for name in machines if name in roster.machines and roster.machines[name].keeper]
+    listing = [name for name in with_keeper if not roster.is_listed(name) or roster.is_listing(name)]
+    return f"waiting for {name_some(listing)} to list the files on disk" if listing else ""
+
+
+def name_some(names: Sequence[str]) -> str:
+    return ", ".join(names[:8]) + (f" and {len(names) - 8} more" if len(names) > 8 else "")
