@@ -27,8 +27,9 @@ from benchmarks.free_fermions import exact_z
 
 Result = dict[str, Any]  # As `--out` writes it.
 Measures = dict[str, float]  # figures.py lists them.
-# The options that change the final state, beyond the cap and the cutoff.
-DECIDES_BITS = re.compile(r"--(?:precision|update) \w+")
+# The run that checks an answer has the case's options without the first kind, and a variant's of the second.
+LAYOUT_OPTIONS = re.compile(r"--(?:nodes|threads|machines)[ =]\d+|--no-balance")
+ARITHMETIC_OPTIONS = re.compile(r"--(?:precision|update) \w+")
 
 
 class UnknownOption(Exception):
@@ -112,7 +113,7 @@ class Round:
             try:
                 result = self._run_job(checkout, options)
             except UnknownOption:
-                print(f"Left out: {checkout.commit} does not know {options.strip()}", file=sys.stderr)
+                print(f"Left out: {options.strip()} is refused at {checkout.commit}", file=sys.stderr)
             else:
                 self._check(checkout, options, result)
                 yield checkout, result
@@ -141,7 +142,7 @@ class Round:
         if self._case.tolerance:
             is_right = self._worst_error(result) <= self._case.tolerance
         else:
-            key = checkout, " ".join(DECIDES_BITS.findall(options))
+            key = checkout, " ".join(ARITHMETIC_OPTIONS.findall(options))
             if key not in self._right_digests:
                 self._right_digests[key] = self._run_with_other_cuts(*key)["state_digest"]
             is_right = result["state_digest"] == self._right_digests[key]
@@ -149,7 +150,7 @@ class Round:
             sys.exit(f"WRONG ANSWER from {checkout.commit}: {self._case}, seed {self._seed}, {options}")
 
     def _run_with_other_cuts(self, checkout: Checkout, options: str) -> Result:
-        options += " --observe Z0"
+        options = f"{LAYOUT_OPTIONS.sub('', self._case.options)} {options} --observe Z0"
         if self._place.checks_by_reference:
             return self._run_job(checkout, options, "reference")
         if not self._place.machines:

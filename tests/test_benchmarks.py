@@ -24,7 +24,7 @@ def test_the_docs_show_the_published_figures():
 def test_a_case_is_timed_in_turn_with_another_checkout(tmp_path):
     options = "--qubits=8", "--layers=6", "--rounds=1", "--reference", f"--out={tmp_path / 'out'}"
     command = [sys.executable, "-m", "benchmarks", "steps/64", "--against", f"env {sys.executable}", *options]
-    subprocess.run(command, cwd=TOP, check=True)
+    subprocess.run([*command, "--", "--nodes", "1", "--cutoff", "1e-13"], cwd=TOP, check=True)
     found = figures.read(tmp_path / "out")
     assert [series.is_older for series in found] == [False, True, False, True]
     assert all(series.measures["z_error"][0] < 1e-5 and series.measures["wall_s"] for series in found)
