@@ -19,6 +19,7 @@ import random
 from collections import deque
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import force_setattr
@@ -37,10 +38,13 @@ from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.timings import Stopwatch
 from bondchain.schemas.link_speed import LinkSpeed
 
-TICK_S, COMMIT_S, JOIN_S = 0.04, 0.02, 0.05
+TICK_S = 0.04  # Between two of the leader's decisions.
+COMMIT_S = 0.02  # From a decision until the nodes act on it.
+JOIN_S = 0.05  # Until a machine that is new to the run can take sites.
 HANDLING_S = 3e-3  # Added to the delay of every crossing.
 SITE_CPU_S, CPU_S_PER_BYTE = 5e-5, 1e-9  # At each end of a crossing.
 PERIOD = 2 * SWINGS.max()  # After so many layers, all cuts are where they were.
+ROW = "{:11} {:8} {:8.2f} {:8.2f} {:5.0f} {:8.0f} {:6.1f}"  # A case, its machines, and its mean outcome.
 DRIFT_S = 20.0  # A machine's speed is forgotten in this time.
 
 
@@ -50,7 +54,7 @@ class Case:
     layers: int
     max_bond: int
     step_s: float  # No bond runs more than one gate in a step.
-    fill: float = 1.0
+    fill: float = 1.0  # The share of a tensor that its blocks take up.
     growth: float = 4.0  # The most that one gate multiplies its bond by.
     qubits: int = 1500
     machines: int = 24
@@ -59,6 +63,14 @@ class Case:
     spread: float = 0.2  # The standard deviation of the logarithm of a machine's speed.
     balance: bool = True
     seed: int = 0
+
+
+class Outcome(NamedTuple):
+    gates_s: float
+    bound_s: float
+    machines_used: int
+    layouts: int
+    moves_per_site: float
 
 
 CASES = {
@@ -113,11 +125,13 @@ class Sites:
         if case.fill < 1:
             force_setattr(self.program.header, "symmetry", Symmetry("U(1)"))
         depth, sites = self.program.depth, np.arange(case.qubits)
-        self._size_after = np.zeros((depth + 1, case.qubits), np.int16)  # 0 where there is no gate.
+        # By layer and site: the dimension after the gate on its right, or 0; and the layer of its next gate.
+        self._size_after = np.zeros((depth + 1, case.qubits), np.int16)
         self._size_after[layers, bonds] = sizes
         next_layers = np.full(self._size_after.shape, depth, np.int16)
         next_layers[layers, bonds] = next_layers[layers, bonds + 1] = layers
         self._next_layers = np.minimum.accumulate(next_layers[::-1])[::-1]
+        # By site, but for `bonds`, which has the dimensions. `path_s` is the longest chain of gates so far.
         self.layers, self.bonds = self._next_layers[0].astype(int), np.ones(case.qubits + 1, int)
         self.is_left_of_gate = self._size_after[self.layers, sites] > 0
         self.path_s, self.work_s = np.zeros(case.qubits), 0.0
@@ -129,10 +143,11 @@ class Sites:
         return site_bytes(self.bonds[sites], self.bonds[sites + 1], self._fill)
 
     def next_bonds(self, sites: np.ndarray) -> np.ndarray:
+        """Where each site has its next gate."""
         return sites - (~self.is_left_of_gate[sites] & (self.layers[sites] < self.program.depth))
 
     def apply(self, bonds: np.ndarray, threads: int) -> np.ndarray:
-        """Return the sites of these gates."""
+        """Apply the next gate on each of these bonds, and return their sites."""
         costs_s, sites = self.costs_s(bonds), np.concatenate([bonds, bonds + 1])
         path_s = np.maximum(self.path_s[bonds], self.path_s[bonds + 1]) + costs_s / speedup(costs_s, threads)
         self.path_s[bonds] = self.path_s[bonds + 1] = path_s
@@ -144,6 +159,8 @@ class Sites:
 
 
 class Cluster:
+    """The real leader's side of one run, and its imagined machines, which are known by their numbers."""
+
     def __init__(self, case: Case) -> None:
         self.case, self.sites, self.rng = case, Sites(case), np.random.default_rng(case.seed)
         self.names = [f"n{k}" for k in range(case.machines)]
@@ -155,13 +172,15 @@ class Cluster:
         self.orders: deque[tuple[float, Layout | None, int]] = deque()  # When due, and the horizon.
         self.layout: Layout | None = None
         self.now_s, self.horizon, self.layout_count, self.moved_sites = 0.0, 0, 0, 0
+        # By site: its machine, when it gets there, and when the leader last heard of it.
         self.holders, self.arrives_s = np.full(case.qubits, -1), np.zeros(case.qubits)
         self.reported_ticks = np.zeros(case.qubits, int)
         self.spent_s = np.zeros(case.qubits)  # On each bond's gate under way.
+        # By machine: the CPU time that it owes for sending, when it joins, and when its link is free.
         self.debts_s, self.joins_s = np.zeros(case.machines), np.full(case.machines, np.inf)
         self.sending_until_s, self.receiving_until_s = [0.0] * case.machines, [0.0] * case.machines
 
-    def run(self) -> tuple[float, float, int, int, float]:
+    def run(self) -> Outcome:
         sites, case, ticks = self.sites, self.case, 0
         while sites.layers.min() < sites.program.depth:
             while self.now_s >= ticks * TICK_S:
@@ -174,10 +193,11 @@ class Cluster:
             self.work()
         assert self.layout
         bound_s = max(sites.work_s / case.machines / case.threads, sites.path_s.max())
-        return self.now_s, bound_s, len(self.layout.ranges), self.layout_count, self.moved_sites / case.qubits
+        moves_per_site = self.moved_sites / case.qubits
+        return Outcome(self.now_s, bound_s, len(self.layout.ranges), self.layout_count, moves_per_site)
 
     def lead(self, tick: int) -> None:
-        """The machines take turns to report."""
+        """One tick of the leader. Meanwhile the machines' speeds wander, and they take turns to report."""
         case, progress, keep = self.case, self.progress, math.exp(-TICK_S / DRIFT_S)
         pushes = self.rng.normal(0, case.spread * math.sqrt(1 - keep**2), case.machines)
         self.log_speeds = keep * self.log_speeds + pushes
@@ -202,6 +222,7 @@ class Cluster:
         progress.bonds[reported], progress.fills[reported] = self.sites.bonds[reported], case.fill
 
     def time_gates(self) -> None:
+        """Hand the finished gates to the stopwatches, grouped by machine and size, with some noise."""
         if self.untimed:
             machines, costs_s = map(np.concatenate, zip(*self.untimed, strict=True))
             keys = np.stack([machines, np.round(np.log2(costs_s))])
@@ -213,6 +234,7 @@ class Cluster:
 
     def adopt(self, layout: Layout) -> None:
         is_first, sites = self.holders[0] < 0, np.arange(self.case.qubits)
+        # The machines in order, and by layer and place in that row, where each one's gates stop.
         self.row = np.array([self.names.index(part.node) for part in layout.ranges])
         cuts = [right for _, right in layout.cuts_around.values()]
         self.stops = np.array([[cut.position(turn) for cut in cuts] for turn in range(PERIOD)])
@@ -222,13 +244,14 @@ class Cluster:
         self.send(np.flatnonzero(self.arrives_s <= self.now_s))
 
     def runners(self, sites: np.ndarray) -> np.ndarray:
+        """The machine that is to run each site's next gate."""
         bonds, turns = self.sites.next_bonds(sites), self.sites.layers[sites] % PERIOD
         offsets = np.arange(PERIOD) * (self.case.qubits + 1)  # So that one search serves all turns.
         places = np.searchsorted((self.stops + offsets[:, None]).ravel(), bonds + offsets[turns], "right")
         return self.row[places % len(self.row)]
 
     def send(self, sites: np.ndarray) -> None:
-        """Those whose next gate is another machine's. A link carries one site each way at a time."""
+        """Send those whose next gate is another machine's. A link carries one site each way at a time."""
         runners, link = self.runners(sites), self.case.link
         is_leaving = runners != self.holders[sites]
         sites, runners = sites[is_leaving], runners[is_leaving]
@@ -250,10 +273,14 @@ class Cluster:
         is_pair = sites.is_left_of_gate[:-1] & (sites.layers[:-1] == sites.layers[1:])
         bonds = np.flatnonzero(is_pair & is_here[:-1] & is_here[1:] & (holders[:-1] == holders[1:]))
         bonds = bonds[np.lexsort((-self.spent_s[bonds], sites.layers[bonds], holders[bonds]))]
-        machines, costs_s = holders[bonds], sites.costs_s(bonds)
+
+        # By machine: the work that a core does in this step. Sending is paid for first.
         one_core_s = case.step_s * np.exp(self.log_speeds)
         paid_s = np.minimum(self.debts_s, one_core_s * case.threads)
         self.debts_s -= paid_s
+
+        # By ready gate: the work that it could use, and that which the gates before it on its machine take.
+        machines, costs_s = holders[bonds], sites.costs_s(bonds)
         left_s = costs_s - self.spent_s[bonds]
         wanted_s = np.minimum(left_s, one_core_s[machines] * speedup(costs_s, case.threads))
         before_s = np.cumsum(wanted_s) - wanted_s
@@ -266,7 +293,7 @@ class Cluster:
         self.send(sites.apply(bonds[is_done], case.threads))
 
 
-def simulate(case: Case) -> tuple[float, float, int, int, float]:
+def simulate(case: Case) -> Outcome:
     return Cluster(case).run()
 
 
@@ -295,10 +322,7 @@ def main() -> None:
         results = pool.map(simulate, cases)
         for name, machines in rows:
             means = np.mean(list(itertools.islice(results, len(args.seeds))), axis=0)
-            print(
-                "{:11} {:8} {:8.2f} {:8.2f} {:5.0f} {:8.0f} {:6.1f}".format(name, machines, *means),
-                flush=True,
-            )
+            print(ROW.format(name, machines, *means), flush=True)
 
 
 if __name__ == "__main__":

@@ -13,6 +13,12 @@ from benchmarks.timing import Checkout, Place, Round
 TOP = Path(__file__).parents[1]
 
 
+def test_every_benchmark_still_imports():
+    paths = (path.relative_to(TOP) for path in (TOP / "benchmarks").rglob("*.py"))
+    modules = ", ".join(".".join(path.with_suffix("").parts) for path in paths)
+    subprocess.run([sys.executable, "-c", f"import {modules}"], cwd=TOP, check=True)
+
+
 def test_the_docs_show_the_published_figures():
     text = figures.DOCUMENT.read_text()
     assert text == figures.with_tables(text), "run `python -m benchmarks.figures`"

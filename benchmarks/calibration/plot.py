@@ -17,7 +17,7 @@ LIMITS = 1e-7, 1.0
 def plot(families: dict[str, Cases], path: Path) -> None:
     given = {name: cases.where(~np.isnan(cases.bar)) for name, cases in families.items()}
     given = {name: cases for name, cases in given.items() if len(cases.bar)}
-    with rc_context(STYLE):
+    with rc_context(fname=STYLE):
         figure = Figure(figsize=(11, 4.4), layout="constrained")
         left, right = figure.subplots(1, 2, width_ratios=[1, 1.15])
         _errors_against_bars(left, list(given.values()))
