@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, wait
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
@@ -45,6 +46,7 @@ SILENT_AFTER_S = 2.0
 STALE_AFTER_S = 3.0  # About the time that a change of leader takes.
 SHOW_EVERY_S = 0.25
 LONGEST_WAIT_S = 20.0
+CALL_S = 60.0
 LONGEST_CALL_S = 3600.0  # For calls that compile, or move a large file.
 
 T = TypeVar("T")
@@ -57,11 +59,10 @@ class Client:
         self, servers: Sequence[str], token: str, patience_s: float = 30.0, ca: Path | None = None
     ) -> None:
         self._servers, self._patience_s = [_check_url(server) for server in servers], patience_s
-        if not (token.isascii() and token.isprintable() and token and " " not in token):
-            raise BadInput(
-                "the token is malformed.", "copy it exactly as `bondchain token create` printed it."
-            )
-        self._heard_s: dict[str, float] = {}
+        if not re.fullmatch(r"[!-~]+", token):  # Printable ASCII, without spaces.
+            fix = "copy it exactly as `bondchain token create` printed it."
+            raise BadInput("the token is malformed.", fix)
+        self._heard_s: dict[str, float] = {}  # When each server last answered a probe.
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
         self._http = httpx.Client(
@@ -109,7 +110,7 @@ class Client:
         if start and not shards:
             raise BadInput(f"{start} is not a saved state: it holds no .npz files.")
 
-        def send(server: str) -> httpx.Response:
+        def send(server: str, _: bool) -> httpx.Response:
             if not (leader := self._http.get(f"{server}/me")).is_success:  # Better now than after the upload.
                 return leader
             with ExitStack() as stack:
@@ -121,10 +122,10 @@ class Client:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
                 return self._http.post(f"{server}/runs", files=files, timeout=LONGEST_CALL_S)
 
-        return msgspec.json.decode(self._insist(lambda server, _: send(server)), type=answers.Receipt).run
+        return msgspec.json.decode(self._insist(send), type=answers.Receipt).run
 
     def status(self, run: str, wait_s: float = 0.0) -> Status:
-        """Once the run ends or `wait_s` is up. With no leader to be found, another's word, marked stale."""
+        """Answers when the run ends or `wait_s` is up. If no leader is found, the status is marked stale."""
         status = self._get(Status, "runs", run, params={"wait_s": f"{wait_s:.3f}"}, or_stale=True)
         time.sleep(min(wait_s, SHOW_EVERY_S) if status.stale else 0)  # Only the leader waits.
         return status
@@ -167,16 +168,15 @@ class Client:
         """The final state of a run that was submitted with `keep_state`, fetched a shard at a time."""
         shards, axes = self._get(list[Shard], "runs", run, "state"), self.result(run).final_axes
         for number, shard in enumerate(shards):
-            for _ in range(3):
-                file = io.BytesIO(
-                    self._call("GET", "runs", run, "state", str(number), timeout_s=LONGEST_CALL_S)
-                )
-                if fits_name(file, shard.file):
-                    break
-            else:
-                raise Unreachable(f"{shard.file} keeps arriving damaged")
-            for site in read_sites(file):
+            for site in read_sites(self._fetch_shard(run, number, shard)):
                 yield in_users_basis(site, axes[site.index]) if axes else site
+
+    def _fetch_shard(self, run: str, number: int, shard: Shard) -> io.BytesIO:
+        for _ in range(3):
+            file = io.BytesIO(self._call("GET", "runs", run, "state", str(number), timeout_s=LONGEST_CALL_S))
+            if fits_name(file, shard.file):
+                return file
+        raise Unreachable(f"{shard.file} keeps arriving damaged")
 
     def save_state(self, run: str, folder: Path) -> None:
         save_state(folder, self.state(run))
@@ -188,7 +188,7 @@ class Client:
         self._call("POST", "runs", run, "cancel")
 
     def delete(self, run: str) -> None:
-        self._call("DELETE", "runs", run)
+        self._delete("runs", run)
 
     # The cluster.
 
@@ -216,7 +216,7 @@ class Client:
         return self._get(list[answers.Token], "tokens")
 
     def revoke(self, user_or_id: str) -> None:
-        self._call("DELETE", "tokens", user_or_id)
+        self._delete("tokens", user_or_id)
 
     # Finding the leader.
 
@@ -230,50 +230,56 @@ class Client:
         params: dict[str, Any] | None = None,
         body: object = None,
         or_stale: bool = False,
-        timeout_s: float = 60.0,
+        timeout_s: float = CALL_S,
     ) -> bytes:
-        where = "/".join(quote(step, safe="", errors="replace").replace(".", "%2E") for step in path)
+        """With `or_stale`, any coordinator may answer once the search for the leader is overdue."""
         content = None if body is None else msgspec.json.encode(body)
-        perhaps_done = False
 
-        def send(server: str, overdue: bool) -> httpx.Response:
-            nonlocal perhaps_done
-            query = {"stale": True} if or_stale and overdue else params
-            if method == "DELETE" and not (leader := self._http.get(f"{server}/me")).is_success:
-                return leader
-            is_repeat, perhaps_done = perhaps_done, method == "DELETE"
-            response = self._http.request(
-                method, f"{server}/{where}", params=query, content=content, timeout=timeout_s
-            )
-            return httpx.Response(204) if is_repeat and response.status_code == 404 else response
+        def send(server: str, is_overdue: bool) -> httpx.Response:
+            query = {"stale": True} if or_stale and is_overdue else params
+            url = _url(server, path)
+            return self._http.request(method, url, params=query, content=content, timeout=timeout_s)
 
         return self._insist(send)
 
+    def _delete(self, *path: str) -> None:
+        """If a leader got an earlier try, it may have done the work. Then "not found" means success."""
+        was_sent = False
+
+        def send(server: str, _: bool) -> httpx.Response:
+            nonlocal was_sent
+            if not (leader := self._http.get(f"{server}/me")).is_success:
+                return leader
+            is_repeat, was_sent = was_sent, True
+            response = self._http.delete(_url(server, path), timeout=CALL_S)
+            return httpx.Response(204) if is_repeat and response.status_code == 404 else response
+
+        self._insist(send)
+
     def _insist(self, send: Callable[[str, bool], httpx.Response]) -> bytes:
-        """`send` is told when every server has been tried and a change of leader should be over."""
-        problems: dict[str, str] = {}
-        trouble = Unreachable
+        """Try one server after another until the leader answers, or our patience ends.
+
+        `send` is told whether the answer is *overdue*: every server has failed, and a change of leader should
+        be over by now. Each server gets one overdue try before we give up.
+        """
+        problems: dict[str, str] = {}  # The last of each server.
+        failure = Unreachable
         failing_since_s, silent_after_s, overdue_tries = None, SILENT_AFTER_S, 0
         while True:
-            server, now_s = self._servers[0], time.monotonic()
-            failing_s = now_s - (failing_since_s or now_s)
-            all_failed = len(problems) >= len(self._servers)
-            overdue = not self._patience_s or (
-                all_failed and failing_s >= min(STALE_AFTER_S, self._patience_s)
-            )
+            server = self._servers[0]
+            failing_s = time.monotonic() - failing_since_s if failing_since_s else 0.0
             if failing_s >= self._patience_s and overdue_tries >= len(self._servers):
                 reasons = "".join(f"\n  {server}: {problem}" for server, problem in problems.items())
-                raise trouble(f"the cluster cannot answer now.{reasons}")
-            overdue_tries += overdue
-            leader = None
+                raise failure(f"the cluster cannot answer now.{reasons}")
+            all_have_failed = len(problems) >= len(self._servers)
+            has_waited = failing_s >= min(STALE_AFTER_S, self._patience_s)
+            is_overdue = not self._patience_s or (all_have_failed and has_waited)
+            overdue_tries += is_overdue
+            named_leader = None
             try:
-                response = self._watch(server, lambda: send(server, overdue), silent_after_s)  # noqa: B023
+                response = self._while_alive(server, partial(send, server, is_overdue), silent_after_s)
             except httpx.HTTPError as error:
-                if "CERTIFICATE_VERIFY_FAILED" in str(error):
-                    fix = (
-                        "set BONDCHAIN_CA to a copy of the cluster's ca.crt, and use the host that it names."
-                    )
-                    raise BadInput(f"{server} cannot be trusted: {error}.", fix) from None
+                _check_certificate(server, error)
                 problems[server] = str(error) or "it does not answer"
                 if isinstance(error, httpx.TimeoutException):  # It may only be slow.
                     silent_after_s = min(1.5 * silent_after_s, 10.0)
@@ -285,15 +291,20 @@ class Client:
                     continue
                 if not response.is_server_error:
                     raise BadInput(_detail(response))
-                trouble = NotSaved if response.status_code == 507 else trouble
-                problems[server], leader = _detail(response), response.headers.get(answers.LEADER_HEADER)
+                if response.status_code == 507:
+                    failure = NotSaved
+                problems[server] = _detail(response)
+                named_leader = response.headers.get(answers.LEADER_HEADER)
             failing_since_s = failing_since_s or time.monotonic()
-            self._move_on(server, None if leader in problems else leader)
-            if len(problems) >= len(self._servers):
+            self._move_on(server, None if named_leader in problems else named_leader)
+            if len(problems) >= len(self._servers):  # The longer it has lasted, the less often we ask.
                 time.sleep(min(0.01 + failing_s / 20, 0.5))
 
     def _check_owner(self, event: str, details: dict[str, Any]) -> None:
-        """Before a new connection is used. Root may answer, and so may we, as through `ssh -L`."""
+        """httpx calls this as it connects. Refuse to send the token to a socket of another login.
+
+        Root may answer, and so may our own login, as it does through `ssh -L`.
+        """
         if event != "connection.connect_tcp.complete" or self._owner_uid is None:
             return
         link = details["return_value"].get_extra_info("socket")
@@ -306,15 +317,19 @@ class Client:
             )
 
     def _move_on(self, failed: str, leader: str | None) -> None:
+        """Put the server that failed last, and the leader that it has named first."""
         first = []
         with suppress(BadInput):
             first = [_check_url(leader)] if leader else []
         self._servers = list(dict.fromkeys([*first, *(s for s in self._servers if s != failed), failed]))
 
-    def _watch(
+    def _while_alive(
         self, server: str, send: Callable[[], httpx.Response], silent_after_s: float
     ) -> httpx.Response:
-        """No timeout can tell a long compilation from a paused coordinator, but a second connection can."""
+        """Wait for the call for as long as the server answers probes.
+
+        No timeout can tell a long compilation from a paused coordinator, but a second connection can.
+        """
         answer: Future[httpx.Response] = Future()
 
         def call() -> None:
@@ -333,6 +348,17 @@ class Client:
                 if not answer.done():
                     raise
         return answer.result()
+
+
+def _url(server: str, path: Sequence[str]) -> str:
+    """Dots are escaped too, or a name such as ".." would lead elsewhere."""
+    return "/".join([server, *(quote(step, safe="", errors="replace").replace(".", "%2E") for step in path)])
+
+
+def _check_certificate(server: str, error: httpx.HTTPError) -> None:
+    if "CERTIFICATE_VERIFY_FAILED" in str(error):
+        fix = "set BONDCHAIN_CA to a copy of the cluster's ca.crt, and use the host that it names."
+        raise BadInput(f"{server} cannot be trusted: {error}.", fix) from None
 
 
 def _check_url(server: str) -> str:

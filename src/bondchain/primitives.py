@@ -30,7 +30,7 @@ from bondchain.frontend.job import JobDescription
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import ACCURACY, check_names, make_job
 from bondchain.frontend.run import choose_runner
-from bondchain.launch.host import HostOptions
+from bondchain.launch.one_host import HostOptions
 from bondchain.mps.site import Array
 from bondchain.mps.wiring import classical_bits
 from bondchain.readout.request import SEED_BYTES

@@ -12,7 +12,7 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.job import JobDescription
 from bondchain.launch import one_host
-from bondchain.launch.host import HostOptions
+from bondchain.launch.one_host import HostOptions
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.result import Result

@@ -197,7 +197,7 @@ def test_a_run_that_turns_out_long_moves_to_a_cluster_and_tells_no_point_twice(c
         expected = bondchain.run(circuit, 8, every_layers=2)
         for name, seconds in {"CLUSTER_START_S": 0.0, "CLUSTER_RUN_S": 0.0, "PACE_WINDOW_S": 60.0}.items():
             patch.setattr(execution, name, seconds)
-        patch.setattr("bondchain.launch.host.usable_cores", lambda: 2)
+        patch.setattr("bondchain.launch.one_host.usable_cores", lambda: 2)
         result = bondchain.run(circuit, 8, every_layers=2, on_series=on_series)
     assert len(clusters_started) == 1 and result.state_digest == expected.state_digest
     assert counts == sorted(set(counts)) and (counts[0], counts[-1]) == (1, 201)
@@ -207,7 +207,7 @@ def test_a_few_gates_with_a_long_reading_move_to_a_cluster(clusters_started, mon
     expected = bondchain.run(ghz(2), 2, shots=4096, seed=1)
     for name in ("CLUSTER_START_S", "CLUSTER_RUN_S", "PACE_WINDOW_S"):
         monkeypatch.setattr(execution, name, 0.0)
-    monkeypatch.setattr("bondchain.launch.host.usable_cores", lambda: 2)
+    monkeypatch.setattr("bondchain.launch.one_host.usable_cores", lambda: 2)
     assert (bondchain.run(ghz(2), 2, shots=4096, seed=1).samples == expected.samples).all()
     assert len(clusters_started) == 1
 

@@ -71,11 +71,12 @@ class Cluster:
 
 @contextmanager
 def one_host(folder: Path, nodes: int = 2, machines: int = 2, **limits: Any) -> Iterator[Cluster]:
-    with local.running(folder, nodes, machines=machines) as (config, _):
+    options = local.HostOptions(nodes, machines=machines, folder=folder)
+    with local.HostCluster(options) as first_start:
         pass
-    replace(config, limits=UserLimits(**limits)).save(local.config_path(folder))
-    with local.running(folder, nodes, machines=machines) as (config, _):
-        cluster = Cluster(folder, config)
+    replace(first_start.config, limits=UserLimits(**limits)).save(local.config_path(folder))
+    with local.HostCluster(options) as started:
+        cluster = Cluster(folder, started.config)
         cluster.operator.queue()
         yield cluster
 

@@ -30,7 +30,7 @@ class CutOffStore:
 
 
 def test_a_coordinator_that_is_cut_off_stops_trusting_its_copy_of_the_tokens(tmp_path, monkeypatch):
-    keys.generate(config := one_host.configure(tmp_path, 1, 1, 1))
+    keys.generate(config := one_host.configure(tmp_path, one_host.HostOptions(nodes=1)))
     monkeypatch.setattr(module, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
     monkeypatch.setattr(Tokens, "_keep_confirming", lambda _: None)
     store = CutOffStore()

@@ -13,7 +13,7 @@ from bondchain.cli.options import GivenHost
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
-from bondchain.launch.host import start_in_background
+from bondchain.launch.one_host import start_in_background
 from bondchain.schemas.answers import Token
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus
 

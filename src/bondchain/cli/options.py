@@ -16,7 +16,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, READINGS, START_AND_TIMES, JobOption, make_job
-from bondchain.launch.host import HostOptions
+from bondchain.launch.one_host import HostOptions
 from bondchain.results.result import Result
 from bondchain.results.tables import describe, series_table
 from bondchain.schemas.submission import MAX_UNSAVED_S, Tuning

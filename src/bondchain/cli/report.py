@@ -11,7 +11,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.remote import with_history
 from bondchain.frontend.run import as_ladder, load
 from bondchain.launch import one_host
-from bondchain.launch.host import RESULT_FILE
+from bondchain.launch.one_host import RESULT_FILE
 from bondchain.results.result import Result
 
 

@@ -19,8 +19,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 VALID_FROM = datetime(2000, 1, 1, tzinfo=UTC)
 VALID_FOR = timedelta(days=20 * 365)
 
-Key = ec.EllipticCurvePrivateKey
-Role = Literal["coordinator", "node", "guest"]
+PrivateKey = ec.EllipticCurvePrivateKey
+MachineRole = Literal["coordinator", "node", "guest"]
 _HOLDER_FIELDS = NameOID.USER_ID, NameOID.ORGANIZATIONAL_UNIT_NAME, NameOID.TITLE
 
 
@@ -28,11 +28,13 @@ class Holder(NamedTuple):
     """What a machine's certificate says."""
 
     machine: str
-    role: Role
-    node: str = ""  # A node that is not named after its machine, as those of one host are not.
+    role: MachineRole
+    node: str = ""  # Needed on one host, where nodes are not named after their machine.
 
     def is_machine(self, name: str) -> bool:
-        """Slurm's guests are not known beforehand. They share a certificate, and end their names with its."""
+        """Slurm's guests are not known beforehand. They share one certificate, say "guests", and have names
+        that end in ".guests".
+        """
         return name == self.machine or (self.role == "guest" and name.endswith(f".{self.machine}"))
 
     def runs(self, node: str) -> bool:
@@ -43,7 +45,7 @@ class Holder(NamedTuple):
 class Credentials(NamedTuple):
     """A private key, its certificate, and that of the authority. An authority signs its own."""
 
-    key: Key
+    key: PrivateKey
     certificate: x509.Certificate
     authority: x509.Certificate
 
@@ -58,15 +60,14 @@ class Credentials(NamedTuple):
 
     @property
     def time_left(self) -> timedelta:
-        return min(self.certificate.not_valid_after_utc, self.authority.not_valid_after_utc) - datetime.now(
-            UTC
-        )
+        expiry = min(self.certificate.not_valid_after_utc, self.authority.not_valid_after_utc)
+        return expiry - datetime.now(UTC)
 
 
 def holder_of(certificate: x509.Certificate) -> Holder:
     fields = {attribute.oid: str(attribute.value) for attribute in certificate.subject}
     machine, role, node = (fields.get(oid, "") for oid in _HOLDER_FIELDS)
-    return Holder(machine, cast(Role, role), node)
+    return Holder(machine, cast(MachineRole, role), node)
 
 
 def new_machine_authority() -> Credentials:
@@ -82,7 +83,7 @@ def issue(authority: Credentials, holder: Holder) -> Credentials:
     return Credentials(key, certificate, authority.certificate)
 
 
-def for_servers(name: str, key: Key, signer: Key, hosts: Iterable[str]) -> x509.Certificate:
+def for_servers(name: str, key: PrivateKey, signer: PrivateKey, hosts: Iterable[str]) -> x509.Certificate:
     """The certificate of the "api" or the "store" on these hosts, or of their authority, the "ca"."""
 
     def address(host: str) -> x509.GeneralName:
@@ -98,18 +99,18 @@ def for_servers(name: str, key: Key, signer: Key, hosts: Iterable[str]) -> x509.
     return _sign(_named(name), key, _named("ca"), signer, extensions if name != "ca" else ())
 
 
-def new_key() -> Key:
+def new_key() -> PrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 
 
-def key_to_pem(key: Key) -> bytes:
+def key_to_pem(key: PrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
 
 
-def key_from_pem(pem: bytes) -> Key:
-    if not isinstance(key := serialization.load_pem_private_key(pem, password=None), Key):
+def key_from_pem(pem: bytes) -> PrivateKey:
+    if not isinstance(key := serialization.load_pem_private_key(pem, password=None), PrivateKey):
         raise ValueError("the key is of another kind")
     return key
 
@@ -124,9 +125,9 @@ def _named(name: str) -> x509.Name:
 
 def _sign(
     subject: x509.Name,
-    key: Key,
+    key: PrivateKey,
     issuer: x509.Name,
-    signer: Key,
+    signer: PrivateKey,
     extensions: Iterable[x509.ExtensionType] = (),
 ) -> x509.Certificate:
     is_authority, public = subject == issuer, key.public_key()

@@ -37,11 +37,11 @@ from bondchain.errors import BadInput
 from bondchain.system.files import write_whole
 
 _NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z"  # Names become folder names.
-Name = Annotated[str, Meta(pattern=_NAME_PATTERN)]
-Host = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+\Z")]
+PlainName = Annotated[str, Meta(pattern=_NAME_PATTERN)]
+HostName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+\Z")]
 Port = Annotated[int, Meta(ge=0, le=65535)]
-Count = Annotated[int, Meta(ge=0, le=4096)]
-Threads = Annotated[int, Meta(ge=1, le=4096)]
+NodeCount = Annotated[int, Meta(ge=0, le=4096)]
+ThreadCount = Annotated[int, Meta(ge=1, le=4096)]
 Amount = Annotated[int, Meta(ge=1)]
 Seconds = Annotated[float, Meta(gt=0, le=86400)]
 
@@ -54,37 +54,37 @@ class Defaults(_Section, frozen=True, kw_only=True):
     """What a machine gets when it has no entry, or its entry leaves something out."""
 
     data_dir: Path = Path("data")  # The parent of each machine's and each coordinator's folder.
-    nodes: Count = 1
-    threads: Threads = 1
+    nodes: NodeCount = 1
+    threads: ThreadCount = 1
     first_node_port: Port = 0
 
 
 class MachineConfig(_Section, frozen=True, kw_only=True):
     """What fails as one: the two copies of a checkpoint go to different machines."""
 
-    name: Name
-    host: Host  # The address that others use. In the file it defaults to the name.
+    name: PlainName
+    host: HostName  # The address that others use. In the file it defaults to the name.
     data_dir: Path
-    nodes: Count
-    threads: Threads
+    nodes: NodeCount
+    threads: ThreadCount
     first_node_port: Port = 0  # Each node takes a port from here on. With 0, any that are free.
     guest: bool = False  # It may leave with its disk at any time, so it computes but no copy there counts.
-    rack: Name | None = None  # Machines that may fail together. The two copies go to different racks.
+    rack: PlainName | None = None  # Machines that may fail together. The two copies go to different racks.
 
     def node_port(self, node_index: int) -> int:
         return self.first_node_port + node_index if self.first_node_port else 0
 
 
 class CoordinatorConfig(_Section, frozen=True, kw_only=True):
-    name: Name
-    machine: Name  # In the file it defaults to the name,
-    host: Host  # and this to the machine's host.
+    name: PlainName
+    machine: PlainName  # In the file it defaults to the name.
+    host: HostName  # In the file it defaults to the machine's host.
     data_dir: Path
     port: Port = 7400  # Nodes connect here.
     api_port: Port = 7401  # Researchers connect here.
     etcd_client_port: Port = 7402
     etcd_peer_port: Port = 7403
-    etcd_guard_port: Port = 7404
+    etcd_guard_port: Port = 7404  # The other coordinators connect here, for the survey.
 
 
 class UserLimits(_Section, frozen=True, kw_only=True):
@@ -102,31 +102,34 @@ class Config(_Section, frozen=True, kw_only=True):
     coordinators: tuple[CoordinatorConfig, ...]
     machines: tuple[MachineConfig, ...] = ()
     defaults: Defaults = Defaults()
-    racks: dict[Name, tuple[str, ...]] = {}  # Patterns for the machines whose entry names no rack.
+    racks: dict[PlainName, tuple[str, ...]] = {}  # Patterns for the machines whose entry names no rack.
     limits: UserLimits = UserLimits()
     store: Literal["sqlite", "etcd"] = "sqlite"
     keys_dir: Path = Path("keys")
-    listen: Host | None = None  # The address to bind, such as 0.0.0.0, where it is not one's own `host`.
+    listen: HostName | None = None  # The address to bind, such as 0.0.0.0, where it is not one's own `host`.
     grace_s: Seconds = 10.0  # How long a silent node is waited for before the run restarts without it.
     one_file_system: bool = False  # The machines' folders fail together, and every status says so.
     lease_s: Seconds = 2.0  # How long a silent leader is waited for before another takes over.
 
     def __post_init__(self) -> None:
-        _check(self)
+        _check_store(self)
+        _check_nothing_is_shared(self)
 
     def machine(self, name: str, host: str | None = None, rack: str | None = None) -> MachineConfig:
         """The entry with this name, or else the defaults. `host` and `rack` override what the file says."""
-        if rack and not re.match(_NAME_PATTERN, rack):
-            raise BadInput(f"{rack!r} cannot name a rack.", "use letters, digits, `_`, `.` and `-`.")
-        if not re.match(_NAME_PATTERN, name):
-            raise BadInput(f"{name!r} cannot name a machine.", "use letters, digits, `_`, `.` and `-`.")
+        for text, what in (rack or None, "rack"), (name, "machine"):
+            if text is not None and not re.match(_NAME_PATTERN, text):
+                raise BadInput(f"{text!r} cannot name a {what}.", "use letters, digits, `_`, `.` and `-`.")
         listed = next((machine for machine in self.machines if machine.name == name), None)
         machine = listed or MachineConfig(**_machine_entry({"name": name}, self.defaults))
-        matching = (
-            each for each, patterns in self.racks.items() if any(fnmatchcase(name, p) for p in patterns)
-        )
-        rack = rack or machine.rack or next(matching, None)
+        rack = rack or machine.rack or self._rack_by_pattern(name)
         return msgspec.structs.replace(machine, host=host or machine.host, rack=rack)
+
+    def _rack_by_pattern(self, machine: str) -> str | None:
+        for rack, patterns in self.racks.items():
+            if any(fnmatchcase(machine, pattern) for pattern in patterns):
+                return rack
+        return None
 
     def coordinator(self, name: str) -> CoordinatorConfig:
         for coordinator in self.coordinators:
@@ -152,14 +155,14 @@ class Config(_Section, frozen=True, kw_only=True):
         return self.keys_dir / "ca.crt" if self.api_needs_tls else None
 
     def api_url(self, coordinator: CoordinatorConfig) -> str:
-        return f"http{'s' * self.api_needs_tls}://{host_port(coordinator.host, coordinator.api_port)}"
+        scheme = "https" if self.api_needs_tls else "http"
+        return f"{scheme}://{host_port(coordinator.host, coordinator.api_port)}"
 
     @property
     def copy_count(self) -> int:
         """On how many machines everything is saved: two, unless the file knows of only one."""
-        return min(
-            2, len({each.name for each in self.machines} | {each.machine for each in self.coordinators})
-        )
+        known = {each.name for each in self.machines} | {each.machine for each in self.coordinators}
+        return min(2, len(known))
 
     def save(self, path: Path) -> None:
         """Replace the file in one step. Paths inside its folder are written relative, so it can be moved."""
@@ -209,6 +212,8 @@ class _Outline(Struct):
 
 
 def _from_table(table: dict[str, Any], folder: Path) -> Config:
+    """Fill in what the entries leave out, and then let msgspec check all types and ranges."""
+
     def to_path(_: type, text: Any) -> Path:
         if not isinstance(text, str | Path):
             raise TypeError("Expected a path")
@@ -235,7 +240,7 @@ def _machine_entry(entry: dict[str, Any], defaults: Defaults) -> dict[str, Any]:
     return msgspec.structs.asdict(defaults) | implied | entry
 
 
-def _check(config: Config) -> None:
+def _check_store(config: Config) -> None:
     count = len(config.coordinators)
     if count == 0:
         raise BadInput("The cluster has no coordinator.", "add a [[coordinators]] entry.")
@@ -244,6 +249,9 @@ def _check(config: Config) -> None:
     if config.store == "sqlite" and len({each.host for each in config.coordinators}) > 1:
         raise BadInput("Coordinators on several hosts cannot share SQLite.", 'set store = "etcd".')
 
+
+def _check_nothing_is_shared(config: Config) -> None:
+    """No two entries may have the same name, address or folder."""
     ports = [(each.host, port) for each in config.coordinators for port in (each.port, each.api_port)]
     for each in config.coordinators if config.store == "etcd" else ():
         etcd_ports = (each.etcd_client_port, each.etcd_peer_port, each.etcd_guard_port)

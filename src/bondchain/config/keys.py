@@ -53,10 +53,12 @@ def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Pat
 
     folder = config.keys_dir
 
+    def new_key() -> bytes:
+        return certificates.key_to_pem(certificates.new_key())
+
     def for_servers(name: str) -> bytes:
-        key, signer = (
-            certificates.key_from_pem(_private(folder / f"{x}.key").read_bytes()) for x in (name, "ca")
-        )
+        key = certificates.key_from_pem(_private(folder / f"{name}.key").read_bytes())
+        signer = certificates.key_from_pem(_private(folder / "ca.key").read_bytes())
         hosts = {"localhost", "127.0.0.1", "::1"} | {each.host for each in config.coordinators}
         return certificates.to_pem(certificates.for_servers(name, key, signer, hosts))
 
@@ -70,12 +72,12 @@ def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Pat
         )
     written = generate_token(config)
     written += _ensure(folder / AUTHORITY, lambda: certificates.new_machine_authority().to_pem())
-    has_etcd = config.store == "etcd"
-    for name in ["ca", "api"] * (has_etcd or config.api_needs_tls) + ["store"] * has_etcd:
+    needed = ["ca", "api"] if config.api_needs_tls else []
+    if config.store == "etcd":
+        needed = ["ca", "api", "store"]
+    for name in needed:
         if not (folder / f"{name}.crt").exists():
-            written += _ensure(
-                folder / f"{name}.key", lambda: certificates.key_to_pem(certificates.new_key())
-            )
+            written += _ensure(folder / f"{name}.key", new_key)
             written += _ensure(folder / f"{name}.crt", partial(for_servers, name))
     for machine in machines:
         written += _ensure(folder / f"machine-{machine.name}.pem", partial(for_machine, machine))
@@ -83,7 +85,7 @@ def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Pat
 
 
 def load_credentials(config: Config, machine: MachineConfig, node: str = "") -> "Credentials":
-    """What a process on this machine shows to the others."""
+    """What a process on this machine shows to the others. Whoever can read the authority makes its own."""
     from bondchain.config import certificates
 
     path, holder = config.keys_dir / AUTHORITY, _holder(config, machine, node)
@@ -93,12 +95,14 @@ def load_credentials(config: Config, machine: MachineConfig, node: str = "") -> 
     if machine.guest and not os.access(path, os.R_OK):
         path = config.keys_dir / f"machine-{machine.name.rpartition('.')[2]}.pem"  # See Holder.is_machine.
     name = path.stem.removeprefix("machine-")
-    command = f"bondchain keys --machine {name}{' --guest' * machine.guest}"
+    command = f"bondchain keys --machine {name}{' --guest' if machine.guest else ''}"
     fix = f"where the cluster's keys were made, run `{command}`"
     if not os.access(path, os.R_OK):
         raise BadInput(f"{path} is missing or cannot be read.", f"{fix}, and copy that file here.")
-    found = certificates.holder_of((credentials := _credentials_in(path)).certificate)
-    if not found.is_machine(machine.name) or (holder.role == "coordinator" and found.role != "coordinator"):
+    credentials = _credentials_in(path)
+    found = certificates.holder_of(credentials.certificate)
+    lacks_role = holder.role == "coordinator" and found.role != "coordinator"
+    if lacks_role or not found.is_machine(machine.name):
         raise BadInput(
             f"{path} is for the {found.role} {found.machine}, and this is the {holder.role} {machine.name}.",
             f"delete it everywhere; {fix}, and copy the new file here.",
@@ -163,7 +167,7 @@ def _private(path: Path) -> Path:
 
 
 def _ensure(path: Path, make: Callable[[], bytes]) -> list[Path]:
-    """Write the file unless it exists. The list holds it if we did."""
+    """Write the file unless it exists. Returns a list of what was written: the path, or nothing."""
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         if path.exists():

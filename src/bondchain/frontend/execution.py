@@ -20,7 +20,7 @@ from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.job import Compiled, JobDescription, compile_jobs, seeded
-from bondchain.launch.host import RESULT_FILE, HostCluster, HostOptions
+from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site

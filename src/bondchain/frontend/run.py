@@ -17,7 +17,7 @@ from bondchain.frontend.display import Display
 from bondchain.frontend.execution import Execution
 from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import JOB_OPTIONS, make_job
-from bondchain.launch.host import HostOptions
+from bondchain.launch.one_host import HostOptions
 from bondchain.results.error_bars import ladder_with_error_bars
 from bondchain.results.result import Result, Series
 

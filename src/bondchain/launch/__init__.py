@@ -2,7 +2,6 @@
 
     processes.py   which processes a host runs
     one_host.py    a whole cluster in one folder
-    host.py        such a cluster, for as long as some jobs need it
     inspection.py  the status and history in its folder, whether or not it runs
     slurm.py       a cluster as a Slurm job
     verify.py      holding a cluster's history and files to the promises

@@ -1,45 +1,297 @@
 """A whole cluster on this host, kept in one folder. It is the same system as on many machines.
 
-DIR/cluster.toml    written afresh at each start     DIR/machines/m0, m1, ...   each pretend machine's files
-DIR/keys            made once                        DIR/coordinator            the store
-DIR/log             what every process said          DIR/lock                   held while any process lives
-DIR/processes       a file for each, locked while it lives
+    DIR/cluster.toml    written afresh at each start     DIR/machines/m0, ...   each pretend machine's files
+    DIR/keys            made once                        DIR/coordinator        the store
+    DIR/log             what every process said          DIR/lock               held while any process lives
+    DIR/processes       a file for each process, locked while it lives
+
+`start` claims the folder and hands it to a supervisor, whose program is processes.py. `HostCluster` is such a
+cluster for as long as some jobs need it, and `start_in_background` makes one that stays.
 """
 
 import fcntl
+import hashlib
+import math
 import os
 import random
+import shutil
 import signal
 import socket
-import subprocess
+import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Iterable
+from contextlib import ExitStack, closing, suppress
+from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
-from typing import IO
+from typing import IO, TYPE_CHECKING, Self
 
 import msgspec
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig, UserLimits
-from bondchain.errors import BadInput, Unreachable
+from bondchain.errors import BadInput, NotSaved, Unreachable
+from bondchain.reference.fingerprint import fingerprint
 from bondchain.runtime.net import slow_link
 from bondchain.runtime.store.sqlite import peek
 from bondchain.runtime.store.store import StoreError
-from bondchain.schemas.status import Process
+from bondchain.schemas.status import MachineStatus, Process
 from bondchain.system import children, files
+from bondchain.system.children import usable_cores
+
+if TYPE_CHECKING:
+    from bondchain.client import Client
 
 LOOPBACK = "127.0.0.1"
-_OUR_ENTRIES = (
-    "lock",
-    "log",
-    "guests.log",
-    "cluster.toml",
-    "result.json",
-    "processes",
-    "machines",
-    "coordinator",
-)
+RESULT_FILE = "result.json"  # In the folder of a finished run, for `bondchain report`.
+NODES_START_S = 10.0  # A job waits so long for all nodes, and then begins with those that are there.
+UP_WITHIN_S = 120.0
+STOP_WITHIN_S = 30.0
+LOCK_WITHIN_S = 3.0  # Processes that were just killed need a moment to go.
+_OUR_FILES = "lock", "log", "guests.log", "cluster.toml", RESULT_FILE
+_OUR_FOLDERS = "processes", "machines", "coordinator"
+
+
+@dataclass(frozen=True)
+class HostOptions:
+    nodes: int | None = None  # None: one for each machine, or with `threads` as many as fill the cores.
+    threads: int | None = None  # None: one if `nodes` is given, or else all of a machine's cores.
+    machines: int = 1
+    grace_s: float = 10.0
+    folder: Path | None = None  # None: a temporary one.
+    racks: int = 0  # How many pretend racks the machines stand in, neighbours together.
+
+    def __post_init__(self) -> None:
+        if any(count is not None and count < 1 for count in (self.nodes, self.threads)):
+            raise BadInput("a cluster needs a node and a thread.", "ask for 1 or more of each.")
+        if not math.isfinite(self.grace_s):
+            raise BadInput("times must be finite.", "give a number of seconds.")
+
+    def shape(self, cores: int) -> tuple[int, int]:
+        """How many nodes to start, and with how many threads each."""
+        if self.nodes:
+            return self.nodes, self.threads or 1
+        if self.threads:
+            return max(self.machines, cores // self.threads), self.threads
+        return self.machines, math.ceil(cores / self.machines)
+
+
+class HostCluster:
+    """A cluster that runs inside a `with` block, and ends with this process at the latest."""
+
+    def __init__(self, options: HostOptions) -> None:
+        self._options = options
+        self._stack = ExitStack()
+
+    def __enter__(self) -> Self:
+        with self._stack:  # It undoes what was done so far, should the start fail.
+            self._folder = self._options.folder or Path(tempfile.mkdtemp(prefix="bondchain-"))
+            if not self._options.folder:
+                self._stack.callback(shutil.rmtree, self._folder, ignore_errors=True)
+            self.config, self._supervisor = start(self._folder, self._options, attached=True)
+            self._stack.callback(self._supervisor.process.wait)
+            self._stack.callback(self._supervisor.control.close)
+            self._stack = self._stack.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stack.close()
+
+    @cached_property
+    def client(self) -> "Client":
+        return self._stack.enter_context(closing(_connect(self.config)))
+
+    @property
+    def identity(self) -> str:
+        """Random, but the same whenever this folder is used."""
+        return hashlib.blake2s(keys.load_operator_token(self.config).encode()).hexdigest()
+
+    def wait_for_nodes(self) -> None:
+        """Wait so that the first layout has them all. One that is slow to start can still join later."""
+        if not _wait_for_nodes(self.client, self.config, self._supervisor, NODES_START_S):
+            self.check_alive()
+
+    def save_and_stop(self) -> None:
+        """Return once every run is suspended to a checkpoint, or the supervisor has given up on that."""
+        self._supervisor.process.terminate()
+        self._supervisor.process.wait()
+
+    def check_arithmetic(self, run: str) -> None:
+        """Refuse to resume a run that began with other arithmetic than this host has now."""
+        if not self._options.folder:
+            return
+        status = self.client.status(run)
+        if status.state != "done" and status.arithmetic and status.arithmetic != fingerprint():
+            raise BadInput(
+                f"{self._folder}: this run began with arithmetic {status.arithmetic}, and this host now has "
+                f"{fingerprint()}. Going on would give bits that no one-node run gives.",
+                "use the same bondchain, NumPy and OPENBLAS_CORETYPE as before, or start again "
+                "in another folder.",
+            )
+
+    def check_alive(self, error: Unreachable | None = None) -> None:
+        """Raise unless it is worth asking again, after a call has failed with this error."""
+        if isinstance(error, NotSaved):
+            raise error
+        if self._supervisor.process.poll() is not None:
+            raise Unreachable(f"the cluster has stopped. The end of its log:\n{last_words(self._folder)}")
+
+
+# Starting and stopping.
+
+
+def start_in_background(folder: Path, options: HostOptions) -> Config:
+    """Start a cluster that outlives this process, and return once all its nodes answer."""
+    config, supervisor = start(folder, options, attached=False)
+    if not _wait_for_nodes(_connect(config), config, supervisor, UP_WITHIN_S):
+        stop(folder)
+        raise Unreachable(f"the cluster did not start. The end of its log:\n{last_words(folder)}")
+    return config
+
+
+def start(folder: Path, options: HostOptions, attached: bool) -> tuple[Config, children.Child]:
+    """Start the cluster's supervisor. If it is `attached`, it ends when its control socket is closed.
+
+    The supervisor may have been started already, to import ahead. So it gets its folder over that socket,
+    together with the open lock and log.
+    """
+    slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
+    folder = folder.absolute()
+    with lock(folder) as held, open(folder / "log", "ab", opener=files.private_opener) as log:
+        config = configure(folder, options)
+        config.save(config_path(folder))
+        keys.generate_token(config)  # The supervisor makes the other keys, as it loads that library anyway.
+        supervisor = children.start(children.SUPERVISOR)
+        print(supervisor.process.pid, file=held)
+        order = msgspec.msgpack.encode((bytes(folder), attached))
+        socket.send_fds(supervisor.control, [order], [held.fileno(), log.fileno()])
+        return config, supervisor
+
+
+def wait_for_start() -> tuple[Path, bool] | None:
+    """The supervisor's side of `start`: its folder, and whether it is attached. None if it is not needed."""
+    with socket.socket(fileno=os.dup(0)) as control:
+        order, descriptors, _, _ = socket.recv_fds(control, 2**16, 2)
+    if not descriptors:
+        return None
+    _, log = descriptors  # The other is the lock, which stays open here and in every child.
+    os.dup2(log, 1)
+    os.dup2(log, 2)
+    os.close(log)
+    folder, attached = msgspec.msgpack.decode(order)
+    return Path(os.fsdecode(folder)), attached
+
+
+def stop(folder: Path) -> None:
+    """Return once no process of the cluster is left."""
+    deadline_s = time.monotonic() + STOP_WITHIN_S
+    while (supervisor_pid := files.read_if_locked(folder / "lock")) is not None:
+        if time.monotonic() > deadline_s:
+            raise Unreachable(f"some process of the cluster in {folder} will not end")
+        if not supervisor_pid and load_config(folder).one_file_system:
+            raise BadInput(f"the cluster in {folder} is a Slurm job.", f"bondchain slurm down --dir {folder}")
+        try:
+            with suppress(ProcessLookupError, ValueError):  # It has just ended, or has only just begun.
+                os.killpg(int(supervisor_pid), signal.SIGKILL)
+        except PermissionError:
+            raise BadInput(f"the cluster in {folder} belongs to another user.") from None
+        time.sleep(0.02)
+
+
+def lock(folder: Path, mode: int = 0o700) -> IO[str]:
+    """Claim the folder for one cluster, for as long as any process has the returned file open.
+
+    A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
+    """
+    try:
+        folder.mkdir(mode, parents=True, exist_ok=True)
+        files.check_others_cannot_write(folder)
+        for name in _OUR_FILES + _OUR_FOLDERS:
+            files.close_to_others(folder / name)
+        file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115
+        deadline_s = time.monotonic() + LOCK_WITHIN_S
+        while not files.try_lock(file):
+            if time.monotonic() > deadline_s:
+                file.close()
+                fix = "stop it, or choose another folder."
+                raise BadInput(f"{folder}: a cluster is already running here.", fix)
+            time.sleep(0.05)
+    except OSError as error:
+        problem = f"{folder}: cannot keep a cluster here: {error.strerror}."
+        raise BadInput(problem, "choose another folder.") from None
+    file.truncate(0)
+    return file
+
+
+def configure(folder: Path, options: HostOptions, host: str = LOOPBACK) -> Config:
+    """An earlier start's URL and limits stay. So do its machines, if only to serve their files."""
+    machine_count, racks = options.machines, options.racks
+    if racks > machine_count:
+        raise BadInput(f"{racks} racks need as many machines, not {machine_count}.", "raise --machines.")
+    node_count, threads = options.shape(usable_cores())
+    earlier = Config.load(config_path(folder)) if config_path(folder).exists() else None
+    machines = tuple(
+        MachineConfig(
+            name=f"m{k}",
+            host=host,
+            data_dir=folder / "machines" / f"m{k}",
+            nodes=len(range(k, node_count, machine_count)) if k < machine_count else 0,  # Dealt like cards.
+            threads=threads,
+            rack=f"rack{k * racks // machine_count % racks}" if racks else None,
+        )
+        for k in range(max(machine_count, len(earlier.machines) if earlier else 0))
+    )
+    api_port = _free_port(preferred=earlier.coordinators[0].api_port if earlier else None)
+    port = _free_port(other_than=api_port)
+    coordinator = CoordinatorConfig(
+        name="c0", machine="m0", host=host, data_dir=folder / "coordinator", port=port, api_port=api_port
+    )
+    return Config(
+        coordinators=(coordinator,),
+        machines=machines,
+        keys_dir=folder / "keys",
+        grace_s=options.grace_s,
+        limits=earlier.limits if earlier else UserLimits(),
+    )
+
+
+def _free_port(preferred: int | None = None, other_than: int | None = None) -> int:
+    """We pick one below the range that the system hands out, so that it is still free after a restart."""
+    port = preferred
+    while True:
+        if port and port != other_than:
+            with suppress(OSError), socket.create_server((LOOPBACK, port)):
+                return port
+        port = random.SystemRandom().randrange(10_000, 32_000)
+
+
+def has_all_nodes(config: Config, found: Iterable[MachineStatus]) -> bool:
+    """Whether each machine in the file has as many working nodes as it should, unless it is revoked."""
+    lacking = {machine.name: machine.nodes for machine in config.machines}
+    for machine in found:
+        working_count = sum(node.responsive and node.threads > 0 for node in machine.nodes)
+        if machine.state == "revoked" or working_count >= lacking.get(machine.name, 0):
+            lacking.pop(machine.name, None)
+    return not any(lacking.values())
+
+
+def _wait_for_nodes(client: "Client", config: Config, supervisor: children.Child, within_s: float) -> bool:
+    deadline_s = time.monotonic() + within_s
+    while supervisor.process.poll() is None and time.monotonic() < deadline_s:
+        with suppress(Unreachable):
+            if has_all_nodes(config, client.machines()):
+                return True
+        time.sleep(0.02)
+    return False
+
+
+def _connect(config: Config) -> "Client":
+    from bondchain.client import Client  # Here, because the supervisor loads this module and needs no client.
+
+    return Client.as_operator(config, patience_s=2.0)
+
+
+# Looking into the folder.
 
 
 def config_path(folder: Path) -> Path:
@@ -87,141 +339,3 @@ def processes(folder: Path) -> tuple[Process, ...]:
         with suppress(msgspec.DecodeError):
             found.append(msgspec.json.decode(files.read_if_locked(path) or b"", type=Process))
     return tuple(sorted(found, key=lambda process: (process.role, len(process.name), process.name)))
-
-
-def stop(folder: Path) -> None:
-    """Return once no process of the cluster is left."""
-    deadline_s = time.monotonic() + 30.0
-    while (supervisor := files.read_if_locked(folder / "lock")) is not None:
-        if time.monotonic() > deadline_s:
-            raise Unreachable(f"some process of the cluster in {folder} will not end")
-        if not supervisor and load_config(folder).one_file_system:
-            raise BadInput(f"the cluster in {folder} is a Slurm job.", f"bondchain slurm down --dir {folder}")
-        try:
-            with suppress(ProcessLookupError, ValueError):
-                os.killpg(int(supervisor), signal.SIGKILL)
-        except PermissionError:
-            raise BadInput(f"the cluster in {folder} belongs to another user.") from None
-        time.sleep(0.02)
-
-
-def lock(folder: Path, mode: int = 0o700) -> IO[str]:
-    """Claim the folder for one cluster, for as long as any process has the returned file open.
-
-    A new folder gets `mode`. One that exists may hold other things too, so only our entries are made private.
-    """
-    try:
-        folder.mkdir(mode, parents=True, exist_ok=True)
-        files.check_others_cannot_write(folder)
-        for name in _OUR_ENTRIES:
-            files.close_to_others(folder / name)
-        file = open(folder / "lock", "a", opener=files.private_opener)  # noqa: SIM115
-        deadline_s = time.monotonic() + 3.0  # Processes that were just killed need a moment to go.
-        while not files.try_lock(file):
-            if time.monotonic() > deadline_s:
-                file.close()
-                raise BadInput(
-                    f"{folder}: a cluster is already running here.", "stop it, or choose another folder."
-                )
-            time.sleep(0.05)
-    except OSError as error:
-        raise BadInput(
-            f"{folder}: cannot keep a cluster here: {error.strerror}.", "choose another folder."
-        ) from None
-    file.truncate(0)
-    return file
-
-
-def start(
-    folder: Path, nodes: int, threads: int, machines: int, grace_s: float, attached: bool, racks: int = 0
-) -> tuple[Config, children.Child]:
-    """Start the cluster's supervisor. If it is `attached`, it ends when its control socket is closed."""
-    slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
-    folder = folder.absolute()
-    with lock(folder) as held, open(folder / "log", "ab", opener=files.private_opener) as log:
-        config = configure(folder, nodes, threads, machines, grace_s, racks=racks)
-        config.save(config_path(folder))
-        keys.generate_token(config)  # The supervisor makes the rest, as it loads that library anyway.
-        supervisor = children.start(children.SUPERVISOR)
-        print(supervisor.process.pid, file=held)
-        order = msgspec.msgpack.encode((bytes(folder), attached))
-        socket.send_fds(supervisor.control, [order], [held.fileno(), log.fileno()])
-        return config, supervisor
-
-
-def wait_for_start() -> tuple[Path, bool] | None:
-    """The supervisor's side of `start`: its folder, and whether it is attached. None if it is not needed."""
-    with socket.socket(fileno=os.dup(0)) as control:
-        order, files, _, _ = socket.recv_fds(control, 2**16, 2)
-    if not files:
-        return None
-    _, log = files  # The lock stays open, here and in every child.
-    os.dup2(log, 1)
-    os.dup2(log, 2)
-    os.close(log)
-    folder, attached = msgspec.msgpack.decode(order)
-    return Path(os.fsdecode(folder)), attached
-
-
-@contextmanager
-def running(
-    folder: Path, nodes: int, threads: int = 1, machines: int = 1, grace_s: float = 10.0, racks: int = 0
-) -> Iterator[tuple[Config, subprocess.Popen[bytes]]]:
-    config, supervisor = start(folder, nodes, threads, machines, grace_s, attached=True, racks=racks)
-    try:
-        yield config, supervisor.process
-    finally:
-        supervisor.control.close()
-        supervisor.process.wait()
-
-
-def configure(
-    folder: Path,
-    nodes: int,
-    threads: int,
-    machines: int,
-    grace_s: float = 10.0,
-    host: str = LOOPBACK,
-    racks: int = 0,
-) -> Config:
-    """The URL and the limits stay. Earlier machines that get no node this time still serve their files."""
-    if racks > machines:
-        raise BadInput(f"{racks} racks need as many machines, not {machines}.", "raise --machines.")
-    earlier = Config.load(config_path(folder)) if config_path(folder).exists() else None
-    entries = tuple(
-        MachineConfig(
-            name=f"m{k}",
-            host=host,
-            data_dir=folder / "machines" / f"m{k}",
-            nodes=len(range(k, nodes, machines)) if k < machines else 0,
-            threads=threads,
-            rack=f"rack{k * racks // machines % racks}" if racks else None,
-        )
-        for k in range(max(machines, len(earlier.machines) if earlier else 0))
-    )
-    api_port, port = _free_ports(2, earlier.coordinators[0].api_port if earlier else None)
-    coordinator = CoordinatorConfig(
-        name="c0", machine="m0", host=host, data_dir=folder / "coordinator", port=port, api_port=api_port
-    )
-    return Config(
-        coordinators=(coordinator,),
-        machines=entries,
-        keys_dir=folder / "keys",
-        grace_s=grace_s,
-        limits=earlier.limits if earlier else UserLimits(),
-    )
-
-
-def _free_ports(count: int, preferred: int | None = None) -> list[int]:
-    """Below the range that the system hands out, so that they are still free when a coordinator restarts."""
-    ports: dict[int, None] = {}
-    while len(ports) < count:
-        port, preferred = preferred or random.SystemRandom().randrange(10_000, 32_000), None
-        with socket.socket() as probe:
-            probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            try:
-                probe.bind((LOOPBACK, port))
-            except OSError:
-                continue
-        ports[port] = None
-    return list(ports)

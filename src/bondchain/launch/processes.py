@@ -1,4 +1,4 @@
-"""Which processes a host runs. As a program, all those of a one-host cluster."""
+"""Which processes a host runs, under a supervisor. Run as a program, it is that of a one-host cluster."""
 
 import gc
 
@@ -6,6 +6,7 @@ if __name__ == "__main__":
     gc.disable()  # Until all is imported. Modules are never garbage, and a job is waiting.
 
 import importlib
+import itertools
 import os
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -14,7 +15,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from bondchain.config import keys
-from bondchain.config.cluster import Config, CoordinatorConfig, MachineConfig
+from bondchain.config.cluster import Config, MachineConfig
 from bondchain.launch import one_host
 from bondchain.reference.fingerprint import fingerprint
 from bondchain.runtime.node import NodeProcess
@@ -25,29 +26,26 @@ from bondchain.system.supervisor import StopNotice, supervise
 
 SAVE_WITHIN_S = 120.0
 
-Children = dict[str, Callable[[], object]]
+Children = dict[str, Callable[[], object]]  # By name, what each forked process does.
 
 
 def node_children(
-    config: Config,
-    machine: MachineConfig,
-    names: Sequence[str],
-    sharing: int,
-    keeper: str = "",
-    notice: StopNotice | None = None,
-    host_bytes: int | None = None,
+    config: Config, machine: MachineConfig, names: Sequence[str], memory_bytes: int, notice: StopNotice | None
 ) -> Children:
-    """One node for each name, of `sharing` on this host. With no names, one that only keeps files."""
-    memory_bytes, arithmetic = (host_bytes or total_bytes()) // max(1, sharing), fingerprint()
+    """A node for each name, with the machine's number of threads and so much memory."""
+    arithmetic = fingerprint()
 
-    def be_node(name: str, index: int, threads: int) -> None:
+    def be_node(name: str, index: int) -> None:
         close_to_others(machine.data_dir)
-        NodeProcess(config, machine, name, index, threads, memory_bytes, arithmetic).run(notice)
+        NodeProcess(config, machine, name, index, machine.threads, memory_bytes, arithmetic).run(notice)
 
-    if not names:
-        keeper = keeper or f"{machine.name}-files"
-        return {keeper: partial(be_node, keeper, 0, 0)}
-    return {name: partial(be_node, name, index, machine.threads) for index, name in enumerate(names)}
+    return {name: partial(be_node, name, index) for index, name in enumerate(names)}
+
+
+def file_keeper_child(config: Config, machine: MachineConfig, owner: str = "") -> Children:
+    """A node that has no threads, and so only keeps the files of a machine that has no other."""
+    name = f"{owner or machine.name}-files"
+    return node_children(config, replace(machine, threads=0), [name], total_bytes(), notice=None)
 
 
 def coordinator_child(config: Config, name: str, notice: StopNotice | None = None) -> Children:
@@ -65,48 +63,46 @@ def run_nodes(config: Config, machine: MachineConfig, notice_s: float) -> None:
     keys.load_credentials(config, machine)  # Better to refuse here than in each node.
     names = [f"{machine.name}-{index}" for index in range(machine.nodes)]
     notice = StopNotice(names, notice_s)
-    children = node_children(config, machine, names, machine.nodes, notice=notice if names else None)
-    supervise(children, notice=notice)
+    nodes = node_children(config, machine, names, total_bytes() // max(1, machine.nodes), notice)
+    supervise(nodes or file_keeper_child(config, machine), notice=notice)
 
 
 def run_coordinator_host(config: Config, name: str) -> None:
     """Run a coordinator until stopped, with a node that only keeps its machine's files."""
     settings = config.coordinator(name)
     machine = config.machine(settings.machine, settings.host)
-    machine = replace(
-        machine, first_node_port=machine.node_port(machine.nodes)
-    )  # After its own nodes' ports.
+    after_its_nodes = machine.node_port(machine.nodes)
+    machine = replace(machine, first_node_port=after_its_nodes)
     keys.load_credentials(config, machine)
-    supervise(coordinator_child(config, name) | node_children(config, machine, [], 1, keeper=f"{name}-files"))
+    supervise(coordinator_child(config, name) | file_keeper_child(config, machine, owner=name))
 
 
-def run_everything(folder: Path, attached: bool) -> None:
-    def announced(
-        children: Children, role: Role, place: CoordinatorConfig | MachineConfig, machine: str
-    ) -> Children:
+def run_one_host(folder: Path, attached: bool) -> None:
+    """Run the coordinator and all nodes of the cluster in this folder. Nodes are named n0, n1 and so on."""
+
+    def announced(children: Children, role: Role, machine: str, data_dir: Path) -> Children:
         def be(name: str) -> None:
-            one_host.announce(folder, Process(name, role, os.getpid(), machine, str(place.data_dir)))
+            one_host.announce(folder, Process(name, role, os.getpid(), machine, str(data_dir)))
             children[name]()
 
         return {name: partial(be, name) for name in children}
 
-    config, first = one_host.load_config(folder), 0
+    config = one_host.load_config(folder)
     keys.generate(config)
     head = config.coordinators[0]
     notice = StopNotice([head.name], SAVE_WITHIN_S)  # On SIGTERM, runs are first suspended to a checkpoint.
-    children = announced(coordinator_child(config, head.name, notice), "coordinator", head, head.machine)
-    for machine in config.machines:
-        names = [f"n{first + index}" for index in range(machine.nodes)]
-        own = node_children(config, machine, names, sum(each.nodes for each in config.machines))
-        children |= announced(own, "node", machine, machine.name)
-        first += machine.nodes
-    supervise(
-        children,
-        until_stdin_closes=attached,
-        notice=notice,
-        sigterm_reaches_all=False,
-        log_paths=[folder / "log"],
+    children = announced(
+        coordinator_child(config, head.name, notice), "coordinator", head.machine, head.data_dir
     )
+    memory_bytes = total_bytes() // max(1, sum(machine.nodes for machine in config.machines))
+    numbers = itertools.count()
+    for machine in config.machines:
+        names = [f"n{next(numbers)}" for _ in range(machine.nodes)]
+        nodes = node_children(config, machine, names, memory_bytes, notice=None)
+        children |= announced(
+            nodes or file_keeper_child(config, machine), "node", machine.name, machine.data_dir
+        )
+    supervise(children, notice, [folder / "log"], until_stdin_closes=attached, sigterm_reaches_all=False)
 
 
 if __name__ == "__main__":
@@ -115,5 +111,5 @@ if __name__ == "__main__":
     gc.freeze()
     gc.enable()
     if wanted := one_host.wait_for_start():
-        run_everything(*wanted)
+        run_one_host(*wanted)
         os._exit(0)  # The children are gone, and the caller need not wait for modules to be taken apart.

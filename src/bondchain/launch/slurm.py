@@ -31,9 +31,9 @@ from bondchain.config import keys
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput, Unreachable
 from bondchain.launch import one_host
-from bondchain.launch.host import has_all_nodes
-from bondchain.launch.processes import coordinator_child, node_children
+from bondchain.launch.processes import coordinator_child, file_keeper_child, node_children
 from bondchain.system import files
+from bondchain.system.memory import total_bytes
 from bondchain.system.supervisor import StopNotice, start_thread, supervise
 
 ASK_EVERY_S = 2.0  # Slurm's controller is shared by everybody.
@@ -115,7 +115,7 @@ def wait_for_cluster(folder: Path, say: Callable[[str], None]) -> Config:
         with suppress(BadInput, Unreachable):
             config = one_host.load_config(folder)
             with closing(Client.as_operator(config, patience_s=0.5)) as client:
-                if has_all_nodes(client, config):
+                if one_host.has_all_nodes(config, client.machines()):
                     return config
         time.sleep(ASK_EVERY_S)
     has_log = (folder / "log").exists()
@@ -157,7 +157,7 @@ def run_head(folder: Path, srun: Sequence[str], notice_s: int) -> None:
         children["srun"] = partial(os.execvp, srun[0], list(srun))
         # This host serves the files of the coordinator's machine, and of any that only an earlier job had.
         for machine in (config.machines[0], *config.machines[host_count:]):
-            children |= node_children(config, replace(machine, host=me.host), [], 1)
+            children |= file_keeper_child(config, replace(machine, host=me.host))
         supervise(children, notice=notice, log_paths=[folder / "log", folder / "guests.log"])
 
 
@@ -175,8 +175,7 @@ def run_task(config_file: Path, most_threads: int, notice_s: int, guest_certific
     def be_node(node: str) -> None:
         config = Config.load(config_file)  # Afresh at each start, since the coordinator may have moved.
         start_thread("config", _end_on_move, config_file, config)
-        nodes = node_children(config, machine, names, len(names), notice=notice, host_bytes=_own_bytes(cores))
-        nodes[node]()
+        node_children(config, machine, names, _own_bytes(cores) // len(names), notice)[node]()
 
     with ExitStack() as stack:
         if guest_certificate:
@@ -188,7 +187,7 @@ def run_task(config_file: Path, most_threads: int, notice_s: int, guest_certific
 
 def _move_in(folder: Path, host_count: int) -> Config:
     """Tell the folder where its coordinator is now. What researchers trust stays the same."""
-    config = one_host.configure(folder, host_count, 1, host_count, host=_own_address())
+    config = one_host.configure(folder, one_host.HostOptions(host_count, machines=host_count), _own_address())
     config = replace(config, one_file_system=True)
     (config.keys_dir / "api.crt").unlink(missing_ok=True)  # It names the host.
     keys.generate(config)
@@ -214,10 +213,10 @@ def _own_address() -> str:
     return _call("sinfo", "--all", "--noheader", "--Node", only_this_host, "--format=%o").split()[0]
 
 
-def _own_bytes(cores: int) -> int | None:
-    """The job's share of this host's memory. None if it has all of it."""
+def _own_bytes(cores: int) -> int:
+    """The job's share of this host's memory. If Slurm names none, the job has all of it."""
     mib = int(os.environ.get("SLURM_MEM_PER_NODE", 0)) or cores * int(os.environ.get("SLURM_MEM_PER_CPU", 0))
-    return mib * 2**20 or None
+    return mib * 2**20 or total_bytes()
 
 
 # Slurm's commands.

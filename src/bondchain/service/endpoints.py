@@ -32,7 +32,8 @@ from bondchain.service.submitting import FORM, Submissions
 from bondchain.service.tokens import Tokens
 
 INFO = {"title": "bondchain", "version": "1", "description": "Queue quantum circuits, and get their results."}
-OWNED = Forbidden, NotFound
+BYTES = "application/octet-stream"
+OWNED = Forbidden, NotFound  # The refusals of any call about one run.
 Wait = Annotated[float, Meta(ge=0, le=30)]
 Count = Annotated[int, Meta(ge=0, le=10**9)]
 Time = Annotated[float, Meta(ge=0, le=1e12)]
@@ -50,6 +51,7 @@ def make_app(process: CoordinatorProcess) -> Starlette:
     description = cache(lambda: msgspec.json.encode(api.describe(INFO)))
 
     async def refuse(_: Request, error: Exception) -> Response:
+        """Trouble with the store or a disk is a 503, like not leading: the client should ask elsewhere."""
         detail, headers = str(error), {}
         code = next((code for kind, code in CODES.items() if isinstance(error, kind)), 503)
         if isinstance(error, HTTPException):
@@ -62,16 +64,10 @@ def make_app(process: CoordinatorProcess) -> Starlette:
                 headers[answers.LEADER_HEADER] = leader.url
         return Response(msgspec.json.encode(answers.Problem(detail)), code, headers, JSON)
 
-    app = Starlette(
-        routes=[
-            *api.routes(),
-            *dashboard.routes(),
-            Route("/openapi.json", lambda _: Response(description(), media_type=JSON)),
-        ],
-        exception_handlers=dict.fromkeys(
-            [*CODES, HTTPException, StoreError, OSError, ClientDisconnect], refuse
-        ),
-    )
+    describe = Route("/openapi.json", lambda _: Response(description(), media_type=JSON))
+    refusals = [*CODES, HTTPException, StoreError, OSError, ClientDisconnect]
+    routes = [*api.routes(), *dashboard.routes(), describe]
+    app = Starlette(routes=routes, exception_handlers=dict.fromkeys(refusals, refuse))
     app.router.redirect_slashes = False
     return app
 
@@ -122,7 +118,7 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     def delete(caller: Caller, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
         queries.delete(caller, run)
-        _note(caller, "deleted a run", run=run)
+        _log_deed(caller, "deleted a run", run=run)
 
     @api.endpoint("GET", "/runs/{run}/history", *OWNED, large=True, media_type="application/jsonl")
     def history(caller: Caller, run: RunId, stale: bool = False) -> Response:
@@ -154,17 +150,10 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
         """The shards of the final state of a run that was submitted with `keep_state`."""
         return list(queries.state(caller, run))
 
-    @api.endpoint(
-        "GET",
-        "/runs/{run}/state/{number}",
-        *OWNED,
-        Refused,
-        large=True,
-        media_type="application/octet-stream",
-    )
+    @api.endpoint("GET", "/runs/{run}/state/{number}", *OWNED, Refused, large=True, media_type=BYTES)
     def shard(caller: Caller, run: RunId, number: Count) -> Response:
         """One of those shards. Check it against its name, which ends in its BLAKE3 digest and its size."""
-        return StreamingResponse(queries.shard(caller, run, number), media_type="application/octet-stream")
+        return StreamingResponse(queries.shard(caller, run, number), media_type=BYTES)
 
 
 def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess) -> None:
@@ -198,7 +187,7 @@ def _add_cluster(api: Api, queries: Queries, process: CoordinatorProcess) -> Non
     def declare(caller: Caller, machine: Name, body: answers.Declaration) -> None:
         """Move work and files off a machine, put it back into service, give it up as gone, or shut it out."""
         queries.declare(machine, body.state)
-        _note(caller, "declared a machine", machine=machine, state=body.state)
+        _log_deed(caller, "declared a machine", machine=machine, state=body.state)
 
     @api.endpoint("GET", "/metrics", any_coordinator=True, media_type="text/plain")
     def metrics(caller: Caller) -> Response:
@@ -218,16 +207,16 @@ def _add_tokens(api: Api, tokens: Tokens) -> None:
     def add_token(caller: Caller, digest: answers.Digest, body: Caller) -> answers.Token:
         """Put a token in force. The client draws it and sends only its digest, so a retry makes no second."""
         token = tokens.add(digest, body)
-        _note(caller, "added a token", token=token.id, holder=token.user)
+        _log_deed(caller, "added a token", token=token.id, holder=token.user)
         return token
 
     @api.endpoint("DELETE", "/tokens/{name}", NotFound, operator_only=True)
     def revoke_tokens(caller: Caller, name: Name) -> list[answers.Token]:
         """Revoke the token with this id, or all those of this user."""
         revoked = tokens.revoke(name)
-        _note(caller, "revoked tokens", tokens=[token.id for token in revoked])
+        _log_deed(caller, "revoked tokens", tokens=[token.id for token in revoked])
         return revoked
 
 
-def _note(caller: Caller, deed: str, **fields: object) -> None:
+def _log_deed(caller: Caller, deed: str, **fields: object) -> None:
     log.info(deed, extra={"fields": {"user": caller.user, **fields}})

@@ -47,7 +47,7 @@ class Tokens:
             self.confirm_copy()
 
     def identify(self, token: str, stale: bool) -> Caller:
-        """With `stale`, a coordinator that does not lead goes by its copy of the store. Only that blocks."""
+        """With `stale`, a follower goes by its own copy of the store. Only that case may block."""
         if not token:
             raise Unauthorised("there is no token. Send the header `Authorization: Bearer TOKEN`")
         if secrets.compare_digest(digest := digest_of(token), self._operator_digest):
@@ -69,7 +69,7 @@ class Tokens:
         return Caller(known.user, known.operator)
 
     def all(self) -> dict[str, Token]:
-        """By digest."""
+        """The tokens that are in force, by their digests."""
         with self._process.leading() as term:
             notes = dict(term.ledger.notes)
         return {
@@ -86,9 +86,7 @@ class Tokens:
         return token
 
     def revoke(self, user_or_id: str) -> list[Token]:
-        found = {
-            digest: token for digest, token in self.all().items() if user_or_id in (token.user, token.id)
-        }
+        found = {digest: each for digest, each in self.all().items() if user_or_id in (each.user, each.id)}
         if not found:
             raise NotFound(f"no token has the user or id {user_or_id}")
         for digest in found:

@@ -96,11 +96,9 @@ async def receive(request: Request, share: DiskShare, most_bytes: float) -> Uplo
                 upload.append(event)
 
     try:
+        parser = PushMultipartParser(options["boundary"], max_segment_count=MOST_PARTS)
         # Closing the parser checks that the form is complete. Half a circuit may well be a valid one.
-        with (
-            closing(upload),
-            PushMultipartParser(options["boundary"], max_segment_count=MOST_PARTS) as parser,
-        ):
+        with closing(upload), parser:
             async for chunk in request.stream():
                 size += len(chunk)
                 check_size(size, most_bytes)

@@ -14,6 +14,7 @@ import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
 import psutil
 
@@ -24,14 +25,25 @@ RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other progr
 # Other programs may take memory meanwhile. So measure again once tasks have been granted this many bytes or,
 # if that is more, this share of what the node could still have; and in any case after this long.
 UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
-# Before a task is refused. Sites that were just given up may still be on their way out.
+# A task waits so long before it is refused, as sites that were just given up may still be on their way out.
 WAIT_FOR_ROOM_S = 1.0
 HOW_TO_NEED_LESS = "lower the bond cap (memory grows as its square), raise the cutoff, or use more machines."
 _M_ARENA_MAX = -8  # For mallopt.
 
-# Where the controller is mounted, its files of limit and use, and its count of cache that can be dropped.
-_CGROUP_V2 = "", "memory.max", "memory.current", "inactive_file"
-_CGROUP_V1 = "memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"
+
+class _CgroupFiles(NamedTuple):
+    """Where one version of control groups keeps its figures."""
+
+    mount: str
+    limit: str
+    use: str
+    cache_key: str  # In memory.stat: the cache that counts as used, but can be dropped.
+
+
+_CGROUP_V2 = _CgroupFiles("sys/fs/cgroup", "memory.max", "memory.current", "inactive_file")
+_CGROUP_V1 = _CgroupFiles(
+    "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"
+)
 
 
 def ensure_room(needed_bytes: int) -> None:
@@ -80,9 +92,7 @@ class Budget:
         self._idle_bytes = _resident_bytes()
         self._allowance_bytes, self._measured_s = 0, 0.0
         self._reserved_bytes = 0  # For the tasks under way.
-        self._low_below_bytes = (
-            0  # After a refusal: the node counts as low on memory until it can have this much.
-        )
+        self._low_below_bytes = 0  # After a refusal, the node is low on memory until it can have this much.
         self._next_in_line = threading.Lock()  # Or small tasks could keep a large one waiting for ever.
         self._released = threading.Condition()
 
@@ -120,20 +130,18 @@ class Budget:
         return bool(self._low_below_bytes)
 
     def refusal(self, needed_bytes: int) -> OutOfMemory:
-        """Say why a task cannot have its memory: the node is low on memory, or runs have used up what it
-        has.
-        """
+        """Say why a task cannot have its memory: other programs have taken it, or our own runs have."""
         room, limit, used = room_bytes(), self.limit_bytes(), self._used_bytes()
-        # With less than this for its runs, a node is low on memory.
-        fair_bytes = max(limit // 2, RESERVE_BYTES)
-        would_fit_uncrowded = needed_bytes <= max(limit, RESERVE_BYTES)
-        is_low_on_memory = would_fit_uncrowded and used + room < fair_bytes
+        fair_bytes = max(limit // 2, RESERVE_BYTES)  # With less for its runs, a node is low on memory.
+        would_fit_without_others = needed_bytes <= max(limit, RESERVE_BYTES)
+        is_low_on_memory = would_fit_without_others and used + room < fair_bytes
         if is_low_on_memory:
             self._low_below_bytes = min(fair_bytes, used + needed_bytes + RESERVE_BYTES)
         self._allowance_bytes = 0
         return OutOfMemory(needed_bytes, room, limit, is_low_on_memory)
 
     def _make_room(self, needed_bytes: int) -> int:
+        """No other task runs, so all that can help is to free garbage and wait a little."""
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
         while (room := room_bytes(reusable_bytes=_free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
@@ -167,7 +175,7 @@ def oom_kill_count(root: Path = Path("/")) -> int:
 
     It is the count of this process's control group if that has one, or else the whole machine's.
     """
-    groups = (root / "sys/fs/cgroup" / version[0] / group for version, group in _own_cgroups(root))
+    groups = (root / version.mount / group for version, group in _own_cgroups(root))
     paths = [folder / name for folder in groups for name in ("memory.events", "memory.oom_control")]
     for path in [*paths, root / "proc/vmstat"]:
         if count := re.search(r"^oom_kill (\d+)$", _read(path), re.MULTILINE):
@@ -184,7 +192,7 @@ def _address_room() -> int:
     return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
 
 
-def _own_cgroups(root: Path) -> Iterator[tuple[tuple[str, str, str, str], Path]]:
+def _own_cgroups(root: Path) -> Iterator[tuple[_CgroupFiles, Path]]:
     """The version and the name of each control group that may count this process's memory."""
     for line in _read(root / "proc/self/cgroup").splitlines():
         _, controllers, name = line.split(":", 2)
@@ -194,12 +202,12 @@ def _own_cgroups(root: Path) -> Iterator[tuple[tuple[str, str, str, str], Path]]
 
 def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
     """The limit and the use of each control group that has a limit: the process's own, and any above it."""
-    for (mount, limit_file, use_file, cache_key), group in _own_cgroups(root):
-        for folder in (root / "sys/fs/cgroup" / mount / part for part in (group, *group.parents)):
-            limit = _read(folder / limit_file).strip()
-            if limit.isdigit() and int(limit) < 2**60:
+    for version, group in _own_cgroups(root):
+        for folder in (root / version.mount / part for part in (group, *group.parents)):
+            limit = _read(folder / version.limit).strip()
+            if limit.isdigit() and int(limit) < 2**60:  # Version 1 says "no limit" with a huge number.
                 counts = dict(row.split() for row in _read(folder / "memory.stat").splitlines())
-                used = int(_read(folder / use_file) or 0) - int(counts.get(cache_key, 0))
+                used = int(_read(folder / version.use) or 0) - int(counts.get(version.cache_key, 0))
                 yield int(limit), used
 
 

@@ -5,8 +5,8 @@ The supervisor has one thread and forks, so a node is back within milliseconds, 
 
 import json
 import logging
+import math
 import mmap
-import multiprocessing
 import os
 import resource
 import signal
@@ -16,7 +16,7 @@ import time
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from multiprocessing.connection import wait
-from multiprocessing.process import BaseProcess
+from multiprocessing.context import ForkProcess
 from pathlib import Path
 from typing import ParamSpec
 
@@ -25,7 +25,8 @@ from bondchain.system import files
 from bondchain.system.children import die_with_parent
 
 RESTART_EVERY_S = 1.0  # At most, for a process that keeps dying.
-_BAD_INPUT = 2
+_BAD_INPUT = 2  # The exit code of a child that was given something wrong, such as a port that is taken.
+_STDIN = 0
 
 P = ParamSpec("P")
 log = logging.getLogger(__name__)
@@ -43,23 +44,25 @@ _predecessor: Predecessor | None = None  # Set in each child.
 
 
 def predecessor() -> Predecessor:
-    """This process's. One that has no supervisor inherits nothing."""
+    """What this process was left. Without a supervisor, that is nothing."""
     return _predecessor or Predecessor()
 
 
 class StopNotice:
-    """Word from a supervisor that it will soon stop its children, and theirs that they are ready for it.
+    """Word from a supervisor that it will soon stop its children, and their word that they are ready.
 
-    It lies in shared memory, so a child that is started again sees it too.
+    It lies in shared memory, so a child that is started again sees it too. The first byte says whether it has
+    been given, and each child that is awaited has a byte for its answer.
     """
 
     def __init__(self, awaited: Collection[str], period_s: float) -> None:
         self._places = {name: place for place, name in enumerate(awaited, start=1)}
         self._flags = mmap.mmap(-1, 1 + len(awaited))
-        self._period_s, self._deadline_s = period_s, float("inf")
+        self._period_s, self._deadline_s = period_s, math.inf
 
     def give(self) -> None:
-        self._flags[0], self._deadline_s = 1, min(self._deadline_s, time.monotonic() + self._period_s)
+        self._flags[0] = True
+        self._deadline_s = min(self._deadline_s, time.monotonic() + self._period_s)
 
     @property
     def is_given(self) -> bool:
@@ -69,6 +72,7 @@ class StopNotice:
         self._flags[self._places[name]] = is_ready
 
     def is_over(self) -> bool:
+        """It has been given, and all are ready or their time is up."""
         late = [name for name, place in self._places.items() if not self._flags[place]]
         if not self.is_given or (late and time.monotonic() < self._deadline_s):
             return False
@@ -79,9 +83,9 @@ class StopNotice:
 
 def supervise(
     children: Mapping[str, Callable[[], object]],
-    until_stdin_closes: bool = False,
     notice: StopNotice | None = None,
     log_paths: Collection[Path] = (),
+    until_stdin_closes: bool = False,
     sigterm_reaches_all: bool = True,
 ) -> None:
     """Keep the children running until SIGINT, or until the notice that SIGTERM or SIGUSR1 gives is over.
@@ -89,37 +93,30 @@ def supervise(
     A child that cannot start at all ends everything. All that the children write is private. The logs
     that are named are rotated.
     """
-    _log_as_json()
-    os.umask(files.PRIVATE_UMASK)
     # Slurm and systemd send SIGTERM to the children too, which must then outlast the notice.
     on_term = signal.SIG_IGN if notice and sigterm_reaches_all else signal.SIG_DFL
     notice = notice or StopNotice((), 0.0)
-    signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
-    for number in (signal.SIGTERM, signal.SIGUSR1):
-        signal.signal(number, lambda *_: notice.give())
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    if most_files != resource.RLIM_INFINITY:
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    running: dict[str, BaseProcess] = {}
-    started_s: dict[str, float] = {}
+    _prepare(notice)
+    running: dict[str, ForkProcess] = {}
+    next_start_s = dict.fromkeys(children, -math.inf)
     predecessors = {name: Predecessor() for name in children}
     try:
         while not notice.is_over():
             for name, child in children.items():
-                if name not in running and time.monotonic() - started_s.get(name, -1e9) >= RESTART_EVERY_S:
-                    process = multiprocessing.get_context("fork").Process(
-                        target=_be, args=(child, os.getpid(), on_term, predecessors[name]), name=name
-                    )
+                if name not in running and time.monotonic() >= next_start_s[name]:
+                    arguments = child, os.getpid(), on_term, predecessors[name]
+                    process = ForkProcess(target=_be_child, args=arguments, name=name)
                     process.start()
-                    running[name], started_s[name] = process, time.monotonic()
+                    running[name], next_start_s[name] = process, time.monotonic() + RESTART_EVERY_S
             for path in log_paths:
                 files.rotate_log(path)
-            watched = [process.sentinel for process in running.values()] + [0] * until_stdin_closes
-            if 0 in wait(watched, 0.1):
+            watched = [each.sentinel for each in running.values()]
+            if _STDIN in wait([*watched, _STDIN] if until_stdin_closes else watched, timeout=0.1):
                 return
-            for name in [name for name, process in running.items() if not process.is_alive()]:
+            for name in [name for name, each in running.items() if not each.is_alive()]:
                 code = running.pop(name).exitcode
-                if code == _BAD_INPUT and predecessors[name].exit_code is None:
+                was_first_start = predecessors[name].exit_code is None
+                if code == _BAD_INPUT and was_first_start:
                     raise BadInput(f"{name} could not start; its reason is logged above.")
                 predecessors[name].exit_code = code
                 log.warning("%s ended with code %s; starting it again", name, code)
@@ -151,27 +148,33 @@ def start_thread(name: str, function: Callable[..., object], *arguments: object)
     threading.Thread(target=function, args=arguments, name=name, daemon=True).start()
 
 
-def _log_as_json() -> None:
-    """One JSON object a line, on stderr. A record may add to it with `extra={"fields": ...}`."""
+class _JsonLines(logging.Formatter):
+    """One JSON object a line. A record may add to it with `extra={"fields": ...}`."""
 
-    class Formatter(logging.Formatter):
-        def format(self, record: logging.LogRecord) -> str:
-            line = {
-                "time": round(record.created, 3),
-                "level": record.levelname.lower(),
-                "process": record.processName,
-            }
-            return json.dumps(line | {"message": super().format(record)} | getattr(record, "fields", {}))
+    def format(self, record: logging.LogRecord) -> str:
+        line: dict[str, object] = {"time": round(record.created, 3), "level": record.levelname.lower()}
+        line |= {"process": record.processName, "message": super().format(record)}
+        return json.dumps(line | getattr(record, "fields", {}))
 
+
+def _prepare(notice: StopNotice) -> None:
+    """Set up the supervisor's own process. Its children inherit the log, the umask and the limit on files."""
     handler = logging.StreamHandler()
-    handler.setFormatter(Formatter())
+    handler.setFormatter(_JsonLines())
     logging.basicConfig(level=logging.WARNING, handlers=[handler], force=True)
     logging.getLogger("bondchain").setLevel(logging.INFO)
+    os.umask(files.PRIVATE_UMASK)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    if most_files != resource.RLIM_INFINITY:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    signal.signal(signal.SIGINT, lambda *_: sys.exit(0))
+    for number in (signal.SIGTERM, signal.SIGUSR1):
+        signal.signal(number, lambda *_: notice.give())
 
 
-def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inherited: Predecessor) -> None:
+def _be_child(work: Callable[[], object], parent: int, on_term: signal.Handlers, left: Predecessor) -> None:
     global _predecessor
-    _predecessor = inherited
+    _predecessor = left
     for number in (signal.SIGINT, signal.SIGUSR1):  # A terminal, or Slurm, sends these to the whole group.
         signal.signal(number, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, on_term)
@@ -181,4 +184,4 @@ def _be(child: Callable[[], object], parent: int, on_term: signal.Handlers, inhe
         raise failure.exc_value or RuntimeError()
 
     threading.excepthook = crash_on_error(reraise)
-    crash_on_error(child)()
+    crash_on_error(work)()

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.protocol.ledger import note_key
-from bondchain.runtime.store.cache import Standby
+from bondchain.runtime.store.cache import LedgerCache
 from bondchain.runtime.store.store import Store, StoreError, open_store
 from tests.etcd_cluster import eventually, running_cluster
 
@@ -130,7 +130,7 @@ def test_large_commits_and_reads(connect: Opener) -> None:
 
 def test_a_standby_has_the_ledger_as_it_is_after_any_writes_and_deletions(connect: Opener) -> None:
     store, draw, notes = connect(), random.Random(0), dict[str, bytes]()
-    term, standby = store.lead("a"), Standby(connect())
+    term, standby = store.lead("a"), LedgerCache(connect())
     for set_count, delete_count in [(3500, 0), (0, 1), (5, 5), (0, 0), (900, 2000), (1, 9999)]:
         changes: dict[str, bytes | None] = dict.fromkeys(
             draw.sample(list(notes), min(delete_count, len(notes)))

@@ -16,7 +16,7 @@ CATCH_UP_EVERY_S = 5.0
 TRUSTED_FOR_S = 20.0
 
 
-class Standby:
+class LedgerCache:
     """Call it from one thread. While the coordinator leads, it applies its own commits to `ledger`."""
 
     def __init__(self, store: Store) -> None:

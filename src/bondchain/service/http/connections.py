@@ -24,9 +24,7 @@ from uvicorn.server import ServerState
 
 from bondchain.service.http.limits import Arrivals, has_hung_up
 
-TLS_BUFFER_BYTES = (
-    2**15
-)  # For each connection. asyncio would take eight times as much, even for a silent one.
+TLS_BUFFER_BYTES = 2**15  # For each connection. asyncio would take eight times that, even for a silent one.
 MOST_UNKNOWN_CALLERS = 512
 MOST_TOKEN_HOLDERS = 2048
 UNKNOWN_CALLER_PATIENCE_S = 10  # For the handshake and the head of a request, or for reading an answer.
@@ -113,7 +111,7 @@ class Connection(H11Protocol):
         self.waited_s = 0  # Since the client last made progress.
         self._listener, self._link = listener, link
         self._has_token, self._is_gone = False, False
-        self._received_bytes = 0  # Since then too.
+        self._received_bytes = 0  # Since the client last made progress.
 
     async def begin(self) -> None:
         try:
@@ -131,7 +129,7 @@ class Connection(H11Protocol):
             self._listener.token_holders.add(self, user)
 
     def waits_for_client(self) -> bool:
-        """To send a request, to send more of its body, or to read. Otherwise the client waits for us."""
+        """Whether it is the client's turn: to send a request, to send more of its body, or to read."""
         if self.cycle is None or self.cycle.response_complete or self.flow.write_paused:
             return True
         return self.cycle.more_body and not self.flow.read_paused

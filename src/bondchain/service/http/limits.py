@@ -18,7 +18,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from contextlib import asynccontextmanager, suppress
 from itertools import islice
 from time import monotonic
-from typing import Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from starlette.concurrency import run_in_threadpool
 from starlette.requests import ClientDisconnect, Request
@@ -39,6 +39,12 @@ Key = TypeVar("Key")
 T = TypeVar("T")
 
 
+class _Arrival(NamedTuple):
+    link: socket.socket
+    address: str
+    since_s: float
+
+
 class Arrivals:
     """The connections to a listening socket that have had no attention yet.
 
@@ -48,26 +54,27 @@ class Arrivals:
     def __init__(self, listening: socket.socket, capacity: int) -> None:
         listening.setblocking(False)
         self._listening, self._capacity = listening, capacity
-        self._waiting = deque[tuple[float, socket.socket, str]]()  # Oldest first: when it came, and whence.
+        self._waiting = deque[_Arrival]()  # Oldest first.
 
     async def next(self) -> tuple[socket.socket, str]:
         """The newest connection, unless the oldest is overdue, and its client's address."""
         while not self._waiting:
             try:
                 link, address = await asyncio.get_running_loop().sock_accept(self._listening)
-                self._waiting.append((monotonic(), link, address[0]))
+                self._waiting.append(_Arrival(link, address[0], monotonic()))
             except OSError:  # The client has gone already, or the process is out of files for now.
                 await asyncio.sleep(0.01)
         with suppress(OSError):  # The same, or the kernel has no more.
             while len(self._waiting) < self._capacity:
                 link, address = self._listening.accept()
-                self._waiting.append((monotonic(), link, address[0]))
-        is_overdue = monotonic() - self._waiting[0][0] > OVERDUE_S
-        return (self._waiting.popleft() if is_overdue else self._waiting.pop())[1:]
+                self._waiting.append(_Arrival(link, address[0], monotonic()))
+        is_overdue = monotonic() - self._waiting[0].since_s > OVERDUE_S
+        chosen = self._waiting.popleft() if is_overdue else self._waiting.pop()
+        return chosen.link, chosen.address
 
 
 def has_hung_up(link: socket.socket) -> bool:
-    """Also if what its client sent before is still unread."""
+    """Whether the client has closed its end, even if what it sent before is still unread."""
     events = select.poll()
     events.register(link, select.POLLRDHUP)
     return bool(events.poll(0))

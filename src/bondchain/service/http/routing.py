@@ -7,6 +7,7 @@ the path or the query. Plain functions run on a thread. No byte of a body is rea
 """
 
 import inspect
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
@@ -36,7 +37,6 @@ Schema = Callable[[Any], dict[str, Any]]  # The JSON schema of a type.
 
 @dataclass
 class Endpoint:
-    method: str
     path: str
     function: Callable[..., Any]
     refusals: tuple[type[Exception], ...] = ()  # Beyond those that follow from the rest.
@@ -51,22 +51,24 @@ class Endpoint:
         return get_type_hints(self.function, include_extras=True)
 
     @cached_property
-    def parameters(self) -> list[inspect.Parameter]:
-        every = inspect.signature(self.function).parameters.values()
-        return [each for each in every if each.name not in ("caller", "body", "request")]
+    def parameters(self) -> list[str]:
+        """The names of those that come from the path or the query."""
+        return [name for name in self.hints if name not in ("caller", "body", "request", "return")]
 
 
 class Api:
     def __init__(self, identify: Identify) -> None:
         self._identify = identify
-        self._endpoints: list[Endpoint] = []
+        self._endpoints: dict[str, dict[str, Endpoint]] = defaultdict(dict)  # By path, then by method.
         self._large_answers = LargeAnswers()
 
     def endpoint(
         self, method: str, path: str, *refusals: type[Exception], **options: Any
     ) -> Callable[[Function], Function]:
+        """A decorator that adds a function to the API. The options are fields of `Endpoint`."""
+
         def add(function: Function) -> Function:
-            self._endpoints.append(Endpoint(method, path, function, refusals, **options))
+            self._endpoints[path][method] = Endpoint(path, function, refusals, **options)
             return function
 
         return add
@@ -74,7 +76,7 @@ class Api:
     def routes(self) -> list[Route]:
         return [
             Route(path, partial(self._serve, methods), methods=list(methods))
-            for path, methods in self._by_path().items()
+            for path, methods in self._endpoints.items()
         ]
 
     def describe(self, info: Mapping[str, str]) -> dict[str, Any]:
@@ -87,7 +89,7 @@ class Api:
 
         paths = {
             path: {method.lower(): _describe(endpoint, schema) for method, endpoint in methods.items()}
-            for path, methods in self._by_path().items()
+            for path, methods in self._endpoints.items()
         }
         components = {
             "schemas": msgspec.json.schema_components(types, ref_template=_REFERENCE)[1],
@@ -95,14 +97,8 @@ class Api:
         }
         return {"openapi": "3.1.0", "info": info, "paths": paths, "components": components}
 
-    def _by_path(self) -> dict[str, dict[str, Endpoint]]:
-        paths: dict[str, dict[str, Endpoint]] = {}
-        for endpoint in self._endpoints:
-            paths.setdefault(endpoint.path, {})[endpoint.method] = endpoint
-        return paths
-
     async def _serve(self, methods: dict[str, Endpoint], request: Request) -> ASGIApp:
-        endpoint = methods.get(request.method) or methods["GET"]  # The other one is HEAD.
+        endpoint = methods.get(request.method) or methods["GET"]  # Starlette lets HEAD in wherever GET is.
         given = {**request.query_params, **request.path_params}
         arguments: dict[str, Any] = {"request": request} if "request" in endpoint.hints else {}
         if "caller" not in endpoint.hints:
@@ -114,7 +110,7 @@ class Api:
             if endpoint.operator_only and not caller.operator:
                 raise Forbidden("only an operator may do this")
             arguments["caller"] = caller
-        for name in given.keys() & {parameter.name for parameter in endpoint.parameters}:
+        for name in given.keys() & endpoint.parameters:
             try:
                 arguments[name] = msgspec.convert(given[name], endpoint.hints[name], strict=False)
             except msgspec.ValidationError as error:
@@ -164,6 +160,9 @@ def _respond(value: object) -> Response:
     return Response(msgspec.json.encode(value), media_type=JSON)
 
 
+# The OpenAPI description.
+
+
 def _describe(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
     hints = endpoint.hints
 
@@ -176,7 +175,7 @@ def _describe(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
         "operationId": endpoint.function.__name__,
         "description": inspect.getdoc(endpoint.function) or "",
         "security": [{"token": []}] if "caller" in hints else [],
-        "parameters": [parameter(each.name) for each in endpoint.parameters],
+        "parameters": [parameter(name) for name in endpoint.parameters],
         "responses": _describe_responses(endpoint, schema),
     }
     if "body" in hints:

@@ -19,7 +19,7 @@ from bondchain.runtime.store.etcd import member as etcd_member
 from bondchain.runtime.store.etcd.client import EtcdClient, tls_context
 from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.process import EtcdProcess
-from bondchain.runtime.store.etcd.start_rules import Decision, Phase, StartStep
+from bondchain.runtime.store.etcd.start_rules import Decision, EtcdPhase, StartStep
 from bondchain.runtime.store.etcd.survey import accept_loss, survey
 from bondchain.runtime.store.store import StoreError
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
@@ -257,21 +257,21 @@ def test_a_member_cannot_be_kept_twice(cluster: EtcdCluster) -> None:
 
 def test_an_etcd_that_lists_no_members_yet(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     member = EtcdMember(etcd_config(tmp_path), "c0")
-    member._phase = Phase.RESUMING
+    member._phase = EtcdPhase.RESUMING
     monkeypatch.setattr(EtcdClient, "get", lambda *_: None)
     with closing(member._port):
         assert member._report().seats == {}
 
 
 @pytest.mark.parametrize(
-    ("later_status", "phase"), [({"leader": "1"}, Phase.LEADERLESS), ({}, Phase.STOPPED)]
+    ("later_status", "phase"), [({"leader": "1"}, EtcdPhase.LEADERLESS), ({}, EtcdPhase.STOPPED)]
 )
 def test_a_member_that_finds_a_leader_while_it_consults_the_others_keeps_its_vote(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, later_status: dict[str, str], phase: Phase
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, later_status: dict[str, str], phase: EtcdPhase
 ) -> None:
     config = etcd_config(tmp_path)
     member, statuses = EtcdMember(config, config.coordinators[0].name), iter([{}, later_status])
-    member._phase = Phase.LEADERLESS
+    member._phase = EtcdPhase.LEADERLESS
     monkeypatch.setattr(member._etcd, "exit_code", lambda: None)
     monkeypatch.setattr(member, "_consult", lambda: (Decision(StartStep.STOP, "it has no log yet"), []))
     monkeypatch.setattr(etcd_member, "_status", lambda _: next(statuses))

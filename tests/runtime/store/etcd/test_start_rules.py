@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.runtime.store.etcd.log import LogState
-from bondchain.runtime.store.etcd.start_rules import EtcdReport, Phase, StartStep, decide
+from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartStep, decide
 
 CONFIRMED_INDEX = 30
 NAMES = ["c0", "c1", "c2"]
@@ -22,11 +22,11 @@ def outages(count: int) -> Iterator[list[EtcdReport]]:
     """A quorum confirmed a write, at least one copy is left, and fewer than a quorum still run."""
     voters, quorum = set(range(count)), count // 2 + 1
     last_index = {"has it": CONFIRMED_INDEX, "lags": 10, "old": 20}
-    fates = [*product(["has it", "lags"], [Phase.STOPPED, Phase.LEADERLESS])]
-    fates += [("old", Phase.STOPPED), ("empty", Phase.STOPPED)]
+    fates = [*product(["has it", "lags"], [EtcdPhase.STOPPED, EtcdPhase.LEADERLESS])]
+    fates += [("old", EtcdPhase.STOPPED), ("empty", EtcdPhase.STOPPED)]
     for case in product(fates, repeat=count):
         kinds = [kind for kind, _ in case]
-        running_count = sum(phase is Phase.LEADERLESS for _, phase in case)
+        running_count = sum(phase is EtcdPhase.LEADERLESS for _, phase in case)
         if "has it" in kinds and count - kinds.count("lags") >= quorum > running_count:
             yield [
                 EtcdReport(f"c{i}", phase, None if kind == "empty" else disk(i, last_index[kind], voters))
@@ -40,9 +40,9 @@ def settle(names: list[str], reports: list[EtcdReport]) -> list[EtcdReport]:
         steps = [decide(report.name, names, reports).step for report in reports]
         assert set(steps) <= {StartStep.WAIT, StartStep.RESUME}
         if StartStep.RESUME not in steps:
-            return [report for report in reports if report.phase is not Phase.STOPPED]
+            return [report for report in reports if report.phase is not EtcdPhase.STOPPED]
         reports = [
-            replace(report, phase=Phase.RESUMING) if step is StartStep.RESUME else report
+            replace(report, phase=EtcdPhase.RESUMING) if step is StartStep.RESUME else report
             for report, step in zip(reports, steps, strict=True)
         ]
 
@@ -64,12 +64,12 @@ def steps(*reports: EtcdReport, given_up: list[str] | None = None) -> list[str]:
 
 
 def stopped(i: int, on: LogState | None = None, damaged: bool = False) -> EtcdReport:
-    return EtcdReport(f"c{i}", Phase.STOPPED, on, damaged)
+    return EtcdReport(f"c{i}", EtcdPhase.STOPPED, on, damaged)
 
 
 def test_a_store_is_founded_only_when_all_are_known_to_be_new() -> None:
     founder = EtcdReport(
-        "c0", Phase.RESUMING, LogState(0, 1, 1, 3, 3, frozenset({0, 1, 2}), frozenset({0, 1, 2}))
+        "c0", EtcdPhase.RESUMING, LogState(0, 1, 1, 3, 3, frozenset({0, 1, 2}), frozenset({0, 1, 2}))
     )
     assert steps(stopped(0), stopped(1), stopped(2)) == ["found"] * 3
     assert steps(founder, stopped(1), stopped(2)) == ["wait", "found", "found"]
@@ -87,10 +87,13 @@ def test_a_member_without_a_seat_is_waited_for_unless_every_log_knows() -> None:
 
 
 def test_one_that_runs_in_a_removed_seat_stops_before_an_old_disk_can_join_it() -> None:
-    stray = EtcdReport("c0", Phase.LEADERLESS, disk(0, 10, {0, 1, 2}))
-    old, current = stopped(1, disk(1, 10, {0, 1, 2})), EtcdReport("c2", Phase.LEADERLESS, disk(2, 30, {1, 2}))
+    stray = EtcdReport("c0", EtcdPhase.LEADERLESS, disk(0, 10, {0, 1, 2}))
+    old, current = (
+        stopped(1, disk(1, 10, {0, 1, 2})),
+        EtcdReport("c2", EtcdPhase.LEADERLESS, disk(2, 30, {1, 2})),
+    )
     assert steps(stray, old, current) == ["stop", "wait", "wait"]
-    assert steps(replace(stray, phase=Phase.STOPPED), old, current) == ["wait", "resume", "wait"]
+    assert steps(replace(stray, phase=EtcdPhase.STOPPED), old, current) == ["wait", "resume", "wait"]
 
 
 def test_a_damaged_disk_is_passed_over_only_if_nothing_known_to_be_confirmed_is_lost() -> None:

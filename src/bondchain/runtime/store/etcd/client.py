@@ -40,9 +40,8 @@ def tls_context(config: Config) -> ssl.SSLContext:
         context.load_verify_locations(files.ca)
         context.load_cert_chain(files.certificate, files.key)
     except ssl.SSLError as error:
-        raise BadInput(
-            f"{config.keys_dir}: the store's keys are damaged: {error}", "copy them again."
-        ) from None
+        problem = f"{config.keys_dir}: the store's keys are damaged: {error}"
+        raise BadInput(problem, "copy them again.") from None
     return context
 
 
@@ -55,7 +54,7 @@ class EtcdClient:
 
     def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
         self._urls = [client_url(member) for member in members]
-        self._favourite = 0
+        self._favourite = 0  # The member that last answered with a quorum.
         self._http = httpx.Client(verify=tls_context(config), trust_env=False)
 
     def call(
@@ -84,8 +83,8 @@ class EtcdClient:
         asked_count = open_count = 0
         failure: Exception | None = None
         while True:
-            asking = asked_count < len(self._urls) or (needs_quorum and time.monotonic() < stop_asking_at)
-            if asking:
+            may_ask_again = needs_quorum and time.monotonic() < stop_asking_at
+            if asked_count < len(self._urls) or may_ask_again:
                 threading.Thread(target=ask, args=[member], name="etcd call", daemon=True).start()
                 member = (member + 1) % len(self._urls)
                 asked_count, open_count = asked_count + 1, open_count + 1

@@ -1,4 +1,7 @@
-"""Looks after a coordinator's etcd member: starts it when the guard allows, keeps it healthy and small."""
+"""The *guard*: it starts a coordinator's etcd member when start_rules.py allows, and keeps it healthy.
+
+A *seat* is a place in etcd's list of members. A *learner* has a seat and copies the log, but has no vote yet.
+"""
 
 import logging
 import random
@@ -17,7 +20,7 @@ from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import read_disk
 from bondchain.runtime.store.etcd.process import EtcdProcess
-from bondchain.runtime.store.etcd.start_rules import Decision, EtcdReport, Phase, StartStep, decide
+from bondchain.runtime.store.etcd.start_rules import Decision, EtcdPhase, EtcdReport, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.store.store import DamagedValue, StoreError
@@ -49,7 +52,7 @@ class EtcdMember:
         status: Callable[[], CoordinatorStatus | None] = lambda: None,
     ) -> None:
         """`status` gives what the survey tells the other coordinators of this one."""
-        self._status = status
+        self._coordinator_status = status
         self.state = "starting"  # One line, for `status`.
         self._config = config
         self._me = config.coordinator(coordinator_name)
@@ -61,13 +64,13 @@ class EtcdMember:
         self.trust, host = Trust(load_store_credentials(config)), self._me.host
         self._port = StreamListener(self.trust, config.bind_address(host), host, self._me.etcd_guard_port)
 
-        self._phase = Phase.STOPPED
+        self._phase = EtcdPhase.STOPPED
         self._override: tuple[list[str], float] | None = None  # Who is given up, and until when.
         self._crash_count = 0  # In a row, without having served.
         self._damaged_until = 0.0
         self._started_at = self._led_at = self._next_tidy_at = self._next_check_at = 0.0
-        self._compact_to = 0
-        self._silent_since: dict[str, float] = {}
+        self._compact_to = 0  # The revision at the last tidying.
+        self._silent_since: dict[str, float] = {}  # For each voter that does not answer.
 
     @property
     def pid(self) -> int | None:
@@ -76,14 +79,14 @@ class EtcdMember:
     @property
     def serving(self) -> bool:
         """It votes, has a leader, and its values have been checked."""
-        return self._phase is Phase.SERVING
+        return self._phase is EtcdPhase.SERVING
 
     def run(self, stop: threading.Event) -> None:
         self._port.start({SERVICE: partial(serve, self._answer)})
         try:
             while not stop.is_set():
                 try:
-                    if self._phase is Phase.STOPPED:
+                    if self._phase is EtcdPhase.STOPPED:
                         self._start_if_allowed()
                     else:
                         self._watch()
@@ -103,11 +106,12 @@ class EtcdMember:
         if question.give_up is not None:
             log.warning("An operator accepts the loss of writes, and gives up on %s", question.give_up)
             self._override = question.give_up, time.monotonic() + _OVERRIDE_FOR_S
-        return Answer(self._me.name, self._status(), self._report() if question.wants_report else None)
+        report = self._report() if question.wants_report else None
+        return Answer(self._me.name, self._coordinator_status(), report)
 
     def _report(self) -> EtcdReport:
         name, phase = self._me.name, self._phase
-        if phase is Phase.SERVING:
+        if phase is EtcdPhase.SERVING:
             return EtcdReport(name, phase)
         try:
             disk = read_disk(self._etcd.data_dir)
@@ -116,13 +120,14 @@ class EtcdMember:
         except OSError:
             return EtcdReport(name, phase, damaged=True)
         seats = {}
-        if phase is not Phase.STOPPED:
+        if phase is not EtcdPhase.STOPPED:
             with suppress(StoreError):
                 members = self._own_client.get(f"{peer_url(self._me)}/members") or []  # Null while it starts.
                 seats = {self._name_of(member): member["id"] for member in members}
         return EtcdReport(name, phase, disk, time.monotonic() < self._damaged_until, seats)
 
     def _consult(self, *, aloud: bool = True) -> tuple[Decision, list[EtcdReport]]:
+        """Ask the other guards, and apply the rules. With `aloud`, the reason becomes our `state`."""
         reports = [self._report(), *survey(self._config, self._others)]
         given_up, until = self._override or (None, 0.0)
         names = [each.name for each in self._config.coordinators]
@@ -139,25 +144,27 @@ class EtcdMember:
             case StartStep.JOIN:
                 self._join(reports)
             case StartStep.RESUME:
-                self._start(Phase.RESUMING, [self._me.name])
+                self._start(EtcdPhase.RESUMING, [self._me.name])
             case StartStep.FILL_SEAT:
-                seated = max((each for each in reports if each.seats and each.disk), key=_progress).seats
+                running = [each for each in reports if each.seats and each.disk]
+                seated = max(running, key=_progress).seats
                 self._erase_disk(keep_copy=True)
-                self._start(Phase.RESUMING, list(seated))
+                self._start(EtcdPhase.RESUMING, list(seated))
             case StartStep.FOUND:
                 self._erase_disk(keep_copy=True)
-                self._start(Phase.RESUMING, None)
+                self._start(EtcdPhase.RESUMING, None)
 
     def _join(self, reports: list[EtcdReport]) -> None:
+        """Rule 1. etcd admits one learner at a time, so we wait for one that lives, and remove any other."""
         call = self._others_client.call
         call("kv/range", {"key": b"any"})  # Do not offer our seat to a quorum that has just ended.
         members = call("cluster/member/list", {})["members"]
-        learning = {report.name for report in reports if report.phase is Phase.LEARNING}
+        learning = {report.name for report in reports if report.phase is EtcdPhase.LEARNING}
         for learner in [self._name_of(member) for member in members if member.get("isLearner")]:
             if learner in learning:
                 self._say(f"waiting for {learner} to catch up first")
                 return
-        self._phase = Phase.LEARNING
+        self._phase = EtcdPhase.LEARNING
         try:
             for member in members:
                 if member.get("isLearner") or self._name_of(member) == self._me.name:
@@ -165,16 +172,16 @@ class EtcdMember:
             seat = {"peerURLs": [peer_url(self._me)], "isLearner": True}
             members = call("cluster/member/add", seat)["members"]
             self._erase_disk(keep_copy=False)
-            self._start(Phase.LEARNING, [self._name_of(member) for member in members])
+            self._start(EtcdPhase.LEARNING, [self._name_of(member) for member in members])
         except BaseException:
-            self._phase = Phase.STOPPED
+            self._phase = EtcdPhase.STOPPED
             raise
 
     def _erase_disk(self, *, keep_copy: bool) -> None:
         self._etcd.erase_disk(keep_copy=keep_copy)
         self._damaged_until = 0.0
 
-    def _start(self, phase: Phase, member_names: list[str] | None) -> None:
+    def _start(self, phase: EtcdPhase, member_names: list[str] | None) -> None:
         self._etcd.start(member_names)
         self._phase = phase
         self._started_at = self._led_at = self._next_check_at = time.monotonic()
@@ -182,7 +189,7 @@ class EtcdMember:
 
     def _stop(self, reason: str) -> None:
         self._etcd.stop()
-        self._phase = Phase.STOPPED
+        self._phase = EtcdPhase.STOPPED
         self._say(reason)
 
     # Running.
@@ -191,26 +198,30 @@ class EtcdMember:
         if (exit_code := self._etcd.exit_code()) is not None:
             self._note_exit(exit_code)
             return
-        is_new = self._phase in (Phase.LEARNING, Phase.RESUMING)
+        is_new = self._phase in (EtcdPhase.LEARNING, EtcdPhase.RESUMING)
         if is_new and time.monotonic() > self._started_at + _SERVE_WITHIN_S:
             self._stop("could not catch up, and starts over")
             return
         status = _status(self._own_client)
         if "leader" not in status:
-            if self._phase is Phase.SERVING:
-                self._phase = Phase.LEADERLESS
-                self._say("has no leader")
-            must_stop = (
-                time.monotonic() > self._led_at + _ELECTION_S and self._consult()[0].step is StartStep.STOP
-            )
-            # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
-            if must_stop and "leader" not in _status(self._own_client):
-                self._stop("has no vote and no leader")
-            return
-        if status.get("isLearner") and self._holds_up_a_restart():
+            self._watch_without_leader()
+        elif status.get("isLearner") and self._holds_up_a_restart():
             self._stop("has no vote, and the voters have lost their quorum")
-            return
+        else:
+            self._watch_with_leader(status)
 
+    def _watch_without_leader(self) -> None:
+        if self._phase is EtcdPhase.SERVING:
+            self._phase = EtcdPhase.LEADERLESS
+            self._say("has no leader")
+        if time.monotonic() <= self._led_at + _ELECTION_S:
+            return
+        decision, _ = self._consult()
+        # Consulting can take seconds. A member that was merely slow to start may have a leader by now.
+        if decision.step is StartStep.STOP and "leader" not in _status(self._own_client):
+            self._stop("has no vote and no leader")
+
+    def _watch_with_leader(self, status: dict[str, Any]) -> None:
         self._led_at = time.monotonic()
         if self._led_at >= self._next_check_at and not self._values_are_intact():
             self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
@@ -219,7 +230,7 @@ class EtcdMember:
             # etcd refuses this until the learner has caught up.
             self._others_client.call("cluster/member/promote", {"ID": status["header"]["member_id"]})
         else:
-            self._phase, self._override, self._crash_count = Phase.SERVING, None, 0
+            self._phase, self._override, self._crash_count = EtcdPhase.SERVING, None, 0
             self._say("serving")
             if self._led_at >= self._next_tidy_at:
                 self._next_tidy_at = self._led_at + _TIDY_EVERY_S
@@ -235,7 +246,8 @@ class EtcdMember:
         return is_lingering and self._consult(aloud=False)[0].step is StartStep.STOP
 
     def _note_exit(self, exit_code: int) -> None:
-        if self._phase is Phase.RESUMING and exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM):
+        has_crashed = exit_code not in (0, -signal.SIGKILL, -signal.SIGTERM)
+        if self._phase is EtcdPhase.RESUMING and has_crashed:
             self._crash_count += 1
             if self._crash_count >= 2:
                 self._damaged_until = time.monotonic() + _DAMAGED_FOR_S
@@ -281,8 +293,9 @@ class EtcdMember:
             for name, client in self._clients.items()
             if name in voters and not _status(client)
         }
+        leaves_a_majority = len(voters) - 1 > len(self._clients) // 2
         for name, since in self._silent_since.items():
-            if time.monotonic() - since > self.unseat_after_s and len(voters) - 1 > len(self._clients) // 2:
+            if leaves_a_majority and time.monotonic() - since > self.unseat_after_s:
                 log.warning("The etcd member of %s is silent, and loses its vote until it returns", name)
                 self._own_client.call("cluster/member/remove", {"ID": voters[name]})
                 return

@@ -2,7 +2,7 @@
 
 Raft trusts every voter to remember what it confirmed. A member on an old or empty disk does not, and with a
 member that lags it can elect a leader that lacks confirmed writes. Nothing on a disk shows that it is old,
-so every member that starts is a suspect:
+so every member that starts is a suspect. (Its *seat* is its place in etcd's list of members.)
 
 1. While the others have a quorum, it gives up its seat and its disk, joins as a learner, and gets a vote
    once it has caught up. The quorum that removes its seat thereby holds everything that it ever confirmed.
@@ -23,7 +23,7 @@ from bondchain.runtime.store.etcd.log import LogState
 _OVERRIDE_HINT = "an operator can accept the loss"
 
 
-class Phase(Enum):
+class EtcdPhase(Enum):
     STOPPED = "stopped"
     LEARNING = "learning"  # From asking for a seat until it is a voter.
     RESUMING = "resuming"  # Runs by rule 2 or 3, and its values have not been checked yet.
@@ -35,7 +35,7 @@ class EtcdReport(Struct, frozen=True):
     """What a member tells the others."""
 
     name: str
-    phase: Phase
+    phase: EtcdPhase
     disk: LogState | None = None  # Left out while serving.
     damaged: bool = False  # The disk cannot be read, or etcd cannot run on it.
     seats: dict[str, int] = {}  # The member id of each name, as far as its running etcd knows.
@@ -63,39 +63,43 @@ def decide(
     `given_up` is the operator's override: go on without these members, even if confirmed writes are lost.
     """
     mine = next(report for report in reports if report.name == me)
-    if any(report.phase is Phase.SERVING for report in reports):
-        if mine.phase is not Phase.STOPPED:
-            return Decision(StartStep.WAIT, "catching up with the others")
-        if unchecked := [report.name for report in reports if report.phase is Phase.RESUMING]:
-            return Decision(StartStep.WAIT, f"keeping its disk until that of {_list(unchecked)} is checked")
+    has_quorum = any(report.phase is EtcdPhase.SERVING for report in reports)
+    if has_quorum:
+        if mine.phase is not EtcdPhase.STOPPED:
+            return _wait("catching up with the others")
+        if unchecked := [report.name for report in reports if report.phase is EtcdPhase.RESUMING]:
+            return _wait(f"keeping its disk until that of {_list(unchecked)} is checked")
         return Decision(StartStep.JOIN, "joining as a learner")
 
     absent = set(names) - {report.name for report in reports} - set(given_up or ())
     disks = [report.disk for report in reports if report.disk]
-    if not any(disk.has_history for disk in disks) and not any(report.damaged for report in reports):
-        if absent:
-            return Decision(StartStep.WAIT, f"has no data, and waits to hear whether {_list(absent)} has any")
-        return Decision(
-            StartStep.FOUND if mine.phase is Phase.STOPPED else StartStep.WAIT, "founding a new store"
-        )
+    is_new_store = not any(disk.has_history for disk in disks) and not any(each.damaged for each in reports)
+    if is_new_store and absent:
+        return _wait(f"has no data, and waits to hear whether {_list(absent)} has any")
+    if is_new_store:
+        step = StartStep.FOUND if mine.phase is EtcdPhase.STOPPED else StartStep.WAIT
+        return Decision(step, "founding a new store")
 
+    # A member that had lost its vote holds no write that the voters lack, so nobody waits for it.
     voters_ever = {voter for disk in disks for voter in disk.committed_voters | disk.latest_voters}
-    if absent and not (len(voters_ever) > 1 and voters_ever <= {disk.member_id for disk in disks}):
+    all_voters_reported = len(voters_ever) > 1 and voters_ever <= {disk.member_id for disk in disks}
+    if absent and not all_voters_reported:
         reason = f"no quorum: waiting for {_list(absent)}, which may hold writes that the others lack"
-        return Decision(StartStep.WAIT, f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
+        return _wait(f"{reason}. If gone for good, start it empty, or {_OVERRIDE_HINT}")
     return _restart(mine, reports, may_lose=given_up is not None)
 
 
 def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) -> Decision:
+    """Rule 2, once all have reported. A member is *fit* if it has a vote and a disk that etcd can run on."""
     disks = {report.name: report.disk for report in reports if report.disk}
     if not disks:
-        return Decision(StartStep.WAIT, "no member's disk can be read")
+        return _wait("no member's disk can be read")
     longest = max(disks.values(), key=lambda disk: disk.progress)
     # A change of membership at the end of the log may or may not be in force, so satisfy both.
     voters = longest.committed_voters & longest.latest_voters
     quorum = len(longest.committed_voters | longest.latest_voters) // 2 + 1
     damaged = {report.name for report in reports if report.damaged}
-    running = {report.name for report in reports if report.phase is not Phase.STOPPED}
+    running = {report.name for report in reports if report.phase is not EtcdPhase.STOPPED}
     fit = [name for name, disk in disks.items() if disk.member_id in voters and name not in damaged]
     fit.sort(key=lambda name: (disks[name].progress, name), reverse=True)
     unfit = {report.name for report in reports} - set(fit)
@@ -104,26 +108,31 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
         step = StartStep.STOP if mine.name in strays else StartStep.WAIT
         return Decision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
     if len(running) >= quorum:
-        return Decision(StartStep.WAIT, f"no quorum yet: waiting for {_list(running)} to elect a leader")
+        return _wait(f"no quorum yet: waiting for {_list(running)} to elect a leader")
 
     lost_seats = voters - {disks[name].member_id for name in fit}
     known_commit = max(disk.commit_index for disk in disks.values())
     if not fit:
-        return Decision(StartStep.WAIT, "no quorum: no voter has a disk that etcd can run on")
-    if not may_lose and (len(lost_seats) >= quorum or disks[fit[0]].last_index < known_commit):
+        return _wait("no quorum: no voter has a disk that etcd can run on")
+    # A confirmed write is on a quorum of disks. It is surely kept unless that many were lost.
+    may_have_lost_writes = len(lost_seats) >= quorum or disks[fit[0]].last_index < known_commit
+    if may_have_lost_writes and not may_lose:
         reason = f"no quorum: confirmed writes may have been lost with the disks of {_list(unfit)}"
-        return Decision(StartStep.WAIT, f"{reason}. Put one back, or {_OVERRIDE_HINT}")
+        return _wait(f"{reason}. Put one back, or {_OVERRIDE_HINT}")
 
     if waiting := [name for name in fit if name not in running]:
         step = StartStep.RESUME if mine.name == waiting[0] else StartStep.WAIT
         return Decision(step, f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts")
+    # All fit members run, and they are too few. So others fill the seats that they had, with blank disks.
     seats = next(report.seats for report in reports if report.name == fit[0])
     if heirs := sorted(name for name in unfit if seats.get(name) in lost_seats):
         step = StartStep.FILL_SEAT if mine.name == heirs[0] else StartStep.WAIT
         return Decision(step, f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}")
-    return Decision(
-        StartStep.WAIT, "no quorum: too few voters are left. Start a lost member with an empty disk"
-    )
+    return _wait("no quorum: too few voters are left. Start a lost member with an empty disk")
+
+
+def _wait(reason: str) -> Decision:
+    return Decision(StartStep.WAIT, reason)
 
 
 def _list(names: Iterable[str]) -> str:

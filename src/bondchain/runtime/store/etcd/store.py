@@ -33,9 +33,9 @@ _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/",
 _TOKEN_BYTES = 16
 _SLOWEST_BYTES_PER_S = 1e6  # A large commit gets time in proportion, so that it is not sent again too soon.
 _COMPRESS_FROM_BYTES = 512
-_PAGE_KEYS = 16, 4096  # The fewest and the most in a page.
+_FEWEST_PAGE_KEYS, _MOST_PAGE_KEYS = 16, 4096
 _PAGE_BYTES = 2**23
-_STRETCH_KEYS = 1000
+_GROUP_KEYS = 1000
 _READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
 _PLAIN, _COMPRESSED = b"p", b"z"
 
@@ -53,20 +53,20 @@ class _RangeReply(msgspec.Struct):
     count: int = 0
 
 
-class _Response(msgspec.Struct):
+class _OperationReply(msgspec.Struct):
     response_range: _RangeReply = msgspec.field(default_factory=_RangeReply)  # Empty for a write.
 
 
-class _Header(msgspec.Struct):
+class _ReplyHeader(msgspec.Struct):
     revision: int
 
 
-class _Answer(msgspec.Struct):
+class _TxnReply(msgspec.Struct):
     """etcd's answer to a transaction."""
 
-    header: _Header
+    header: _ReplyHeader
     succeeded: bool = False  # Its conditions held.
-    responses: list[_Response] = []
+    responses: list[_OperationReply] = []
     values: dict[str, bytes] = {}  # Not from etcd: `_read` puts the checked and unpacked values here.
 
     def found(self, index: int) -> _RangeReply:
@@ -77,11 +77,15 @@ class _Answer(msgspec.Struct):
         return next(iter(self.found(index).kvs), _Entry())
 
 
-_parse = msgspec.json.Decoder(_Answer, strict=False).decode  # Not strict: etcd sends integers as text.
+_parse = msgspec.json.Decoder(_TxnReply, strict=False).decode  # Not strict: etcd sends integers as text.
 
 
-class _Lease:
-    """Tells when a pulse has stood still for `lease_s`."""
+class _LeaseWatch:
+    """Tells a follower when the leader's pulse has stood still for `lease_s`.
+
+    Three quarters of that time count from the look before the one that first saw the pulse. The last quarter
+    begins only after a look that found it unchanged, so the leader surely had a working etcd to renew with.
+    """
 
     def __init__(self, lease_s: float) -> None:
         self._lease_s = lease_s
@@ -110,7 +114,7 @@ class EtcdStore:
         """Talks to these members, starting with the first."""
         self._client = EtcdClient(config, members)
         self._lease_lock = threading.Lock()
-        self._lease = _Lease(config.lease_s)
+        self._lease = _LeaseWatch(config.lease_s)
         self._term: int | None = None
         self._commit_lock = threading.Lock()
         self._serials = itertools.count()
@@ -124,13 +128,11 @@ class EtcdStore:
             seen = self._transact([_get(_LEADER), _get(_PULSE)])
             leader, pulse = seen.entry(0), seen.entry(1)
             if not leader.mod_revision or self._lease.has_lapsed(pulse.mod_revision):
+                same_leader = _written_at(_LEADER, leader.mod_revision)
+                same_pulse = _written_at(_PULSE, pulse.mod_revision)
                 claim = os.urandom(_TOKEN_BYTES) + name.encode()
-                unchanged = [
-                    _written_at(_LEADER, leader.mod_revision),
-                    _written_at(_PULSE, pulse.mod_revision),
-                ]
                 writes = [_put(_LEADER, claim), _put(_PULSE, b""), _put(_STAMP, b"0")]
-                self._term = self._write_once(writes, only_if=unchanged)
+                self._term = self._write_once(writes, only_if=[same_leader, same_pulse])
             return self._term
 
     def resign(self) -> None:
@@ -157,18 +159,19 @@ class EtcdStore:
 
     def pages(self, prefix: str, *, stale: bool = False) -> Iterator[dict[str, bytes]]:
         """As `read`, in bounded memory. Each page is of the revision at which it was asked for."""
-        start, limit = prefix, _PAGE_KEYS[0]
+        start, limit = prefix, _FEWEST_PAGE_KEYS
         while page := self._read_span(start, _end_of(prefix), limit, stale):
             yield page
             start = next(reversed(page)) + "\0"
             fitting_count = _PAGE_BYTES * len(page) // (1 + sum(map(len, page.values())))
-            limit = max(_PAGE_KEYS[0], min(fitting_count, 4 * limit, _PAGE_KEYS[1]))
+            limit = max(_FEWEST_PAGE_KEYS, min(fitting_count, 4 * limit, _MOST_PAGE_KEYS))
 
     def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
         if since:
             revision, changes = self._read_changes_since(prefix, since, keys)
-            if revision >= since:
+            if revision >= since:  # Otherwise the store has been restored from an older disk.
                 return revision, changes
+        # Read everything in pages, and then whatever has changed since before the first page.
         revision = self._read([_span(prefix, prefix + "\0")]).header.revision
         values = {key: value for page in self.pages(prefix) for key, value in page.items()}
         revision, meanwhile = self._read_changes_since(prefix, revision, values.keys())
@@ -179,28 +182,29 @@ class EtcdStore:
     ) -> tuple[int, dict[str, bytes | None]]:
         """etcd names the keys that were written, but not those that were deleted.
 
-        So it is also asked to count each stretch of the known keys, and to list those that come out short.
+        So it is also asked to count each group of the known keys, and to list those that come out short.
         """
         known = sorted(keys)
-        starts = [prefix, *known[_STRETCH_KEYS::_STRETCH_KEYS]]
+        starts = [prefix, *known[_GROUP_KEYS::_GROUP_KEYS]]
         spans = list(map(_span, starts, [*starts[1:], _end_of(prefix)]))
         written = _span(prefix, _end_of(prefix)) | {"min_mod_revision": since + 1}
         answer = self._read([*(span | {"count_only": True} for span in spans), written])
         changes: dict[str, bytes | None] = {**answer.values}
         new_counts = Counter(bisect_right(starts, key) - 1 for key in changes if key not in keys)
         for number, span in enumerate(spans):
-            stretch = known[number * _STRETCH_KEYS : (number + 1) * _STRETCH_KEYS]
-            if answer.found(number).count < len(stretch) + new_counts[number]:
+            group = known[number * _GROUP_KEYS : (number + 1) * _GROUP_KEYS]
+            if answer.found(number).count < len(group) + new_counts[number]:
                 present = {entry.key for entry in self._read([span | {"keys_only": True}]).found(0).kvs}
-                changes |= {key: None for key in stretch if _DATA + key.encode() not in present}
+                changes |= {key: None for key in group if _DATA + key.encode() not in present}
         return answer.header.revision, changes
 
     def commit(self, term: int, changes: Mapping[str, bytes | None]) -> int:
         writes, size_bytes = [], 0
         for key, value in changes.items():
-            stored_key, packed = _DATA + key.encode(), b"" if value is None else _pack(key, value)
+            stored_key = _DATA + key.encode()
+            packed = b"" if value is None else _pack(key, value)
             writes.append(_delete(stored_key) if value is None else _put(stored_key, packed))
-            size_bytes += len(stored_key) + len(packed) + 100
+            size_bytes += len(stored_key) + len(packed) + 100  # The JSON around them takes about 100.
         with self._commit_lock:
             stamp = f"{term:020}.{next(self._serials):020}".encode()
             is_newer = {"key": _STAMP, "target": "VALUE", "result": "LESS", "value": stamp}
@@ -226,10 +230,10 @@ class EtcdStore:
             self._client.call("kv/range", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE)
         )
 
-    def _read(self, ranges: list[_Json], stale: bool = False) -> _Answer:
+    def _read(self, ranges: list[_Json], stale: bool = False) -> _TxnReply:
         """Read ranges of the callers' keys at one revision. If a member's copy is damaged, ask another."""
 
-        def parse(raw: bytes) -> _Answer:
+        def parse(raw: bytes) -> _TxnReply:
             answer = _parse(raw)
             for index, asked in enumerate(ranges):
                 if not asked.get("keys_only"):
@@ -237,7 +241,7 @@ class EtcdStore:
             return answer
 
         request = {"success": [{"request_range": each | {"serializable": stale}} for each in ranges]}
-        answer: _Answer = self._client.call(
+        answer: _TxnReply = self._client.call(
             "kv/txn", request, parse=parse, needs_quorum=not stale, **_READ_PATIENCE
         )
         return answer
@@ -260,9 +264,9 @@ class EtcdStore:
         only_if: Sequence[_Json] = (),
         otherwise: Sequence[_Json] = (),
         extra_s: float = 0.0,
-    ) -> _Answer:
+    ) -> _TxnReply:
         request = {"compare": only_if, "success": operations, "failure": otherwise}
-        answer: _Answer = self._client.call(
+        answer: _TxnReply = self._client.call(
             "kv/txn", request, slow_after_s=0.4 + extra_s, timeout_s=3 + 2 * extra_s, parse=_parse
         )
         return answer
@@ -277,7 +281,7 @@ def _get(key: bytes) -> _Json:
 
 
 def _span(start: str, end: str) -> _Json:
-    """Of the callers' keys."""
+    """The callers' keys from `start` up to, but not including, `end`."""
     return {"key": _DATA + start.encode(), "range_end": _DATA + end.encode()}
 
 

@@ -15,7 +15,7 @@ from bondchain.config.cluster import Config, CoordinatorConfig, host_port
 from bondchain.config.keys import load_store_credentials
 from bondchain.errors import BadInput
 from bondchain.runtime.net.stream import Stream, Trust, call
-from bondchain.runtime.store.etcd.start_rules import EtcdReport, Phase
+from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport
 from bondchain.schemas.status import CoordinatorStatus
 
 SERVICE = b"survey"
@@ -69,7 +69,7 @@ def describe_loss(config: Config, gone: Collection[str] = ()) -> str:
     """What `accept_loss` would put at risk. Changes nothing, and refuses whatever it would refuse."""
     reports = survey(config, config.coordinators)
     absent = {each.name for each in config.coordinators} - {report.name for report in reports}
-    if any(report.phase is Phase.SERVING for report in reports):
+    if any(report.phase is EtcdPhase.SERVING for report in reports):
         raise BadInput("The store has a quorum, so there is no loss to accept.")
     if absent != {config.coordinator(name).name for name in gone}:
         raise BadInput(

@@ -1,6 +1,6 @@
 import pytest
 
-from bondchain.launch.host import HostOptions
+from bondchain.launch.one_host import HostOptions
 
 
 @pytest.mark.parametrize(
