@@ -207,7 +207,7 @@ class Replicator:
 
 
 def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
-    """Make lost copies again, and own up to files of which no copy is left."""
+    """Make lost copies again, and give up the files of which no copy is left."""
     replicator.begin()
     repaired, lost = {}, set()
     is_new_leader = roster.clock.now_s - roster.led_since_s <= SILENT_AFTER_S
@@ -283,9 +283,8 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
         draft.record("retired", gate_index=manifest.gate_index, reason=fault(manifest))
     draft.save(manifests=tuple(each for each in saved.manifests if not fault(each)), points=points)
     if first_lost is not None:
-        draft.record(
-            "lost", layer=first_lost, reason="every copy of this reading is gone; it will be made again"
-        )
+        reason = "every copy of this reading is gone; it will be made again"
+        draft.record("lost", layer=first_lost, reason=reason)
         draft.update(plan=None)
     _give_up_points_of_other_rungs(draft, lost)
     if run.phase == "done" and draft.saved != saved:
@@ -317,14 +316,16 @@ def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
     dead = set()
     for folder in {folder_of(name) for name in files}:
         run_id, _, kind = folder.partition("/")
-        run, serial = ledger.runs.get(run_id), kind.removeprefix("checkpoint-")
+        run = ledger.runs.get(run_id)
         if run is None:
             if run_id[:1] == "r" and run_id[1:].isdecimal() and int(run_id[1:]) <= ledger.cluster.last_run:
                 dead.add(run_id)
-        elif (kind == "work" and run.phase in ("done", "cancelled")) or (
-            serial.isdecimal() and _is_dead_checkpoint(run, ledger.saved[run_id].manifests, int(serial))
-        ):
+        elif kind == "work" and run.phase in ("done", "cancelled"):
             dead.add(folder)
+        elif (serial := kind.removeprefix("checkpoint-")).isdecimal():
+            manifests = ledger.saved[run_id].manifests
+            if _is_dead_checkpoint(run, manifests, int(serial)):
+                dead.add(folder)
     return tuple(sorted(dead))
 
 

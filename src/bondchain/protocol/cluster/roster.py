@@ -242,12 +242,9 @@ class Roster:
         """One that is late with its copies may only be busy, so that is not held against it here."""
         return self.is_listed(machine) and not self.backoff.holds(machine, Why.DISK_FAILED)
 
-    def listed_machines(self) -> list[str]:
-        return sorted(filter(self.is_listed, self.machines))
-
     def storage_machines(self) -> list[str]:
         """The listed machines on which a copy counts."""
-        return [name for name in self.listed_machines() if not self.is_guest(name)]
+        return sorted(name for name, each in self.machines.items() if each.is_listed and not each.guest)
 
     def places(self, name: str) -> list[FileCopy]:
         """Each reachable machine that has the same bytes as this file, and its best name for them."""

@@ -2,8 +2,8 @@
 
 How long gates take says little, since that depends on the gates. So a node measures the two things directly:
 the share of a core that its tasks get while it has any, and how long its disk takes to sync. The leader
-calls a machine slow if it is bad in itself and also far worse than most others. When all are
-equally crowded there is nowhere better to go.
+calls a machine slow if it is bad in itself and also far worse than most others. When all are equally slow,
+there is nowhere better to go.
 """
 
 from collections.abc import Iterable
