@@ -64,7 +64,8 @@ class _Primitive:
         The options are `cutoff`, `precision`, `update`, `error_bars`, `tolerance` and `exact_readout`.
         """
         check_names(options, ACCURACY)
-        # Each job is this one, with a circuit and what to read. Pubs name a transpiled circuit's own qubits.
+        # Each job is a copy of this one, with a circuit and what to read. A pub's observables already follow
+        # a transpiler's layout, so there is no need to warn of one.
         self._template = replace(make_job(None, max_bond, (), **options), warn_of_layout=False)
         # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
         self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)

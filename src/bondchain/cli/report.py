@@ -7,6 +7,7 @@ from typer import Argument, Option
 
 from bondchain.cli.connect import ConfigFile, connect
 from bondchain.cli.options import check_writable
+from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.remote import with_history
 from bondchain.frontend.run import as_ladder, load
@@ -28,7 +29,8 @@ def report(
 ) -> None:
     """Write one self-contained page about a run: its curves, bonds, cuts and error, and how to repeat it."""
     check_writable(out)
-    result = as_ladder([_find(source, folder, config_file) for source in sources or [""]])
+    found = [_find(source, folder, config_file) for source in sources or ()]
+    result = as_ladder(found or [_newest_in(folder, config_file)])
     from bondchain.report.figures import plates  # Matplotlib takes longer to load than a small run does.
     from bondchain.report.page import page
 
@@ -40,24 +42,29 @@ def report(
                 plate.save(path := figures / f"{plate.name}.{format}", format)
                 print(path)
         except OSError as error:
-            raise BadInput(
-                f"{figures}: cannot write there: {error.strerror}.", "name another folder."
-            ) from None
+            raise BadInput(f"cannot write to {figures}: {error.strerror}.", "name another folder.") from None
     out.write_text(page(result, drawn), "utf-8")
     print(out)
 
 
 def _find(source: str, folder: Path | None, config_file: Path | None) -> Result:
-    if source and (Path(source).exists() or not source.isalnum()):
-        return load(source)
-    if not source and not folder:
+    if source.isalnum() and not Path(source).exists():  # It is a run's id.
+        return _fetch(connect(folder, config_file), source)
+    return load(source)
+
+
+def _newest_in(folder: Path | None, config_file: Path | None) -> Result:
+    if not folder:
         raise BadInput("which run?", "give a file that --out wrote, a run's id, or its folder with --dir.")
-    if not source and folder and not one_host.is_running(folder):
+    if not one_host.is_running(folder):
         if not (folder / RESULT_FILE).exists():
             raise BadInput(f"{folder} holds no finished run, and none is under way.", "run or resume it.")
         return load(folder / RESULT_FILE)
     client = connect(folder, config_file)
-    if not source and not client.runs():
+    if not (runs := client.runs()):
         raise BadInput(f"no run has been submitted in {folder} yet.")
-    run = source or max(client.runs(), key=lambda run: run.submitted_at).run
+    return _fetch(client, max(runs, key=lambda each: each.submitted_at).run)
+
+
+def _fetch(client: Client, run: str) -> Result:
     return with_history(client, run, client.result(run, partial=True))

@@ -14,6 +14,7 @@ def observable_texts(observables: Any, qubit_count: int | None) -> tuple[str, ..
         return ()
     if isinstance(observables, Mapping):
         return tuple(f"{name} = {_text(each, qubit_count)}" for name, each in observables.items())
+    # Qiskit's operators can be iterated over too. They are known by a method, so as not to import Qiskit.
     is_one = isinstance(observables, str) or hasattr(observables, "apply_layout")
     listed = [observables] if is_one or not isinstance(observables, Iterable) else observables
     return tuple(_text(each, qubit_count) for each in listed)

@@ -88,7 +88,7 @@ def _in_time(result: Result) -> Plate | None:
     curves = {f"mean of {_short(shape)}": list(family.values()) for shape, family in families.items()}
     curves |= {_short(name): [name] for name in others}
     marker = "o" if len(series) <= MOST_MARKED_POINTS else ""
-    figure, (axes,) = _panels(1)
+    figure, axes = _panel(3.4, "layer", "expectation value")
     for (label, names), colour in zip(curves.items(), COLOURS, strict=False):
         for smaller in list(_series_by_cap(result).values())[:-1]:
             values = _rows(smaller.observables, names).mean(axis=0)
@@ -97,7 +97,6 @@ def _in_time(result: Result) -> Plate | None:
         bars = _rows(series.error_bars, names).mean(axis=0) if series.error_bars else None
         _curve(axes, series.layers, values, bars, colour, label=label, marker=marker)
     _shade_not_converged(axes, result, series)
-    _label(axes, "layer", "expectation value")
     _hide_rounding(axes)
     figure.legend(loc="outside upper left", ncols=4)
     caption = "Read from snapshots while the run went on."
@@ -113,10 +112,10 @@ def _along_the_chain(result: Result) -> Plate | None:
     if not (families := group_observables(result).families):
         return None
     series, has_bars = _series_for_a_map(result), bool(result.error_bars)
-    figure, panels = _panels(len(families), 2.8 if result.series else 2.3)
-    for axes, (shape, family) in zip(panels, families.items(), strict=True):
+    figure = Figure(figsize=(WIDTH, len(families) * (2.8 if result.series else 2.3)), layout="constrained")
+    for at, (shape, family) in enumerate(families.items()):
         qubits, names = list(family), list(family.values())
-        axes.set_title(f"⟨{_short(shape)}⟩")
+        axes = figure.add_subplot(len(families), 1, at + 1, title=f"⟨{_short(shape)}⟩")
         if series:
             bars = _rows(series.error_bars, names).T if has_bars else None
             _value_map(axes, qubits, series.layers, _rows(series.observables, names).T, bars)
@@ -173,6 +172,7 @@ def _value_map(axes: Axes, across: ArrayLike, up: ArrayLike, values: Array, bars
     x, y = _cell_edges(across), _cell_edges(up)
     rectangles = []
     for row, withheld in enumerate(np.isnan(bars)):
+        # The columns at which a run of withheld cells begins or ends.
         ends = np.flatnonzero(np.diff(withheld, prepend=False, append=False))
         for left, right in x[ends].reshape(-1, 2):
             rectangles.append([(left, y[row]), (right, y[row]), (right, y[row + 1]), (left, y[row + 1])])
@@ -189,7 +189,7 @@ def _cell_edges(centres: ArrayLike) -> Array:
 def _convergence(result: Result) -> Plate | None:
     if not (result.ladder and result.series):
         return None
-    figure, (axes,) = _panels(1, 2.8)
+    figure, axes = _panel(2.8, "layer", "largest change")
     for (low_cap, low), (high_cap, high) in pairwise(_series_by_cap(result).items()):
         layers, in_low, in_high = np.intersect1d(low.layers, high.layers, return_indices=True)
         moved = abs(low.values[in_low] - high.values[in_high]).max(axis=1)
@@ -202,7 +202,6 @@ def _convergence(result: Result) -> Plate | None:
     if result.tolerance is not None:
         axes.axhline(result.tolerance, color=INK, linewidth=0.8, label=f"tolerance of {result.tolerance:g}")
     _shade_not_converged(axes, result, result.series)
-    _label(axes, "layer", "largest change")
     _logarithmic(axes)
     axes.legend(title="bond cap")
     return Plate("convergence", "Convergence", caption, figure)
@@ -224,12 +223,12 @@ def _correlations(result: Result) -> Plate | None:
 def _entropies(result: Result) -> Plate | None:
     if not (bonds := range(len(result.entropies))):
         return None
-    figure, (axes,) = _panels(1, 2.8)
-    if series := _series_for_a_map(result):
+    series = _series_for_a_map(result)
+    figure, axes = _panel(2.8, "bond", "layer" if series else "bits")
+    if series:
         _heat(axes, bonds, series.layers, series.entropies, cmap="PuBu", vmin=0)
     else:
         axes.plot(bonds, result.entropies)
-    _label(axes, "bond", "layer" if series else "bits")
     most = np.log2(result.max_bond)
     caption = f"In bits. The bond cap allows {most:.3g} at most; an entropy near that has been cut off."
     return Plate("entropies", "Entanglement entropy", caption, figure)
@@ -238,10 +237,9 @@ def _entropies(result: Result) -> Plate | None:
 def _spectra(result: Result) -> Plate | None:
     if not result.spectra:
         return None
-    figure, (axes,) = _panels(1, 2.8)
+    figure, axes = _panel(2.8, "rank", "Schmidt value")
     for bond, values in list(result.spectra.items())[: len(COLOURS)]:
         axes.plot(range(1, len(values) + 1), values, marker="o", linewidth=0.8, label=f"bond {bond}")
-    _label(axes, "rank", "Schmidt value")
     _logarithmic(axes)
     axes.legend()
     return Plate("spectra", "Schmidt spectra", "Of the final state.", figure)
@@ -253,25 +251,24 @@ def _bonds(result: Result) -> Plate | None:
     has_timeline = len(frames) >= MAP_FROM_ROWS
     if not (result.plain_bond_dimensions or has_timeline) or result.qubit_count < 2:
         return None
-    figure, (axes,) = _panels(1, 4.0 if has_timeline or series else 2.3)
     if has_timeline:
+        figure, axes = _panel(4.0, "qubit", "seconds")
         times = _running_times(frames)
         edges = np.concatenate([[0], (times[1:] + times[:-1]) / 2, times[-1:]])
         _paint_bonds(axes, result.qubit_count, edges, np.array([frame.bonds for frame in frames]))
         _draw_cuts(axes, frames, edges)
-        _label(axes, "qubit", "seconds")
         caption = (
             "Colour is the bond dimension. White lines are the cuts between nodes, which crowd around "
             "wherever gates cost most. Long breaks in the run are shortened."
         )
     elif series:
+        figure, axes = _panel(4.0, "qubit", "layer")
         edges = np.append(series.layers[0] - 0.5, series.layers + 0.5)
         _paint_bonds(axes, result.qubit_count, edges, series.bond_dimensions)
-        _label(axes, "qubit", "layer")
         caption = "The bond dimension at each point of the series."
     else:
+        figure, axes = _panel(2.3, "qubit", "bond dimension")
         axes.stairs(result.bond_dimensions, fill=True)
-        _label(axes, "qubit", "bond dimension")
         caption = "The bond dimension at the end."
     return Plate("bonds", "Bonds and cuts" if has_timeline else "Bonds", caption, figure)
 
@@ -312,14 +309,13 @@ def _truncation_error(result: Result) -> Plate | None:
     has_truncated = any(each.truncation_error for each in moments)
     if not (has_truncated and (result.series or len(result.timeline) >= MAP_FROM_ROWS)):
         return None
-    figure, (axes,) = _panels(1, 2.6)
+    figure, axes = _panel(2.6, "layer" if result.series else "gates applied", "truncation error")
     if result.series:
         for cap, series in _series_by_cap(result).items():
             axes.plot(series.layers, series.truncation_error, label=str(cap))
         axes.legend(title="bond cap")
     else:
         axes.plot(*np.array([(frame.gates_done, frame.truncation_error) for frame in result.timeline]).T)
-    _label(axes, "layer" if result.series else "gates applied", "truncation error")
     _logarithmic(axes)
     caption = (
         "The discarded weight, summed over all gates so far. It says when truncation set in. It is not a "
@@ -328,9 +324,10 @@ def _truncation_error(result: Result) -> Plate | None:
     return Plate("error", "Truncation error", caption, figure)
 
 
-def _panels(count: int, height: float = 3.4) -> tuple[Figure, list[Axes]]:
-    figure = Figure(figsize=(WIDTH, height * count), layout="constrained")
-    return figure, [figure.add_subplot(count, 1, at + 1) for at in range(count)]
+def _panel(height: float, across: str, up: str) -> tuple[Figure, Axes]:
+    """A figure of one panel, with its axes labelled."""
+    figure = Figure(figsize=(WIDTH, height), layout="constrained")
+    return figure, _label(figure.add_subplot(), across, up)
 
 
 def _heat(axes: Axes, across: ArrayLike, up: ArrayLike, values: Any, **colours: Any) -> None:
@@ -344,9 +341,10 @@ def _colour_bar(axes: Axes, mesh: Any) -> Any:
     return bar
 
 
-def _label(axes: Axes, across: str, up: str) -> None:
+def _label(axes: Axes, across: str, up: str) -> Axes:
     axes.set(xlabel=across, ylabel=up)
     axes.xaxis.set_major_locator(MaxNLocator("auto", integer=True, steps=[1, 2, 5, 10]))
+    return axes
 
 
 def _hide_rounding(axes: Axes) -> None:

@@ -397,13 +397,14 @@ def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]
 
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
     estimate, pessimistic = last.log_fidelity_estimate, last.log_fidelity_pessimistic
-    pessimistic = estimate if pessimistic is None else pessimistic
+    pessimistic = estimate if pessimistic is None else pessimistic  # Release 0.1 had only the estimate.
     warnings = [WIPED_OUT_WARNING if last.wiped_out else fidelity_warning(estimate, pessimistic)]
     bond = max(last.bond_dimensions, default=1)
     warnings += symmetry_warnings(header.symmetry, sum(last.block_gates), last.gate_index, bond)
     threshold = request.stop_below_fidelity
     ended_early = last.final and last.gate_index < header.gate_count
     if threshold and ended_early and pessimistic < math.log(threshold):
+        # With barriers of the circuit's and of our own, the layer has no name that the user would know.
         has_both_kinds = request.at_barriers and header.every_layers
         where = "after the last point of its series" if has_both_kinds else header.name_of_layer(last.layer)
         warnings.append(
