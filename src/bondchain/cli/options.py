@@ -150,4 +150,4 @@ class Terminal(Display):
 
 
 def _series_lines(result: Result) -> list[str]:
-    return series_table(result.series).lines() if result.series else []
+    return str(series_table(result.series)).splitlines() if result.series else []

@@ -112,7 +112,7 @@ def _values(result: Result) -> str:
 
 
 def _samples(result: Result) -> str:
-    body = "".join(table.html(COMMONEST_SAMPLES) for table in tables.sample_tables(result) if table.rows)
+    body = "".join(each.cut(COMMONEST_SAMPLES).html() for each in tables.sample_tables(result) if each.rows)
     return _section("Samples", f"The commonest of {len(result.plain_samples):,} shots.", body)
 
 
@@ -171,7 +171,8 @@ def _facts(facts: dict[str, str], css_class: str) -> str:
 
 def _table(table: TextTable, what: str) -> str:
     if len(table.rows) > OPEN_ROWS:
-        return f"<details><summary>{len(table.rows):,} {what}</summary>{table.html(MOST_ROWS)}</details>"
+        summary = f"<summary>{len(table.rows):,} {what}</summary>"
+        return f"<details>{summary}{table.cut(MOST_ROWS).html()}</details>"
     return table.html() if table.rows else ""
 
 

@@ -3,9 +3,10 @@
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from html import escape
 from textwrap import shorten
+from typing import Self
 
 from bondchain.mps.fidelity import format_fidelity
 from bondchain.results.ladder import Climb, describe_outlook
@@ -23,53 +24,51 @@ class TextTable:
     rows: Sequence[Sequence[str]]
     heading: Sequence[str] = ()
     title: str = ""
+    left_out: int = 0  # How many more rows there are.
+
+    def cut(self, most_rows: int | None) -> Self:
+        shown = self.rows[:most_rows]
+        return replace(self, rows=shown, left_out=self.left_out + len(self.rows) - len(shown))
 
     def __str__(self) -> str:
-        return "\n".join(self.lines())
-
-    def lines(self, most_rows: int | None = None) -> list[str]:
         """Plain columns that are never wrapped, so that they can be piped."""
-        rows = [row for row in (self.heading, *self.rows[:most_rows]) if row]
+        rows = [row for row in (self.heading, *self.rows) if row]
         widths = [min(WIDEST_PADDING, max(map(len, column))) for column in zip(*rows, strict=True)]
         lines = ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
-        return [line for line in (self.title, *lines, self._left_out(most_rows)) if line]
+        return "\n".join(filter(None, [self.title, *lines, self._footer]))
 
-    def html(self, most_rows: int | None = None) -> str:
+    def html(self) -> str:
         def line(tag: str, cells: Sequence[str]) -> str:
             return "<tr>" + "".join(f"<{tag}>{escape(cell.strip())}</{tag}>" for cell in cells) + "</tr>"
 
         caption = f"<caption>{escape(self.title)}</caption>" if self.title else ""
-        rows = [line("td", row) for row in self.rows[:most_rows]]
         heading = line("th", self.heading) if self.heading else ""
-        return f"<table>{caption}{heading}{''.join(rows)}</table>{self._left_out(most_rows)}"
+        body = "".join(line("td", row) for row in self.rows)
+        return f"<table>{caption}{heading}{body}</table>{self._footer}"
 
-    def _left_out(self, most_rows: int | None) -> str:
-        count = len(self.rows) - len(self.rows[:most_rows])
-        return f"... and {count:,} more" if count else ""
+    @property
+    def _footer(self) -> str:
+        return f"... and {self.left_out:,} more" if self.left_out else ""
 
 
 def describe(result: Result, most_rows: int | None = None) -> str:
     """With `most_rows`, each long table is cut short."""
-    blocks = [table.lines(most_rows) for table in _readings(result)]
-    blocks += [table.lines() for table in _totals(result)]
-    return "\n\n".join("\n".join(lines) for lines in [*blocks, notes(result)] if lines)
+    return "\n\n".join([*map(str, _tables(result, most_rows)), "\n".join(notes(result))]).rstrip()
 
 
 def describe_in_html(result: Result, most_rows: int) -> str:
-    parts = [table.html(most_rows) for table in _readings(result)]
-    parts += [table.html() for table in _totals(result)]
-    parts += [f"<p>{escape(note)}</p>" for note in notes(result)]
-    return "\n".join(parts)
+    paragraphs = [f"<p>{escape(note)}</p>" for note in notes(result)]
+    return "\n".join([table.html() for table in _tables(result, most_rows)] + paragraphs)
 
 
-def _readings(result: Result) -> list[TextTable]:
-    """The observables come last, since a terminal shows the end of what it is given."""
+def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
+    """The observables and the totals come last, since a terminal shows the end of what it is given."""
     entropies = [[str(bond), f"{bits:.10f}"] for bond, bits in enumerate(result.entropies)]
     spectra = [
         [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
     ]
     tables = [series_table(result.series)] if result.series else []
-    tables += [table for key in result.correlations for table in _correlation_tables(result, key)]
+    tables += [table for key in result.correlations for table in _correlation_tables(result, key, most_rows)]
     tables += [
         TextTable(entropies, ["bond", "entropy in bits"]),
         TextTable(spectra, ["bond", "Schmidt values"]),
@@ -77,7 +76,7 @@ def _readings(result: Result) -> list[TextTable]:
         *sample_tables(result),
         value_table(result, result.observables),
     ]
-    return [table for table in tables if table.rows]
+    return [table.cut(most_rows) for table in tables if table.rows] + _totals(result)
 
 
 def value_table(result: Result, names: Iterable[str]) -> TextTable:
@@ -138,18 +137,18 @@ def sample_tables(result: Result) -> list[TextTable]:
     ]
 
 
-def _correlation_tables(result: Result, key: str) -> list[TextTable]:
-    """The values, and then their error bars if there are any."""
-    title = f"correlations {key}"
-    cells = [[_number(value, 6) for value in row] for row in result.plain_correlations[key].values]
-    bars = result.plain_correlation_error_bars.get(key, [])
+def _correlation_tables(result: Result, key: str, most_rows: int | None) -> list[TextTable]:
+    """The values, and then their error bars if there are any. They can be huge, so they are cut first."""
+    values = result.plain_correlations[key].values
+    cells = [list(map("{: z.6f}".format, row)) for row in values[:most_rows]]
+    bars = result.plain_correlation_error_bars.get(key, [])[:most_rows]
     not_converged = [(i, j) for i, row in enumerate(bars) for j, bar in enumerate(row) if bar is None]
     for i, j in not_converged:
         cells[i][j] += "?"
-    if not_converged:
-        title += ", with ? after each value that has not converged"
+    remark = ", with ? after each value that has not converged" if not_converged else ""
+    table = TextTable(cells, title=f"correlations {key}{remark}", left_out=len(values) - len(cells))
     bar_cells = [list(map(_bar_text, row)) for row in bars]
-    return [TextTable(cells, title=title), TextTable(bar_cells, title=f"error bars of {key}")]
+    return [table, replace(table, rows=bar_cells, title=f"error bars of {key}")]
 
 
 def _totals(result: Result) -> list[TextTable]:
