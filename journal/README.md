@@ -89,6 +89,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [kept-runs.md](surviving/kept-runs.md) | A leader's work does not grow with finished or waiting runs |
 | [store-guard.md](surviving/store-guard.md) | An etcd member that starts is a suspect |
 | [blame.md](surviving/blame.md) | A run is quarantined on suspicion, and failed only on evidence; one memory budget |
+| [run-state.md](surviving/run-state.md) | A run has one state, and one table says how it changes |
 
 | Testing under faults: `testing/` | |
 |---|---|

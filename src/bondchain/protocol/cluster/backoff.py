@@ -23,7 +23,7 @@ class Why(Enum):
     WORKERS_APART = auto()  # All links between workers, under the empty name.
 
 
-class _Entry(NamedTuple):
+class _Avoidance(NamedTuple):
     until_s: float
     detail: str  # For people.
 
@@ -31,12 +31,12 @@ class _Entry(NamedTuple):
 class Backoff:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        self._entries: dict[Why, dict[str, _Entry]] = {why: {} for why in Why}
+        self._entries: dict[Why, dict[str, _Avoidance]] = {why: {} for why in Why}
 
     def add(self, who: str, why: Why, for_s: float, detail: str = "") -> None:
         if who not in self._entries[why]:  # The table grows, so it is time to drop what has expired.
             self._entries[why] = self._in_force(why)
-        self._entries[why][who] = _Entry(self._clock.now_s + for_s, detail)
+        self._entries[why][who] = _Avoidance(self._clock.now_s + for_s, detail)
 
     def clear(self, why: Why) -> None:
         self._entries[why] = {}
@@ -50,5 +50,5 @@ class Backoff:
         """Of all that are avoided for this reason just now."""
         return {who: entry.detail for who, entry in sorted(self._in_force(why).items())}
 
-    def _in_force(self, why: Why) -> dict[str, _Entry]:
+    def _in_force(self, why: Why) -> dict[str, _Avoidance]:
         return {who: entry for who, entry in self._entries[why].items() if entry.until_s > self._clock.now_s}
