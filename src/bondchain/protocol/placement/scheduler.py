@@ -67,7 +67,7 @@ class Scheduler:
                 grants |= _assign_apart(shares, nodes, self._picking_orders[group], now_s)
             else:
                 self._picking_orders.pop(group, None)
-                ideal = _Assignment(shares, nodes).assign()
+                ideal = _NodeAllotment(shares, nodes).assign()
                 grants |= self._steadiness[group].steadied(now_s, shares, ideal, nodes)
             for claim, share in shares.items():
                 if claim.run in grants:
@@ -85,7 +85,7 @@ class Scheduler:
         self._last_s, self._held = now_s, {}
 
 
-class _Assignment:
+class _NodeAllotment:
     """Turns shares of threads into nodes. Every run gets at least one, and every node goes to some run."""
 
     def __init__(self, shares: dict[Claim, float], workers: list[Worker]) -> None:
@@ -189,7 +189,7 @@ def _assign_apart(
             fair_count = max(1, available - parties_after)
             grants[party] = _pick_nodes(claim, share, free, run_counts, fair_count)[:available]
             free = [worker for worker in free if worker not in grants[party]]
-    return grants | (_Assignment(other_runs, free).assign() if free else {})
+    return grants | (_NodeAllotment(other_runs, free).assign() if free else {})
 
 
 def _pick_nodes(
