@@ -26,7 +26,8 @@ A table in `frontend/options.py` declares each with its type, default and help. 
 command that a report prints are made from it. A first version was a dataclass with annotated fields (commit 3ae2a9d). It spelt out each conversion, and was a third longer. The price of either is that a type checker sees `**options`, and no longer checks those keywords.
 
 ## What we guessed wrong
-We expected the two changes to save over a hundred lines of code, and they saved a few dozen. The conversions to arrays and the help texts are still
-needed once, and they were most of the bulk. What was gained is one place for each thing.
+We expected five types in one to be far shorter, and they are not: the conversions to arrays are still needed once, and they were most of the bulk.
+Results, the front end, the report and the commands together went from 2,867 lines of code to 2,697, and most of that came from the table of options
+and from sharing tables and flags. What the one type gained is one place for each thing.
 
 Six runs with ladders, tolerances, series, tables and sums wrote the same JSON before and after, but for timings and the fingerprint.
