@@ -71,7 +71,7 @@ def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Arr
         pages.append((page.layers, page.bonds))
     if header.final_axes and axis != header.final_axes[site]:
         raise Corrupt(_MISMATCH)
-    layers, bonds = np.concatenate(pages, axis=1)
+    layers, bonds = map(np.concatenate, zip(*pages, strict=True))
     if (layers[1:] <= layers[:-1]).any():
         raise Corrupt("the program has two gates on one site in one layer")
     return layers, bonds
