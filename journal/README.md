@@ -94,6 +94,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | Testing under faults: `testing/` | |
 |---|---|
 | [simulator.md](testing/simulator.md) | The seeded simulator |
+| [effects-as-data.md](testing/effects-as-data.md) | A state machine asks for work with a struct, and hears the answer as an event |
 | [fault-campaign.md](testing/fault-campaign.md) | Checking the promises on real processes |
 | [fault-test-changes.md](testing/fault-test-changes.md) | Every change to a fault test since release 0.1 |
 | [bugs-found.md](testing/bugs-found.md) | Each bug that the checks found, and its test |

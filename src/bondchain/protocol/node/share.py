@@ -6,13 +6,12 @@ loading ──> computing ──> closed, when the orders no longer name this at
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any
 
 import numpy as np
 
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
-from bondchain.mps.site import Array
 from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
@@ -97,7 +96,7 @@ class RunShare:
     def report(self) -> RunReport:
         sites, plan = self.sites, self.attempt.plan
         columns = self._site_table.columns(sites, self._node.clock.now_s) if sites else describe([])
-        report = RunReport(self.attempt.run, plan.attempt, plan.version, *columns, failure=self.failure)
+        report = RunReport(self.attempt.run, plan.attempt, plan.version, failure=self.failure, **columns)
         report.traffic, report.unanswered_s = self.links.traffic(), self.links.unanswered_s()
         report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
         if sites is None:
@@ -124,29 +123,20 @@ class RunShare:
         self._node.effects.append(load)
 
 
-class Columns(NamedTuple):
+def describe(tracked_sites: Sequence[TrackedSite]) -> dict[str, Any]:
     """The fields of a RunReport that have an entry for each site."""
-
-    sites: Array
-    discarded: Array
-    pessimistic_logs: Array
-    fills: Array
-    precision_costs: Array
-
-
-def describe(tracked_sites: Sequence[TrackedSite]) -> Columns:
     sites = [tracked.site for tracked in tracked_sites]
     rows = [
         (site.index, site.clock, site.layer, tracked.layer, site.tensor.shape[0])
         for site, tracked in zip(sites, tracked_sites, strict=True)
     ]
-    return Columns(
-        np.array(rows, np.int64).reshape(-1, 5),
-        np.array([site.discarded for site in sites]),
-        np.array([pessimistic_log_of(site) for site in sites]),
-        np.array([site.tensor.fill for site in sites]),
-        np.array([precision_cost(site.tensor) for site in sites]),
-    )
+    return {
+        "sites": np.array(rows, np.int64).reshape(-1, 5),
+        "discarded": np.array([site.discarded for site in sites]),
+        "pessimistic_logs": np.array([pessimistic_log_of(site) for site in sites]),
+        "fills": np.array([site.tensor.fill for site in sites]),
+        "precision_costs": np.array([precision_cost(site.tensor) for site in sites]),
+    }
 
 
 class SiteTable:
@@ -162,7 +152,7 @@ class SiteTable:
         self._undescribed: list[TrackedSite] = []  # The rest of this round of pages.
         self._due_s, self._finished_tasks = -math.inf, 0
 
-    def columns(self, sites: NodeSites, now_s: float) -> Columns:
+    def columns(self, sites: NodeSites, now_s: float) -> dict[str, Any]:
         if sites.count <= NARROW_SITES:
             self._undescribed = []
             return describe(list(sites.tracked_sites()))

@@ -5,7 +5,7 @@ is (protocol/layout.py). At a cut that stands still, it is the one on the left:
 
          node A      cut      node B
     ... s14  s15      |      s16  s17 ...
-              <───────┼───── s16       The next gate of s16 is with s15, so B sends it, and keeps no copy.
+              <───────┼───── s16       The next gate of s16 is with s15, so B hands it over.
            [s15 s16]  |                A runs the gate. Meanwhile both nodes run their other gates.
               s16 ────┼────>           The gate after that is with s17, so A sends s16 back.
 
