@@ -1,13 +1,13 @@
 """Certificates for tests of the transport, from an authority that exists only in memory."""
 
 from bondchain.config import certificates
-from bondchain.config.certificates import Credentials, Holder, Role
+from bondchain.config.certificates import Credentials, Holder, MachineRole
 from bondchain.runtime.net.stream import Trust
 
 AUTHORITY = certificates.new_machine_authority()
 
 
-def trust_of(machine: str, role: Role = "node", authority: Credentials = AUTHORITY) -> Trust:
+def trust_of(machine: str, role: MachineRole = "node", authority: Credentials = AUTHORITY) -> Trust:
     return Trust(certificates.issue(authority, Holder(machine, role)))
 
 
