@@ -83,6 +83,8 @@ as strict as before. New faults and new tests need no entry.
 | `test_check.py`, "import nothing of the cluster" | It allows the module of example circuits, and its folder's empty opening | The load's circuits moved there from `benchmarks/`, and the test failed. Whatever that module imports is still judged | Not yet checked |
 | The simulator's harness | Its faults are now in `harm/`, its last checks in `promises/ending.py` and its patches in `substitutes.py`. The census and the observer are split into named steps, and a fuse has named fields. No check, limit or draw changed | To be readable. 320 seeds of all six kinds have the same hash of their stories before and after | Not yet checked |
 | Planted bugs "leaves before it has handed on" and "older manifest"; `test_saving.py`'s stale layer; `overlapping_moves` | The same bugs and substitutes, planted in the functions that now hold those lines: `RunController._steer` and `_try_to_start`, `RunAhead.nearer_layer`, `has_settled` | The controller was rewritten, with the same stories for the same seeds | Not yet checked |
+| `test_limits.py`, the census | For `REPAIRS_AT_ONCE` it tries three seeds first, and then the same 300 as before | The search took 108 s | Not yet checked |
+| The traps for fsyncs and for the hold; `test_recovery.py`, "waits for both holders" | Conditions are named. The test finds its two holders with the helper of `test_saving.py`, which chooses the same pair | To be readable | Not yet checked |
 
 ## The lost rack, reviewed
 

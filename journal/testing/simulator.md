@@ -11,7 +11,7 @@ tensors of bond 2 to 4. Time, network, file system and store are virtual, and al
     make simulate FIRST=0 SEEDS=100000             a range of seeds, on every core
     .venv/bin/python -m tests.simulation 4711      one seed, told step by step
 
-A seed draws a cluster, one to five researchers, and a few kinds of fault out of 28. It lets them loose for 8 to 30
+A seed draws a cluster, one to five researchers, and a few kinds of fault out of 35. It lets them loose for 8 to 30
 virtual seconds, and heals them. Then every confirmed run must give the reference's points, bit for bit; every
 saved file must have its copies again; and all that is dead must be gone from the disks. Four seeds in five replace
 the balancer by random layouts, up to ten a second. One in 500 has 96 nodes, and one in 25,000 has 1,000.
@@ -45,9 +45,12 @@ code for a second page had never run here. The seeds from 10¹⁸ on draw all su
   starts when both of its sites come out of the native loop together, and one at a time they only go back in. All 11 pass when the loop alone
   gives out two. The real limit is 1,024, where a pair that is split comes out whole the next time, so the table begins at 2.
 
+Of the first 3,060 such seeds one failed, for [a real bug](bugs-found.md#a-hung-disk-that-moves-kept-hidden). The rarest limit is that on
+repairs at once, which makes a difference in 3 of the 173 seeds that draw it among the first 300.
+
 ## Can it fail?
 `test_planted_bugs.py` changes the source of one function at a time, and requires that the *right* promise is found
-broken. All 15 bugs are caught. Three of them at first took 40 to 155 s, which showed that the faults were
+broken. All are caught: 15 in release 0.1, and now 24. Three of the 15 at first took 40 to 155 s, which showed that the faults were
 badly aimed: they seldom paused a leader inside a commit, or took down both holders of one file. Both are now
 faults of their own. A pause that was not reported passed while the check allowed 10 s; it now allows 3.5 s.
 
@@ -66,7 +69,7 @@ opposite, with most bugs in migration.
 The 100,002 seeds took 6.0 core-hours, on 32 quiet cores. They held over 700,000 faults, 1.8 million layouts, 384,000
 checkpoints and 90,000 restarts, in 24 virtual days.
 
-A typical seed takes 0.10 to 0.15 CPU-seconds, one of 96 nodes 3 to 25, and one of 1,000 nodes 60 to 250.
+A typical seed then took 0.10 to 0.15 CPU-seconds, one of 96 nodes 3 to 25, and one of 1,000 nodes 60 to 250.
 
 Three failures were the simulator's own: a researcher who waited for ever where the service gives up; two
 operators who declared one machine gone and draining at once; and two slow-disk faults that multiplied, so that
@@ -74,9 +77,26 @@ one write outlasted the healing. To be sure of the last, 1,870 seeds were run wi
 on their product. Five failed, each because a dead file had not yet left a slow disk, and all five passed
 within 1,020 virtual seconds when given longer than the usual 600.
 
+## What a seed costs, and what did not make it cheaper
+Seeds 0 to 199 take 0.3 CPU-seconds on average, and those with small limits 0.5. So a million of the first kind should take about 85
+core-hours. We wanted a fraction of that, with the same stories and checks, and did not get it.
+
+I had expected a few hot spots. But a seed is some 3,000 steps of 100 µs, and in a sampled profile no function has 4% of the time. The
+coordinators have 32%, the nodes 21%, their tasks and disks 13%, and the observer 14%. So even free checks would save only a seventh.
+
+| Tried | CPU time, against the usual |
+|---|---|
+| Compiling the protocol and the harness with Cython, but for two modules that failed to build | 0.29 to 0.39 s a seed against 0.26 to 0.36, in six alternating pairs |
+| Debian's optimised build of Python 3.11 | 0.25 to 0.27 s, against 0.24 to 0.25 |
+| Collecting garbage far less often | 15.1 s for 41 seeds, against 14.5; collecting takes 3% of a small seed |
+| The C library's allocator, with huge pages | 12.6 s against 14.5, once and on another core, which is within this host's noise |
+
+What is left is to take fewer steps, such as ticks in which nothing happens. That would change every story.
+
 ## What it does not show
-- The shells are copies of `runtime/*_process.py`, and the store is a model. ZeroMQ, etcd, HTTP and a store that loses
+- The shells are copies of those in `runtime/`, and the store is a model. TLS, etcd, HTTP and a store that loses
   writes are left to the tests on real processes.
 - A seed repeats exactly on the same code and the same arithmetic, whatever Python's hash seed. On another kind of
   processor the tensors' last bits differ, so file names sort differently, and 2 of 13 failing seeds told another story.
+  Another version of Python can do the same, as a shard's bytes then differ. So compare hashes of stories on one host.
 - Any change of the protocol changes every story. So an old seed proves little, and each bug has a scripted test.

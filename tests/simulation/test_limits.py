@@ -14,6 +14,8 @@ from tests.simulation.harness.world import World
 
 SEEDS = range(SMALL_LIMITS_FROM, SMALL_LIMITS_FROM + 300)
 NAMES = [*(name for name, _ in limits.DRAWN.values()), *limits.FIXED]
+# Only about one seed in sixty repairs several finished runs at once, so the search begins with some that did.
+LIKELY_SEEDS = {"REPAIRS_AT_ONCE": [SEEDS[152], SEEDS[179], SEEDS[223]]}
 
 
 @pytest.mark.parametrize("seed", SEEDS[:100])
@@ -61,7 +63,8 @@ def test_the_traffic_of_a_seed_repeats():
 
 @pytest.mark.parametrize("name", [name for name in NAMES if name != "CACHED_PAGES"])
 def test_a_small_limit_makes_a_difference_in_some_seed(name):
-    seeds = (seed for seed in SEEDS if name in limits.draw_small_limits(World(seed)))
+    candidates = [*LIKELY_SEEDS.get(name, ()), *SEEDS]
+    seeds = (seed for seed in candidates if name in limits.draw_small_limits(World(seed)))
     assert any(traffic(seed) != traffic(seed, without=name) for seed in seeds)
 
 

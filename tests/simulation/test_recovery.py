@@ -6,6 +6,7 @@ from bondchain.protocol.leader.commands import Declare
 from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import Fuse
 from tests.simulation.harness.scripted import scene
+from tests.simulation.test_saving import holders_without_the_leader
 
 
 def test_a_torn_checkpoint_is_never_loaded():
@@ -64,16 +65,7 @@ def test_the_run_waits_for_both_holders_until_they_are_declared_gone():
     with scene(machine_count=4) as cluster:
         cluster.submit(depth=1000, checkpoint_every_s=70)  # It takes longer to compute than the wait below.
         cluster.until(lambda: cluster.saved and cluster.saved.manifests)
-        holders = cluster.until(
-            lambda: next(
-                (
-                    pair
-                    for shard in cluster.saved.manifests[0].shards
-                    if "m0" not in (pair := cluster.saved.copies[shard.file])
-                ),
-                None,
-            )
-        )
+        holders = cluster.until(lambda: holders_without_the_leader(cluster))
         for name in holders:
             cluster.crippled.add(cluster.machines[name])
             cluster.power_off(cluster.machines[name])

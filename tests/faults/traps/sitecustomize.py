@@ -10,7 +10,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
 
 If $FAULT_TRAPS_ONLY is set, only the slow disk is put in, and the functions whose names begin with one of its
-words. Commas part those.
+words, which are separated by commas.
 
 A function that is renamed makes its import fail, so no trap is lost in silence.
 """
@@ -95,6 +95,8 @@ def wrap(module, name):
 
 
 class Finder:
+    """Puts the wrappers into each module as it is imported."""
+
     @staticmethod
     def find_spec(name, path, target=None):
         if name not in WRAPPERS:
@@ -201,19 +203,25 @@ def full_disk(create, system, name):
     return Path("/dev/full").open("w+b") if full else create(system, name)
 
 
+def path_of(handle):
+    return Path(f"/proc/self/fd/{handle}").readlink()
+
+
 def fsync(original, handle):
     """A file that is caught here has only its first half on the disk."""
-    path = Path(f"/proc/self/fd/{handle}").readlink()
-    reach(
-        "fsync", path, lambda: path.suffix == ".part" and os.ftruncate(handle, os.fstat(handle).st_size // 2)
-    )
+
+    def cut_in_half():
+        if path.suffix == ".part":
+            os.ftruncate(handle, os.fstat(handle).st_size // 2)
+
+    path = path_of(handle)
+    reach("fsync", path, cut_in_half)
     original(handle)
 
 
 def slow_fsync(original, handle):
-    if (slow := setting("slow disk")) and Path(f"/proc/self/fd/{handle}").readlink().is_relative_to(
-        slow["root"]
-    ):
+    slow = setting("slow disk")
+    if slow and path_of(handle).is_relative_to(slow["root"]):
         time.sleep(slow["seconds"])
     original(handle)
 
@@ -243,13 +251,8 @@ def hold(advance_horizon, progress, *args, **kwargs):
 def excuse_the_hold(check, health, plan, reports, progress, excused):
     held = setting("hold")
     loaded = len(reports) == len(plan.participants) and all(report.loaded for report in reports.values())
-    return check(
-        health,
-        plan,
-        reports,
-        progress,
-        excused or bool(held and loaded and progress.slowest >= held["layer"]),
-    )
+    waits_for_the_test = bool(held and loaded and progress.slowest >= held["layer"])
+    return check(health, plan, reports, progress, excused or waits_for_the_test)
 
 
 @wrap("bondchain.protocol.placement.balancer", "Balancer.useful_threads")

@@ -23,14 +23,11 @@ def _words(thing):
                 f"{each.run} horizon={each.horizon}" + (f" plan={each.plan.version}" if each.plan else "")
                 for each in thing.assignments
             ]
-            transfers = (
-                [f"want {short(transfer.name)}" for transfer in thing.file_orders.transfers]
-                if thing.file_orders
-                else []
-            )
+            ordered = thing.file_orders.transfers if thing.file_orders else ()
+            transfers = [f"fetch {short(transfer.name)}" for transfer in ordered]
             return f"orders {thing.sequence_number} {'; '.join(runs + transfers)}"
         case Ping():
-            return f"probe from {thing.sender}"
+            return f"ping from {thing.sender}"
         case Report():
             runs = [
                 f"{each.run} plan={each.version} "

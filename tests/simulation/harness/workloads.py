@@ -200,7 +200,7 @@ def draw_workload_for_small_limits(number, in_stretches):
 
 
 def _draw_much_to_read(number):
-    """It has long Pauli strings, a table, amplitudes and samples, each of which takes several lanes."""
+    """It has long Pauli strings, a table, amplitudes and samples, each of which takes several walks."""
     random = Random(f"much to read {number}")
     qubit_count = random.randint(6, 12)
 
