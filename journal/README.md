@@ -111,3 +111,4 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [crowds.md](sharing/crowds.md) | A crowd of impatient clients at a busy leader |
 | [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |
+| [one-of-each.md](sharing/one-of-each.md) | One survey, one module for files, and a library for uploads |

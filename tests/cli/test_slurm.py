@@ -58,7 +58,8 @@ def test_time_limits_lose_no_work_even_on_other_hosts(tmp_path: Path) -> None:
         assert cluster.events("suspended")
         [restart] = eventually(lambda: cluster.events("restart"))
         assert restart["reason"] == "resumed"
-        assert restart["gate_index"] == cluster.events("checkpoint")[-1]["gate_index"] >= gates_done > 0
+        earlier = [each for each in cluster.events("checkpoint") if each["time"] < restart["time"]]
+        assert restart["gate_index"] == earlier[-1]["gate_index"] >= gates_done > 0
         assert cluster.url not in (cluster.folder / "env").read_text()
         eventually(cluster.guest_works)
 

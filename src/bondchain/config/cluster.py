@@ -43,7 +43,7 @@ Port = Annotated[int, Meta(ge=0, le=65535)]
 NodeCount = Annotated[int, Meta(ge=0, le=4096)]
 ThreadCount = Annotated[int, Meta(ge=1, le=4096)]
 Amount = Annotated[int, Meta(ge=1)]
-Seconds = Annotated[float, Meta(gt=0, le=86400)]
+Duration = Annotated[float, Meta(gt=0, le=86400)]
 
 
 class _Section(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -93,7 +93,7 @@ class UserLimits(_Section, frozen=True, kw_only=True):
     upload_bytes: Amount = 4 * 2**30  # One submission: its circuit, and the state that it starts from.
     kept_runs: Amount = 1000  # At this many, or at so many bytes of files, a researcher must delete some.
     kept_bytes: Amount = 256 * 2**30
-    compile_s: Seconds = 900.0
+    compile_s: Duration = 900.0
     compile_bytes: Amount = 12 * 2**30
     compile_count: Amount = 2  # At once on the leader, and as many again for those who have none compiling.
 
@@ -107,9 +107,9 @@ class Config(_Section, frozen=True, kw_only=True):
     store: Literal["sqlite", "etcd"] = "sqlite"
     keys_dir: Path = Path("keys")
     listen: HostName | None = None  # The address to bind, such as 0.0.0.0, where it is not one's own `host`.
-    grace_s: Seconds = 10.0  # How long a silent node is waited for before the run restarts without it.
+    grace_s: Duration = 10.0  # How long a silent node is waited for before the run restarts without it.
     one_file_system: bool = False  # The machines' folders fail together, and every status says so.
-    lease_s: Seconds = 2.0  # How long a silent leader is waited for before another takes over.
+    lease_s: Duration = 2.0  # How long a silent leader is waited for before another takes over.
 
     def __post_init__(self) -> None:
         _check_store(self)

@@ -1,7 +1,7 @@
 """Holding a one-host cluster's history and files to the promises. It changes nothing."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
@@ -127,29 +127,11 @@ def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:
 
 
 def _check_files(config: Config, read: Read, run: Run, saved: Saved, check_result: CheckResult) -> None:
-    sound: dict[str, Path] = {}
-    faults = []
-    inputs = run.input_names if run.phase in ("active", "done") else []
-    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
-        if len(machines := set(saved.copies.get(name, ()))) < config.copy_count:
-            check_result.breaches.append(
-                f"{name} is saved on {len(machines)} machines, not {config.copy_count}"
-            )
-        for machine in sorted(machines):
-            path = config.machine(machine).data_dir / name
-            check_result.copy_count += 1
-            if fault := _fault_of(path):
-                faults.append((name, machine, f"{path} {fault}"))
-            else:
-                sound[name] = path
-    now = read_ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
-    check_result.breaches += [fault for name, machine, fault in faults if machine in now.get(name, ())]
-
-    with ExitStack() as stack:
-        try:
-            program = Program(stack.enter_context(sound[run.input_names[0]].open("rb")))
-        except (KeyError, FileNotFoundError):
+    sound = _check_copies(config, read, run, saved, check_result)
+    with _open(sound.get(run.input_names[0])) as program_file:
+        if program_file is None:
             return
+        program = Program(program_file)
         for manifest in saved.manifests:
             check_result.checkpoint_count += 1
             check_result.breaches += _check_manifest(manifest, program, sound)
@@ -160,6 +142,27 @@ def _check_files(config: Config, read: Read, run: Run, saved: Saved, check_resul
                 check_result.breaches.append(f"{point.file} was not read at layer {point.layer}")
     if run.phase == "done" and not (saved.points and saved.points[-1].final):
         check_result.breaches.append("the run is done, but its result is not saved")
+
+
+def _check_copies(config: Config, read: Read, run: Run, saved: Saved, result: CheckResult) -> dict[str, Path]:
+    """Check every copy against its name. Returns a sound copy of each file that has one."""
+    sound: dict[str, Path] = {}
+    faults = []
+    inputs = run.input_names if run.phase in ("active", "done") else []
+    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
+        machines = set(saved.copies.get(name, ()))
+        if len(machines) < config.copy_count:
+            result.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
+        for machine in sorted(machines):
+            path = config.machine(machine).data_dir / name
+            result.copy_count += 1
+            if fault := _fault_of(path):
+                faults.append((name, machine, f"{path} {fault}"))
+            else:
+                sound[name] = path
+    copies_now = read_ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
+    result.breaches += [fault for name, machine, fault in faults if machine in copies_now.get(name, ())]
+    return sound
 
 
 def _check_manifest(manifest: Manifest, program: Program, sound: dict[str, Path]) -> Iterator[str]:
@@ -196,11 +199,9 @@ def _fault_of(path: Path) -> str:
         return "is missing" if isinstance(error, FileNotFoundError) else f"cannot be read: {error.strerror}"
 
 
-@contextmanager
-def _open(path: Path | None) -> Iterator[IO[bytes] | None]:
+def _open(path: Path | None) -> AbstractContextManager[IO[bytes] | None]:
     """None if there is no sound copy, which has been told already, or the cluster has just removed it."""
-    with ExitStack() as stack:
-        file = None
-        with suppress(FileNotFoundError):
-            file = stack.enter_context(path.open("rb")) if path else None
-        yield file
+    try:
+        return path.open("rb") if path else nullcontext()
+    except FileNotFoundError:
+        return nullcontext()

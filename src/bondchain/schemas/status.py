@@ -34,10 +34,10 @@ class Status(Struct, frozen=True, kw_only=True):
     is_slowing: bool = False  # Bonds are growing, so it will probably take longer than that.
     gates_done: int
     gate_count: int
-    saved_gate_index: int | None
+    saved_gate_index: int | None  # Of the newest checkpoint.
     saved_on_machines: int  # How many machines hold each part of that checkpoint.
     unsaved_s: float = 0.0  # How much computing a restart would have to do again.
-    unreachable: tuple[str, ...]
+    unreachable: tuple[str, ...]  # The run's nodes that do not answer.
     processes: tuple[Process, ...]
     warnings: tuple[str, ...]
     stale: bool  # Not from the leader, so it may be out of date.
@@ -61,7 +61,7 @@ class Status(Struct, frozen=True, kw_only=True):
     ladder: Ladder | None = None  # With one, the gates, bonds, times and `max_bond` are the present rung's.
     climb: Climb | None = None
     nodes_reason: str = ""  # Why it has that many nodes.
-    swings: tuple[int, ...] = ()  # Of its cuts.
+    swings: tuple[int, ...] = ()  # For each cut, over how many sites it swings.
 
 
 class NodeStatus(Struct, frozen=True):

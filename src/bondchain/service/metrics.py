@@ -14,6 +14,8 @@ from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import NotLeader
 from bondchain.service.queries import Queries
 
+_Kind = type[GaugeMetricFamily | CounterMetricFamily]
+
 
 class Metrics(Collector):
     def __init__(self, process: CoordinatorProcess, queries: Queries, caller: Caller) -> None:
@@ -62,13 +64,8 @@ class Metrics(Collector):
         ]
 
 
-def _family(
-    kind: type[GaugeMetricFamily | CounterMetricFamily],
-    name: str,
-    meaning: str,
-    label: str,
-    values: Mapping[str, float],
-) -> Metric:
+def _family(kind: _Kind, name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    """One metric, with a sample for each value of its label."""
     family = kind(f"bondchain_{name}", meaning, labels=[label] if label else [])
     for key, value in values.items():
         family.add_metric([key], value)

@@ -13,7 +13,7 @@ import time
 from collections.abc import Collection, Iterator, Mapping, Set
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
-from typing import BinaryIO, Literal
+from typing import BinaryIO, Literal, NamedTuple
 
 from bondchain.runtime.store.store import StoreError, seal, unseal
 from bondchain.system.files import try_lock
@@ -30,10 +30,11 @@ _SCHEMA = """
 
 
 def peek(path: Path, prefix: str) -> dict[str, bytes]:
-    """As `read`, but for a bystander: no file is made or changed. A store that is not there yet is empty."""
+    """Read as `Store.read` does, but make or change no file. A store that is not there yet is empty."""
     if not path.exists():
         return {}
-    # Coordinators are only ever killed, so they leave their log behind. With none, the file stands alone.
+    # Coordinators are only ever killed, so they leave SQLite's write-ahead log behind, and we must read that
+    # too. Where there is none, the database file is all there is.
     has_log, has_index = (path.with_name(f"{path.name}-{suffix}").exists() for suffix in ("wal", "shm"))
     mode = f"mode=ro&readonly_shm={has_index:d}" if has_log else "immutable=1"
     try:
@@ -46,26 +47,32 @@ def peek(path: Path, prefix: str) -> dict[str, bytes]:
 
 def _select(db: sqlite3.Connection, prefix: str, limit: int = 0) -> dict[str, bytes]:
     query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-    return dict(
-        unseal(*row) for row in db.execute(query, [prefix.encode(), prefix.encode() + b"\xff", limit or -1])
-    )
+    rows = db.execute(query, [prefix.encode(), prefix.encode() + b"\xff", limit or -1])
+    return dict(unseal(key, value) for key, value in rows)
+
+
+class _HeldLease(NamedTuple):
+    term: int
+    file: BinaryIO  # We keep it locked.
 
 
 class SqliteStore:
+    """A `Store`: store.py says what each method promises."""
+
     def __init__(self, path: Path, lease_s: float) -> None:
         self._path = path
         self._lease_s = lease_s
         self._idle: list[sqlite3.Connection] = []  # One per concurrent call, so no read delays a renewal.
         self._lease_lock = threading.Lock()
-        self._held: tuple[int, BinaryIO] | None = None  # Our term and its locked file.
+        self._held: _HeldLease | None = None
 
     def lead(self, name: str) -> int | None:
         with self._lease_lock:
             with self._transaction("DEFERRED") as db:
                 term, leader = db.execute("SELECT term, leader FROM head").fetchone()
-                if self._held and self._held[0] == term:
-                    os.utime(self._held[1].fileno())
-                    return self._held[0]
+                if self._held and self._held.term == term:
+                    os.utime(self._held.file.fileno())
+                    return self._held.term
                 self._release()
                 if leader is not None and self._is_held(term):
                     return None
@@ -79,7 +86,7 @@ class SqliteStore:
         with self._lease_lock:
             if self._held:
                 with suppress(StoreError), self._transaction("IMMEDIATE") as db:
-                    db.execute("UPDATE head SET leader = NULL WHERE term = ?", [self._held[0]])
+                    db.execute("UPDATE head SET leader = NULL WHERE term = ?", [self._held.term])
                 self._release()
 
     def exchange(self, name: str, note: bytes) -> dict[str, bytes]:
@@ -95,7 +102,7 @@ class SqliteStore:
             return {key: value for key in keys if (value := _select(db, key, 1).get(key)) is not None}
 
     def read_changes(self, prefix: str, since: int, keys: Set[str]) -> tuple[int, dict[str, bytes | None]]:
-        """It does not know which keys have changed, only whether any has."""
+        """SQLite cannot tell which keys have changed, only whether any has. If so, we return them all."""
         with self._transaction("DEFERRED") as db:
             (revision,) = db.execute("SELECT revision FROM head").fetchone()
             return revision, {} if revision == since else dict.fromkeys(keys) | _select(db, prefix)
@@ -123,15 +130,15 @@ class SqliteStore:
             if term != lapsed_term:
                 return None
             term = int(revision) + 1
-            self._held = term, self._lease_path(term).open("wb")
-            fcntl.flock(self._held[1], fcntl.LOCK_EX)
+            self._held = _HeldLease(term, self._lease_path(term).open("wb"))
+            fcntl.flock(self._held.file, fcntl.LOCK_EX)
             db.execute("UPDATE head SET revision = ?, term = ?, leader = ?", [term, term, name])
             self._lease_path(lapsed_term).unlink(missing_ok=True)
             return term
 
     def _release(self) -> None:
         if self._held:
-            self._held[1].close()
+            self._held.file.close()
             self._held = None
 
     def _is_held(self, term: int) -> bool:

@@ -1,14 +1,19 @@
 """Reads, without changing anything, how far the log on an etcd member's disk goes and who votes in it.
 
 etcd tells neither until it has a quorum, which is just what the guard must decide about first. The files
-have had this format since etcd 2: protocol buffers, whose field numbers are named where they are used.
+have had this format since etcd 2. They hold protocol buffers, of which we read these fields, by number:
+
+    record        1 kind, 2 checksum, 3 data               metadata     1 member id
+    entry         1 kind, 2 term, 3 index, 4 data          hard state   1 term, 3 commit index
+    change        2 kind, 3 member id                      membership   1 voters, 2 learners
+    snapshot      file: 1 checksum, 2 data, in which 2 is its metadata: 1 membership, 2 index, 3 term
 """
 
 import struct
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import google_crc32c
 from msgspec import Struct
@@ -20,6 +25,13 @@ _FOUNDING_TERM = 1  # Holds only the list of founders. The first election makes 
 _MALFORMED = (ValueError, IndexError, TypeError)
 
 _Message = defaultdict[int, list[Any]]  # The values of each field number.
+
+
+class _MembershipChange(NamedTuple):
+    at_index: int
+    term: int
+    kind: int
+    member_id: int
 
 
 class LogState(Struct, frozen=True):
@@ -57,7 +69,7 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
     membership = _decode(_one(snapshot, 1, b""))
     snapshot_index, last_term = _one(snapshot, 2), _one(snapshot, 3)
 
-    # A file is named by its sequence number and its first index.
+    # A file is named SEQUENCE-INDEX, each of 16 hex digits. We begin with the one that holds the snapshot.
     first = max([i for i, log in enumerate(logs) if int(log.stem[17:], 16) <= snapshot_index], default=0)
     frames = [frame for log in logs[first:] for frame in _frames(log.read_bytes())]
     kind, metadata = _verified(frames[0], frames[1])
@@ -65,16 +77,17 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
         raise ValueError("no metadata")
 
     term, last_index, commit_index = last_term, snapshot_index, snapshot_index
-    changes: list[tuple[int, int, _Message]] = []
+    changes: list[_MembershipChange] = []
     for kind, message in _records_after(frames, snapshot_index):
         if kind == _HARD_STATE:
             term, commit_index = _one(message, 1), max(snapshot_index, _one(message, 3))
         elif kind == _ENTRY:
             last_term, last_index = _one(message, 2), _one(message, 3)
-            while changes and changes[-1][0] >= last_index:  # A later leader overwrote them.
+            while changes and changes[-1].at_index >= last_index:  # A later leader overwrote them.
                 changes.pop()
             if _one(message, 1) == _MEMBERSHIP_CHANGE:
-                changes.append((last_index, last_term, _decode(_one(message, 4, b""))))
+                change = _decode(_one(message, 4, b""))
+                changes.append(_MembershipChange(last_index, last_term, _one(change, 2), _one(change, 3)))
 
     return LogState(
         member_id=_one(metadata, 1),
@@ -82,15 +95,16 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
         last_term=last_term,
         last_index=last_index,
         commit_index=commit_index,
-        committed_voters=_voters(membership, [change for change in changes if change[0] <= commit_index]),
+        committed_voters=_voters(
+            membership, [change for change in changes if change.at_index <= commit_index]
+        ),
         latest_voters=_voters(membership, changes),
     )
 
 
-def _voters(membership: _Message, changes: list[tuple[int, int, _Message]]) -> frozenset[int]:
+def _voters(membership: _Message, changes: list[_MembershipChange]) -> frozenset[int]:
     voters, learners = set(membership[1]), set(membership[2])
-    for _, term, change in changes:
-        kind, member_id = _one(change, 2), _one(change, 3)
+    for _, term, kind, member_id in changes:
         if kind == _ADD_LEARNER:
             learners.add(member_id)
         elif kind == _ADD_VOTER and (term == _FOUNDING_TERM or member_id in learners):
@@ -128,7 +142,7 @@ def _records_after(frames: list[bytes], index: int) -> list[tuple[int, _Message]
         try:
             kind, message = _verified(frames[position - 1], frames[position])
         except _MALFORMED:
-            records.clear()
+            records.clear()  # What lies after damage does not count.
             continue
         if kind == _ENTRY and _one(message, 3) <= index:
             break
@@ -146,6 +160,7 @@ def _verified(previous_frame: bytes, frame: bytes) -> tuple[int, _Message]:
 
 
 def _one(message: _Message, field: int, default: Any = 0) -> Any:
+    """The value of a field that is not repeated."""
     return message[field][-1] if message[field] else default
 
 

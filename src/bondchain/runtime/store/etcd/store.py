@@ -42,14 +42,14 @@ _PLAIN, _COMPRESSED = b"p", b"z"
 _Json = dict[str, Any]
 
 
-class _Entry(msgspec.Struct):
+class _KeyValue(msgspec.Struct):
     key: bytes = b""
     value: bytes = b""
     mod_revision: int = 0
 
 
 class _RangeReply(msgspec.Struct):
-    kvs: list[_Entry] = []
+    kvs: list[_KeyValue] = []
     count: int = 0
 
 
@@ -72,9 +72,9 @@ class _TxnReply(msgspec.Struct):
     def found(self, index: int) -> _RangeReply:
         return self.responses[index].response_range
 
-    def entry(self, index: int) -> _Entry:
+    def entry(self, index: int) -> _KeyValue:
         """The key that this operation asked for. One that does not exist has revision 0."""
-        return next(iter(self.found(index).kvs), _Entry())
+        return next(iter(self.found(index).kvs), _KeyValue())
 
 
 _parse = msgspec.json.Decoder(_TxnReply, strict=False).decode  # Not strict: etcd sends integers as text.
@@ -110,6 +110,8 @@ class _LeaseWatch:
 
 
 class EtcdStore:
+    """A `Store`: ../store.py says what each method promises."""
+
     def __init__(self, config: Config, members: Sequence[CoordinatorConfig]) -> None:
         """Talks to these members, starting with the first."""
         self._client = EtcdClient(config, members)
@@ -303,6 +305,6 @@ def _pack(key: str, value: bytes) -> bytes:
     return seal(key, _PLAIN + value if is_small else _COMPRESSED + zlib.compress(value, 1))
 
 
-def _unpack(entry: _Entry) -> tuple[str, bytes]:
+def _unpack(entry: _KeyValue) -> tuple[str, bytes]:
     key, packed = unseal(entry.key.removeprefix(_DATA), entry.value)
     return key, packed[1:] if packed.startswith(_PLAIN) else zlib.decompress(packed[1:])
