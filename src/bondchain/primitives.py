@@ -21,7 +21,7 @@ from qiskit.primitives import BaseEstimatorV2, BasePrimitiveJob, BaseSamplerV2
 from qiskit.primitives.containers import BitArray, DataBin, PrimitiveResult, PubResult, SamplerPubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.primitives.containers.sampler_pub import SamplerPub
-from qiskit.providers import JobStatus
+from qiskit.providers import JobStatus, JobV1
 
 from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend.display import Display
@@ -178,14 +178,20 @@ class Sampler(_Primitive, BaseSamplerV2):  # type: ignore[misc]
         return _PubWork(jobs, finish)
 
 
-class PrimitiveJob(BasePrimitiveJob):  # type: ignore[misc]
-    """Unlike Qiskit's own, it can be cancelled while it runs. Interrupting `result` cancels it too."""
+class PrimitiveJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
+    """Unlike Qiskit's own, it can be cancelled while it runs. Interrupting `result` cancels it too.
+
+    JobV1 answers `done`, `running` and the like from `status`.
+    """
 
     def __init__(self, work: Callable[[], PrimitiveResult], stop: Callable[[], None]) -> None:
-        super().__init__(str(uuid.uuid4()))
-        self._stop, self._stopped = stop, False
+        super().__init__(backend=None, job_id=str(uuid.uuid4()))
+        self._work, self._stop, self._stopped = work, stop, False
+        self.submit()
+
+    def submit(self) -> None:
         executor = ThreadPoolExecutor(1)
-        self._future = executor.submit(work)
+        self._future = executor.submit(self._work)
         executor.shutdown(wait=False)
 
     def result(self) -> PrimitiveResult:
@@ -205,18 +211,6 @@ class PrimitiveJob(BasePrimitiveJob):  # type: ignore[misc]
         if (error := self._future.exception()) is None:
             return JobStatus.DONE
         return JobStatus.CANCELLED if self._stopped and isinstance(error, RunFailed) else JobStatus.ERROR
-
-    def done(self) -> bool:
-        return self.status() is JobStatus.DONE
-
-    def running(self) -> bool:
-        return self.status() is JobStatus.RUNNING
-
-    def cancelled(self) -> bool:
-        return self.status() is JobStatus.CANCELLED
-
-    def in_final_state(self) -> bool:
-        return self._future.done()
 
 
 def _packed(bits: Array) -> BitArray:

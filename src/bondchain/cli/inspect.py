@@ -1,6 +1,7 @@
 """Looking at a run: `status`, `history`, `verify` and `trace`. Given a folder, none needs a live cluster."""
 
 import sys
+from collections.abc import Callable
 from functools import partial
 from operator import attrgetter
 from pathlib import Path
@@ -9,7 +10,9 @@ from typing import Annotated
 import msgspec
 from typer import Argument, Exit, Option
 
-from bondchain.cli.connect import ConfigFile, Folder, Json, connect, print_json, print_list
+from bondchain.cli.connect import ConfigFile, Folder, Json, T, connect, print_json, print_list
+from bondchain.cli.options import check_writable
+from bondchain.client import Client
 from bondchain.errors import BadInput
 from bondchain.frontend.display import describe_phase, where_saved
 from bondchain.launch import one_host
@@ -26,11 +29,7 @@ def status(
     run: AnyRun = None, folder: Folder = None, config_file: ConfigFile = None, as_json: Json = False
 ) -> None:
     """Show how far a run has got, what is saved, and what it waits for."""
-    if folder:
-        found = status_in(folder, run)
-    else:
-        run = _named(run)
-        found = connect(None, config_file).status(run)
+    found = status_in(folder, run) if folder else _ask(Client.status, run, config_file)
     if as_json:
         print_json(found)
     else:
@@ -39,12 +38,7 @@ def status(
 
 def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile = None) -> None:
     """Print a run's layouts, checkpoints, restarts and pauses as JSON lines, oldest first."""
-    if folder:
-        lines = history_in(folder, run)
-    else:
-        run = _named(run)
-        lines = connect(None, config_file).history(run)
-    sys.stdout.buffer.write(lines)
+    sys.stdout.buffer.write(history_in(folder, run) if folder else _ask(Client.history, run, config_file))
 
 
 def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or a cluster.")]) -> None:
@@ -77,6 +71,7 @@ def trace(
     """Show where the time of every core went during a run, and what crossed each link."""
     from bondchain.report import trace as traces
 
+    check_writable(out)
     nodes = traces.load(folder)
     for phase, (start_s, stop_s) in traces.phases(nodes).items():
         if stop_s > start_s:
@@ -84,16 +79,13 @@ def trace(
             print(traces.core_table(nodes, start_s, stop_s), end="\n\n")
     print(traces.link_table(nodes))
     if out:
-        try:
-            out.write_bytes(msgspec.json.encode(traces.timeline(nodes)))
-        except OSError as error:
-            raise BadInput(f"cannot write {out}: {error.strerror}.") from None
+        out.write_bytes(msgspec.json.encode(traces.timeline(nodes)))
 
 
-def _named(run: str | None) -> str:
+def _ask(question: Callable[[Client, str], T], run: str | None, config_file: Path | None) -> T:
     if run is None:
         raise BadInput("which run?", "give its id, which `bondchain runs` shows, or its folder with --dir.")
-    return run
+    return question(connect(None, config_file), run)
 
 
 def _show(found: Status) -> None:

@@ -13,7 +13,6 @@ from bondchain.cli.options import GivenHost
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.launch import one_host
-from bondchain.launch.one_host import start_in_background
 from bondchain.schemas.answers import Token
 from bondchain.schemas.status import CoordinatorStatus, MachineStatus
 
@@ -29,7 +28,7 @@ MachineName = Annotated[str, Argument(help="As `machine list` shows it.")]
 @cluster.command()
 def up(folder: OwnFolder, host: GivenHost) -> None:
     """Start a cluster in the background, and print its URL. Runs that the folder holds go on."""
-    config = start_in_background(folder, host)
+    config = one_host.start_in_background(folder, host)
     node_count = sum(each.nodes for each in config.machines)
     print(f"Nodes up: {node_count}. Next: bondchain token create USER --dir {folder}", file=sys.stderr)
     print(config.api_url(config.coordinators[0]))
@@ -92,8 +91,10 @@ def drain(
             if found.state != "draining":
                 raise BadInput(f"{name} was declared {found.state} before it had drained.")
             runs = ", ".join(sorted({run for node in found.nodes for run in node.runs})) or "no run"
-            if (left := f"{name} still has {runs} and {found.copy_count} copies") != last_said:
-                print(last_said := left, file=sys.stderr)
+            left = f"{name} still has {runs} and {found.copy_count} copies"
+            if left != last_said:
+                print(left, file=sys.stderr)
+            last_said = left
         time.sleep(0.5)
 
 

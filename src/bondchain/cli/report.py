@@ -12,7 +12,6 @@ from bondchain.errors import BadInput
 from bondchain.frontend.remote import with_history
 from bondchain.frontend.run import as_ladder, load
 from bondchain.launch import one_host
-from bondchain.launch.one_host import RESULT_FILE
 from bondchain.results.result import Result
 
 
@@ -57,9 +56,9 @@ def _newest_in(folder: Path | None, config_file: Path | None) -> Result:
     if not folder:
         raise BadInput("which run?", "give a file that --out wrote, a run's id, or its folder with --dir.")
     if not one_host.is_running(folder):
-        if not (folder / RESULT_FILE).exists():
+        if not (saved := folder / one_host.RESULT_FILE).exists():
             raise BadInput(f"{folder} holds no finished run, and none is under way.", "run or resume it.")
-        return load(folder / RESULT_FILE)
+        return load(saved)
     client = connect(folder, config_file)
     if not (runs := client.runs()):
         raise BadInput(f"no run has been submitted in {folder} yet.")

@@ -42,9 +42,8 @@ def up(
 ) -> None:
     """Submit a cluster. Before each time limit it saves its runs and requeues itself, and they go on."""
     folder = folder.resolve()
-    job_id = slurm.submit_cluster(
-        folder, Allocation(machines, cores, threads, notice_s, sbatch_options or ())
-    )
+    allocation = Allocation(machines, cores, threads, notice_s, sbatch_options or ())
+    job_id = slurm.submit_cluster(folder, allocation)
     _say(f"Submitted job {job_id}. Whenever it starts, it writes how to reach it into {folder / 'env'}")
     if wait:
         config = slurm.wait_for_cluster(folder, _say)
@@ -66,9 +65,8 @@ def add(
     """Add guests to a cluster, and print their job's id. At each time limit they hand over and requeue."""
     path = _config_path(folder, config_file)
     allocation = Allocation(machines, cores, threads, notice_s, sbatch_options or ())
-    print(
-        slurm.submit_guests(path, allocation, certificate, path.with_name("guests.log") if folder else None)
-    )
+    log = path.with_name("guests.log") if folder else None
+    print(slurm.submit_guests(path, allocation, certificate, log))
 
 
 @app.command()

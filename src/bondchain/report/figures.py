@@ -14,7 +14,7 @@ from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection, PolyCollection
 from matplotlib.colors import CenteredNorm, LinearSegmentedColormap, LogNorm
 from matplotlib.figure import Figure
-from matplotlib.ticker import MaxNLocator, NullLocator
+from matplotlib.ticker import LogLocator, MaxNLocator
 from numpy.typing import ArrayLike
 
 from bondchain.mps.site import Array
@@ -279,12 +279,7 @@ def _paint_bonds(axes: Axes, qubit_count: int, edges: Array, bonds: Array) -> No
     low = max(1, min(high // 4, int(np.percentile(bonds, 10))))  # The chain's ends would waste colours.
     qubits = np.linspace(0, qubit_count - 1, bonds.shape[1] + 1)
     mesh = axes.pcolormesh(qubits, edges, bonds, cmap=BOND_COLOURS, norm=LogNorm(low, high), rasterized=True)
-    bar = _colour_bar(axes, mesh)
-    powers_of_two = (2**exponent for exponent in range(high.bit_length()))
-    ticks = [*(power for power in powers_of_two if low <= power <= 0.8 * high), high]
-    bar.set_ticks(ticks, labels=list(map(str, ticks)))
-    bar.ax.yaxis.set_minor_locator(NullLocator())
-    bar.set_label("bond dimension")
+    _colour_bar(axes, mesh, label="bond dimension", ticks=LogLocator(base=2), format="%d").minorticks_off()
 
 
 def _running_times(frames: Sequence[Frame]) -> Array:
@@ -335,8 +330,8 @@ def _heat(axes: Axes, across: ArrayLike, up: ArrayLike, values: Any, **colours: 
     axes.yaxis.set_major_locator(MaxNLocator("auto", integer=True))
 
 
-def _colour_bar(axes: Axes, mesh: Any) -> Any:
-    bar = axes.figure.colorbar(mesh, ax=axes, pad=0.015)
+def _colour_bar(axes: Axes, mesh: Any, **style: Any) -> Any:
+    bar = axes.figure.colorbar(mesh, ax=axes, pad=0.015, **style)
     bar.outline.set_visible(False)
     return bar
 

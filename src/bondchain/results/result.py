@@ -242,9 +242,8 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     bond_dimensions = _read_as(_integers, "plain_bond_dimensions")
     entropies = _read_as(_floats, "plain_entropies")  # In bits.
     spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
-    correlation_error_bars = _read_as(
-        _floats_by_key, "plain_correlation_error_bars"
-    )  # NaN where a value has not converged.
+    # NaN where a value has not converged.
+    correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
 
     @cached_property
     def values(self) -> Floats:

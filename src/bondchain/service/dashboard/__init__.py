@@ -22,9 +22,7 @@ HEADERS = {
 
 
 def routes() -> list[Route]:
-    known = {
-        each.name: each for each in files(__name__).iterdir() if PurePath(each.name).suffix in MEDIA_TYPES
-    }
+    known = {each.name: each for each in files(__name__).iterdir() if each.name.endswith(tuple(MEDIA_TYPES))}
 
     def serve(request: Request) -> Response:
         if (name := request.path_params.get("name", "index.html")) not in known:
