@@ -20,9 +20,10 @@ before an upgrade. One that fails to change breaks a promise in silence.
 
 - **The kernel's** hash is taken by `setup.py` and compiled in, so it describes the binary even if the sources have moved on.
   It covers the flags that all builds share. Flags from `CFLAGS` are left to the self-test.
-- **Python** counts if the reference loop imports it, directly or not, in any folder. Every run must end with the reference's
-  bits, so nothing else can decide them. Four modules are listed to be left *out*, so a new one counts without anyone thinking
-  of it. At first we hashed the folder `mps/`: arithmetic that moved out of it would have changed unseen.
+- **Python** counts if it lies in `mps/`, `readout/`, `results/` or `reference/`. Every run must end with the reference's
+  bits, so nothing else can decide them. Seven files are listed to be left *out*, so a new one counts without anyone thinking
+  of it. At first we hashed the folder `mps/`: arithmetic that moved out of it would have changed unseen. Then we followed the
+  reference's imports. Once the import linter held the folders apart, that found just the files of these four, so a test now does it.
 - **Comments, docstrings, messages and line breaks do not count,** in Python or in C. Nobody should hesitate to improve one.
   At first messages counted, so a reworded error cut off every unfinished run at an upgrade. A message is whatever an error is
   raised with, and any other string with three words in a row. A shorter string elsewhere counts, which errs on the safe side.
@@ -30,7 +31,7 @@ before an upgrade. One that fails to change breaks a promise in silence.
   lines, brackets and commas, which only a parser sees through. We write the tree out ourselves, without its empty fields, since
   `ast.dump` differs between versions of Python. Parsing takes 0.25 s and reading the answer back 10 ms (single runs on a busy machine), so
   the answer is kept in `__pycache__`, under a hash of
-  the package's whole text. An installation that cannot be written to pays that time at each start.
+  those files' whole text. An installation that cannot be written to pays that time at each start.
 - **NumPy, SciPy and their BLAS** count by version, as LAPACK too changes its method with size. The processor counts only
   through the self-test, so that machines which agree stay together. That part remains a sample: two processors whose BLAS
   agree on it might still differ in a large fallback SVD.

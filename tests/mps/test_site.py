@@ -3,9 +3,11 @@
 import ast
 import gc
 import io
+import os
 import sys
 import tracemalloc
 from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -23,10 +25,11 @@ def shard_of(*sites: Site) -> io.BytesIO:
     return file
 
 
+A_SOURCE, NO_CACHE = PACKAGE / "errors.py", Path(os.devnull)
 USERS_OF_THE_PARSER = {
     "a shard": lambda: [site.index for site in read_sites(shard_of(zero_site(0), zero_site(1)))],
     "angles": lambda: Angles("a + b * pi, -c", version=2).names,
-    "the digest of code": lambda: despite_parser_race(lambda: python_digest(PACKAGE, "bondchain.errors")),
+    "the digest of code": lambda: despite_parser_race(lambda: python_digest([A_SOURCE], NO_CACHE)),
 }
 
 

@@ -1,6 +1,6 @@
 import pytest
 
-from bondchain.reference.code_digest import c_digest, cached_python_digest, python_digest
+from bondchain.reference.code_digest import c_digest, python_digest
 
 C = """/* Why. */
 #define FROM 350 /* Measured. */
@@ -19,12 +19,6 @@ def f(x):
         raise ValueError(f"{x}?")
     return f"there are {x} of them"
 '''
-
-
-@pytest.fixture
-def package(tmp_path):
-    (package := tmp_path / "top" / "inner").mkdir(parents=True)
-    return package.parent
 
 
 @pytest.mark.parametrize(
@@ -67,40 +61,17 @@ def test_flags_count():
         ("there are {x} of them", "we found {x:,} in all", False),
     ],
 )
-def test_in_python_code_counts_and_wording_does_not(package, old, new, matters):
-    (path := package / "a.py").write_text(PYTHON)
-    before = cached_python_digest(package, "top.a", ())
+def test_in_python_code_counts_and_wording_does_not(tmp_path, old, new, matters):
+    (path := tmp_path / "a.py").write_text(PYTHON)
+    before = python_digest([path], tmp_path / "cache")
     path.write_text(PYTHON.replace(old, new))
-    assert (cached_python_digest(package, "top.a", ()) != before) == matters
+    assert (python_digest([path], tmp_path / "cache") != before) == matters
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [
-        "import top.inner.b",
-        "from top.inner import b",
-        "from top.inner.b import X",
-        "from .inner import b",
-        "from top.inner import X",
-        "def f():\n    from top.inner.b import X",
-        "import top.ignored",
-    ],
-)
-def test_imports_are_followed(package, statement):
-    (package / "a.py").write_text(f"import numpy\n{statement}")
-    (package / "ignored.py").write_text("import top.inner.b")
-    (package / "inner/__init__.py").write_text("from .b import X")
-    digests = set()
-    for value in 1, 2:
-        (package / "inner/b.py").write_text(f"X = {value}")
-        digests.add(python_digest(package, "top.a", {"top.ignored"}))
-    assert len(digests) == 2
-
-
-def test_a_damaged_cache_is_not_believed(package):
-    (package / "a.py").write_text(PYTHON)
-    digest = cached_python_digest(package, "top.a", ())
-    cache = package / "__pycache__/code_digest"
+def test_a_damaged_cache_is_not_believed(tmp_path):
+    (path := tmp_path / "a.py").write_text(PYTHON)
+    digest = python_digest([path], tmp_path / "cache")
+    cache = tmp_path / "cache"
     for damaged in "0" + cache.read_text(), "":
         cache.write_text(damaged)
-        assert cached_python_digest(package, "top.a", ()) == digest
+        assert python_digest([path], tmp_path / "cache") == digest

@@ -5,13 +5,13 @@ import subprocess
 import sys
 from pathlib import Path
 
+import grimp
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__, __cpu_features__
 
 import bondchain
 from bondchain.mps.native import kernel
-from bondchain.reference import code_digest
-from bondchain.reference.fingerprint import MODULES_WITHOUT_ARITHMETIC, REFERENCE_MODULE, fingerprint
+from bondchain.reference.fingerprint import HASHED_FOLDERS, NOT_HASHED, fingerprint
 
 PACKAGE = Path(bondchain.__file__).parent
 ROOT = Path(__file__).parents[2]
@@ -81,7 +81,7 @@ def fingerprint_of(tree):
     return subprocess.check_output([sys.executable, "-c", code], cwd=tree / "src")
 
 
-def test_the_python_that_decides_bits_counts_wherever_it_lies_and_its_wording_does_not(tree):
+def test_the_python_that_decides_bits_counts_and_its_wording_does_not(tree):
     package = tree / "src/bondchain"
     before = fingerprint_of(tree)
     assert before.decode().strip() == fingerprint()
@@ -92,11 +92,10 @@ def test_the_python_that_decides_bits_counts_wherever_it_lies_and_its_wording_do
     append(package / "mps/cost.py", "UNUSED = 1\n")
     assert fingerprint_of(tree) == before
 
-    (elsewhere := package / "elsewhere.py").write_text("STRETCH_SITES = 16\n")
-    append(package / "readout/reading.py", "from bondchain.elsewhere import STRETCH_SITES\n")
-    moved = fingerprint_of(tree)
-    elsewhere.write_text("STRETCH_SITES = 8\n")
-    assert len({before, moved, fingerprint_of(tree)}) == 3
+    (new_file := package / "readout/new.py").write_text("STRETCH_SITES = 16\n")
+    added = fingerprint_of(tree)
+    new_file.write_text("STRETCH_SITES = 8\n")
+    assert len({before, added, fingerprint_of(tree)}) == 3
 
 
 @pytest.mark.skipif(not AVX512_FEATURES, reason="NumPy uses no AVX-512 here")
@@ -108,28 +107,11 @@ def test_numpys_register_width_changes_neither_the_fingerprint_nor_a_reading():
     assert output(AVX512_FEATURES) == output([])
 
 
-def test_every_folder_that_decides_bits_is_hashed(monkeypatch):
-    """A new file in one of these folders must be hashed too, or else be named here."""
-    folders = ["mps", "readout", "reference", "results"]
-    not_hashed = {
-        "mps/cost.py",
-        "mps/tiles.py",
-        "mps/update.py",
-        "reference/export.py",
-        "reference/state.py",
-        "results/result.py",
-        "results/tables.py",
-    }
-    parsed, imports_of = set(), code_digest._imports
-
-    def note_the_file(tree, package, path):
-        parsed.add(path)
-        return imports_of(tree, package, path)
-
-    monkeypatch.setattr(code_digest, "_imports", note_the_file)
-    code_digest.python_digest(PACKAGE, REFERENCE_MODULE)
-    ignored = {PACKAGE.parent / (name.replace(".", "/") + ".py") for name in MODULES_WITHOUT_ARITHMETIC}
-    files = {
-        path for folder in folders for path in (PACKAGE / folder).rglob("*.py") if path.stem != "__init__"
-    }
-    assert {str(path.relative_to(PACKAGE)) for path in files - (parsed - ignored)} == not_hashed
+def test_the_reference_imports_no_arithmetic_that_is_not_hashed():
+    """If it must, move that code into one of the hashed folders."""
+    graph = grimp.build_graph("bondchain", cache_dir=None)
+    modules = graph.find_upstream_modules("bondchain.reference.loop")
+    files = {module.removeprefix("bondchain.").replace(".", "/") + ".py" for module in modules}
+    assert files & NOT_HASHED <= {"mps/cost.py", "results/result.py", "results/tables.py"}
+    outside = {name for name in files if name.removesuffix(".py").split("/")[0] not in HASHED_FOLDERS}
+    assert outside <= {"errors.py", "system/files.py", "system/memory.py", "system/parser_race.py"}

@@ -8,7 +8,7 @@ setup.py uses this file before the package is built, so it may import only the s
 import ast
 import hashlib
 import re
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -23,35 +23,17 @@ def c_digest(paths: Iterable[Path], flags: Iterable[str] = ()) -> str:
     return _digest([*flags, *(" ".join(_c_tokens(path.read_text("utf-8"))) for path in sorted(paths))])
 
 
-def python_digest(package: Path, root: str, ignored: Container[str] = ()) -> str:
-    """Of the module `root` and all that it imports from the package, directly or not.
-
-    The code of the `ignored` modules is left out, but what they import still counts.
-    """
-    trees: dict[str, ast.Module] = {}
-    wanted = [root]
-    while wanted:
-        name = wanted.pop()
-        if name not in trees and (path := _path_of(package, name)):
-            trees[name] = ast.parse(path.read_bytes())
-            wanted += _imports(trees[name], package, path)
-    assert root in trees, f"there is no module {root}"
-    return _digest(_python_code(tree) for name, tree in sorted(trees.items()) if name not in ignored)
-
-
-def cached_python_digest(package: Path, root: str, ignored: Iterable[str]) -> str:
-    """Parsing would add a quarter of a second to every start, so the answer is kept beside the byte code."""
-    ignored = sorted(ignored)
-    texts = (f"{path.relative_to(package)} {path.read_text('utf-8')}" for path in package.rglob("*.py"))
-    key, cache = _digest([root, *ignored, *sorted(texts)]), package / "__pycache__" / "code_digest"
+def python_digest(paths: Iterable[Path], cache: Path) -> str:
+    """Of the files. Parsing them would add a quarter of a second to every start, so the answer is kept."""
+    texts = [path.read_text("utf-8") for path in sorted(paths)]
     with suppress(OSError, ValueError):
-        digest, seal = cache.read_text().split()  # The seal ties the digest to these very files.
-        if seal == _digest([key, digest]):
+        digest, seal = cache.read_text().split()  # The seal ties the digest to these very texts.
+        if seal == _digest([*texts, digest]):
             return digest
-    digest = python_digest(package, root, ignored)
+    digest = _digest(_python_code(ast.parse(text)) for text in texts)
     with suppress(OSError):  # The installation may be read-only.
         cache.parent.mkdir(exist_ok=True)
-        cache.write_text(f"{digest} {_digest([key, digest])}")
+        cache.write_text(f"{digest} {_digest([*texts, digest])}")
     return digest
 
 
@@ -69,26 +51,6 @@ def _c_tokens(text: str) -> Iterator[str]:
         elif not token.startswith(("/*", "//", "\\\n")):
             is_in_directive |= token == "#"
             yield "message" if _PROSE.search(token) else token.strip()
-
-
-def _path_of(package: Path, module: str) -> Path | None:
-    """None for another package's module, and for a name that is no module."""
-    top, *rest = module.split(".")
-    paths = package.joinpath(*rest, "__init__.py"), package.joinpath(*rest).with_suffix(".py")
-    return next((path for path in paths if top == package.name and path.is_file()), None)
-
-
-def _imports(tree: ast.Module, package: Path, path: Path) -> Iterator[str]:
-    """The modules that a file imports, inside its functions too."""
-    for node in ast.walk(tree):
-        if isinstance(node, ast.Import):
-            yield from (alias.name for alias in node.names)
-        elif isinstance(node, ast.ImportFrom):
-            parents = path.relative_to(package.parent).parts[: -node.level]  # Empty unless it is relative.
-            source = ".".join([*parents, *filter(None, [node.module])])
-            for alias in node.names:
-                submodule = f"{source}.{alias.name}"
-                yield submodule if _path_of(package, submodule) else source
 
 
 def _python_code(node: object) -> str:

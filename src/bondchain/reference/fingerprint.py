@@ -3,14 +3,13 @@
 No quick test can take every route through the kernel, as some begin only at bonds of several hundred. So the
 fingerprint has three parts, each for one thing that bits depend on:
 
-- our code, by a hash: the kernel's as it was when compiled, and all the Python that the reference imports;
+- our code, by a hash: the kernel's as it was when compiled, and the Python in the reference's folders;
 - the libraries that compute for us, by their versions;
 - the processor and the compiler, by a self-test. Their names would keep apart machines that agree.
 """
 
 import math
 from collections.abc import Iterator
-from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -21,21 +20,21 @@ from bondchain.mps.native import blas_versions, kernel, single_threaded
 from bondchain.mps.site import Array, Site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import environment
-from bondchain.reference.code_digest import cached_python_digest
+from bondchain.reference.code_digest import python_digest
 from bondchain.system.parser_race import despite_parser_race
 
-PACKAGE = Path(__file__).parents[__name__.count(".") - 1]
-# Every run must end with the bits that this module gives, so it imports all the code that decides them.
-REFERENCE_MODULE = "bondchain.reference.loop"
-# These compute no bit of a site or a point. Any other module counts, so a new one cannot be forgotten.
-MODULES_WITHOUT_ARITHMETIC = {
-    "bondchain.errors",
-    "bondchain.system.files",
-    "bondchain.mps.cost",
-    "bondchain.system.memory",
-    "bondchain.system.parser_race",
-    "bondchain.results.result",
-    "bondchain.results.tables",
+PACKAGE = Path(__file__).parents[1]
+# Every run must end with the reference's bits, and beyond these folders it may import only system/.
+HASHED_FOLDERS = "mps", "readout", "results", "reference"
+# These decide no bit of a gate or a point. Any other file counts, so a new one cannot be forgotten.
+NOT_HASHED = {
+    "mps/cost.py",
+    "mps/tiles.py",
+    "mps/update.py",
+    "results/result.py",
+    "results/tables.py",
+    "reference/export.py",
+    "reference/state.py",
 }
 # Outer bonds and a cutoff. With no cutoff, the gate is split by levels.
 SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40, 20, 0))
@@ -43,8 +42,10 @@ SELF_TEST_GATES = ((1, 1, 1e-14), (5, 9, 1e-14), (33, 33, 1e-14), (3, 3, 0), (40
 
 def fingerprint() -> str:
     """A hash of this installation's arithmetic on this machine."""
-    python_digest = partial(cached_python_digest, PACKAGE, REFERENCE_MODULE, MODULES_WITHOUT_ARITHMETIC)
-    names = kernel.source_digest(), despite_parser_race(python_digest), np.__version__, *blas_versions()
+    paths = {path for folder in HASHED_FOLDERS for path in (PACKAGE / folder).rglob("*.py")}
+    paths -= {PACKAGE / name for name in NOT_HASHED}
+    of_python = despite_parser_race(lambda: python_digest(paths, PACKAGE / "__pycache__" / "code_digest"))
+    names = kernel.source_digest(), of_python, np.__version__, *blas_versions()
     digest = xxhash.xxh3_64(" ".join(names).encode())
     with single_threaded():
         for array in (*_test_gates(), *_test_libraries(), *_test_c_library()):
