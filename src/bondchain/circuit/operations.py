@@ -89,16 +89,13 @@ class RoutedGates(Struct, frozen=True):
         is_on_one_wire = sites[order[:-1]] == sites[order[1:]]
         return order[:-1][is_on_one_wire], order[1:][is_on_one_wire]
 
-    def fresh_sides(self, site_count: int) -> Array:
-        """For each gate and each of its two qubits: is it that qubit's first gate?"""
+    def is_on_fresh_qubit(self, site_count: int) -> Array:
+        """For each gate: is it the first on either of its two qubits?"""
         count = len(self.bonds)
         first_on_bond = np.full(site_count + 1, count)  # With a bond that has no gates beyond each end.
         np.minimum.at(first_on_bond, self.bonds + 1, np.arange(count))
         first_on_site = np.minimum(first_on_bond[:-1], first_on_bond[1:])
-        (sites,) = np.nonzero(first_on_site < count)
-        is_fresh = np.zeros((count, 2), bool)
-        is_fresh[first_on_site[sites], sites - self.bonds[first_on_site[sites]]] = True
-        return is_fresh
+        return np.isin(np.arange(count), first_on_site)
 
 
 # From angles[call, angle] to rows[call, step, 3] on qubits 0, 1, ... Only the matrices differ by call.
@@ -151,7 +148,7 @@ def composite_gate(angle_count: int, qubit_count: int, unfold: Unfold, size: int
         # Give each call qubits of its own, so that one pass fuses them all, and then move them back.
         apart = _relabel(steps.rows, np.arange(calls * qubit_count).reshape(calls, qubit_count))
         flat = Operations(apart.reshape(-1, 3), steps.matrices)
-        fused = tidy(flat if keeps_steps else fuse(flat, calls * qubit_count))
+        fused = shrink(flat, calls * qubit_count, keeps_steps)
         rows = fused.rows.reshape(calls, len(fused.rows) // calls, 3)
         rows[:, :, :2] = rows[:1, :, :2]
         if angle_count == 0:
@@ -215,26 +212,21 @@ def adjoint(matrices: Array) -> Array:
 
 def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
     """The default leaves room for matrices that were printed with eight digits."""
-    for first in range(0, len(matrices), 2**10):  # Few enough to stay in the cache.
-        # With the matrices along the last axis, NumPy's inner loops are long instead of 4 entries each.
-        rows = np.ascontiguousarray(matrices[first : first + 2**10].transpose(1, 2, 0))
-        conjugates = rows.conj()
-        for number, row in enumerate(rows):
-            with np.errstate(all="ignore"):
-                overlaps = (row * conjugates[number:]).sum(axis=1)  # With itself and with the later rows.
-                overlaps[0] -= 1
-                if not np.abs(overlaps).max() <= tolerance:  # Written so that NaN fails too.
-                    return False
+    # With the matrices along the last axis, NumPy's inner loops are long instead of 4 entries each.
+    rows = np.ascontiguousarray(matrices.transpose(1, 2, 0))
+    conjugates = rows.conj()
+    for number, row in enumerate(rows):
+        with np.errstate(all="ignore"):
+            overlaps = (row * conjugates[number:]).sum(axis=1)  # With itself and with the later rows.
+            overlaps[0] -= 1
+            if not np.abs(overlaps).max() <= tolerance:  # Written so that NaN fails too.
+                return False
     return True
 
 
 def shrink(batch: Operations, qubit_count: int, is_layered: bool) -> Operations:
-    """Make a batch as small as it may be. With `is_layered` it is not fused, as that would reorder gates."""
-    return tidy(batch if is_layered else fuse(batch, qubit_count))
-
-
-def tidy(operations: Operations) -> Operations:
-    """Drop the matrices that are unused or repeated."""
+    """Drop unused and repeated matrices. Unless `is_layered`, fuse first, which reorders gates."""
+    operations = batch if is_layered else fuse(batch, qubit_count)
     used = np.zeros(len(operations.matrices), bool)
     used[operations.rows[:, 2]] = True
     matrices = operations.matrices[used]

@@ -14,8 +14,6 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.mps.site import Array
 
-_MOVE = -1  # In place of a matrix's number: the qubit on the row's first site travels to its second.
-
 
 def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:
     """The same fused circuit with gates on neighbours only, and the number of swaps that were added."""
@@ -23,14 +21,14 @@ def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:
     is_distant = rows[:, 1] - rows[:, 0] > 1
     if not is_distant.any():
         return operations, 0
-    movers = _choose_movers(rows, is_distant)
-    best = _QubitOrder(qubit_count).run(rows, movers, tethered=True, max_swaps=refusals.MAX_GATES)
+    movers, swap = _choose_movers(rows, is_distant), len(operations.matrices)
+    best = _QubitOrder(qubit_count, swap).run(rows, movers, tethered=True, max_swaps=refusals.MAX_GATES)
     half = best.swap_count // 2
-    untethered = _QubitOrder(qubit_count).run(rows, movers, tethered=False, max_swaps=half)
+    untethered = _QubitOrder(qubit_count, swap).run(rows, movers, tethered=False, max_swaps=half)
     if untethered.swap_count <= half:
         best = untethered
     refusals.check_gate_count(best.swap_count + len(rows))
-    routed = _spell_out(np.frombuffer(best.rows, np.int32).reshape(-1, 3), swap=len(operations.matrices))
+    routed = np.frombuffer(best.rows, np.int32).reshape(-1, 3)
     return Operations(routed, np.concatenate([operations.matrices, [library.SWAP]])), best.swap_count
 
 
@@ -45,10 +43,12 @@ def _choose_movers(rows: Array, is_distant: Array) -> Array:
 class _QubitOrder:
     """Which qubit is on which site, as the circuit goes on. It writes the routed rows to `rows`."""
 
-    def __init__(self, qubit_count: int) -> None:
+    def __init__(self, qubit_count: int, swap: int) -> None:
+        """`swap` is the number of that gate's matrix."""
         self.rows, self.swap_count = array("i"), 0
         self._qubit_at = list(range(qubit_count))
         self._site_of = [*range(qubit_count), NONE]  # So that NONE stays NONE.
+        self._swap_rows = np.array([(bond, bond + 1, swap) for bond in range(qubit_count - 1)], np.int32)
 
     def run(self, rows: Array, movers: Array, tethered: bool, max_swaps: int) -> "_QubitOrder":
         """Gives up once it has used more than `max_swaps`."""
@@ -85,7 +85,8 @@ class _QubitOrder:
         self._qubit_at[low : high + 1] = passed
         for site, moved in enumerate(passed, low):
             self._site_of[moved] = site
-        self.rows.extend((start, goal, _MOVE))
+        swaps = self._swap_rows[low:high]
+        self.rows.frombytes((swaps if start < goal else swaps[::-1]).tobytes())
         self.swap_count += high - low
 
     def _all_home(self) -> None:
@@ -93,16 +94,3 @@ class _QubitOrder:
         for qubit in range(len(self._qubit_at)):
             if self._site_of[qubit] != qubit:
                 self._move(qubit, qubit)
-
-
-def _spell_out(rows: Array, swap: int) -> Array:
-    """Replace each move by its swaps."""
-    is_move = rows[:, 2] == _MOVE
-    lengths = np.where(is_move, np.abs(rows[:, 1] - rows[:, 0]), 1)
-    out = np.repeat(rows, lengths, axis=0)
-    swaps = np.flatnonzero(np.repeat(is_move, lengths))
-    steps = swaps - np.repeat((np.cumsum(lengths) - lengths)[is_move], lengths[is_move])
-    starts, goals = out[swaps, 0], out[swaps, 1]
-    bonds = np.where(starts < goals, starts + steps, starts - steps - 1)
-    out[swaps, 0], out[swaps, 1], out[swaps, 2] = bonds, bonds + 1, swap
-    return out

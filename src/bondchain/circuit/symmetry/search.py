@@ -119,7 +119,7 @@ def _may_gain_from_bases(unturned: _Choice, site_count: int) -> bool:
     if not unturned.is_preparing.any():
         return False
     is_mixing = (np.bitwise_count(unturned.patterns) > 4)[unturned.gates.numbers]
-    return bool(np.any(is_mixing & ~unturned.gates.fresh_sides(site_count).any(axis=1)))
+    return bool(np.any(is_mixing & ~unturned.gates.is_on_fresh_qubit(site_count)))
 
 
 def _savings_s(site_count: int, max_bond: int | None) -> Array:
@@ -162,7 +162,7 @@ def _with_hops(tracer: AxisTracer, is_transpiled: bool) -> _Choice:
 
 def _as_choice(rebased: RebasedCircuit) -> _Choice:
     gates, (patterns, noise) = rebased.gates, _find_noise(rebased.gates.matrices)
-    is_fresh = gates.fresh_sides(len(rebased.bases.start_axes)).any(axis=1)
+    is_fresh = gates.is_on_fresh_qubit(len(rebased.bases.start_axes))
     is_preparing = is_fresh & ~conserves_count(patterns)[gates.numbers]
     return _Choice(gates, rebased.bases, rebased.is_alive, rebased.has_axes, is_preparing, patterns, noise)
 
@@ -208,14 +208,13 @@ def _without_noise(choice: _Choice, site_count: int, is_transpiled: bool) -> tup
     return gates, Symmetry(
         name=name_of(charges),
         gate_count=int(np.sum(is_alive)),
-        broken_at=min(_first_gates(layers, gates.bonds, ~is_alive), default=None),
+        broken_at=None if is_alive.all() else _first_gate(layers[~is_alive], gates.bonds[~is_alive]),
         charges=charges,
         cleared=float(np.max(by_bond + np.roll(by_bond, 1))),
         has_strings=choice.has_strings,
     )
 
 
-def _first_gates(layers: Array, bonds: Array, is_chosen: Array) -> list[tuple[int, int]]:
-    """The layer and the bond of each chosen gate in the lowest layer that has one."""
-    layer = int(layers.min(where=is_chosen, initial=layers.max()))
-    return [(layer, bond) for bond in bonds[is_chosen & (layers == layer)].tolist()]
+def _first_gate(layers: Array, bonds: Array) -> tuple[int, int]:
+    """The lowest of these gates' layers, and the lowest bond in it."""
+    return int(layers.min()), int(bonds[layers == layers.min()].min())
