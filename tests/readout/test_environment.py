@@ -45,7 +45,7 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
     closed = work.close_left(left_half, site, environment.weights_of(FLIP), factor=0.25)
     tensors = [left_half, right_half, closed, work.close_right(right_half, site)]
     traces = [
-        work.join_halves(left_half, right_half, environment.weights_of(np.ones((2, 2))), sum(left_sizes)),
+        work.join(left_half, right_half, diagonal_size=sum(left_sizes)),
         work.join(closed, right, is_adjoint=False),
     ]
     rows, chances = scattered((5,), left_sizes, seed + 2, (0,)), np.linspace(0.1, 0.9, 5)

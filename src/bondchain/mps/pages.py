@@ -67,7 +67,8 @@ def decode(raw: bytes, site: int, clocks: range, has_axes: bool, gather: Callabl
     axes_at = len(raw) - _AXIS_BYTES * (count + 1) * has_axes
     try:
         history, checksum = _HASHES.unpack_from(raw[: max(0, axes_at)])
-        words = _join_planes(raw[_HASHES.size : axes_at])
+        planes = np.frombuffer(raw[_HASHES.size : axes_at], np.uint8).reshape(4, -1)
+        words = np.frombuffer(planes.T.tobytes(), "<u4")
         moves, is_right = words[:count], words[:count] & 1
         slots, places_at = np.zeros(count, np.uint32), count + np.count_nonzero(is_right)
         slots[is_right.astype(bool)] = words[count:places_at]
@@ -83,13 +84,6 @@ def decode(raw: bytes, site: int, clocks: range, has_axes: bool, gather: Callabl
     layers, bonds = (moves >> 1).cumsum(dtype=np.uint32), is_right + np.uint32((site - 1) % 2**32)
     axes = np.frombuffer(raw[axes_at:], "<f8").reshape(-1, 3) if has_axes else None
     return Page(clocks.start, history, layers, bonds, slots, matrices, axes)
-
-
-def _join_planes(packed: bytes) -> Array:
-    planes = np.frombuffer(packed, np.uint8).reshape(4, -1)
-    words = np.empty((planes.shape[1], 4), np.uint8)
-    words[:, 0], words[:, 1], words[:, 2], words[:, 3] = planes[0], planes[1], planes[2], planes[3]
-    return words.view("<u4").ravel()
 
 
 def deflate(raw: bytes) -> bytes:

@@ -19,7 +19,7 @@ stored just as it is.
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, groupby, pairwise, product
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -29,7 +29,6 @@ Array = np.ndarray
 Place = tuple[int, int, int]  # Of a block: its left sector, the qubit's value, and its right sector.
 
 TABLE_TYPE = np.dtype("<i4")
-SMALL_ENTRIES = 2**13  # Up to here, going through the blocks one by one costs more than copying them.
 
 
 class Pattern(NamedTuple):
@@ -69,12 +68,12 @@ def read_pattern(table: bytes) -> Pattern:
 
 
 @lru_cache(maxsize=2048)
-def _stored_entries(table: bytes) -> Array:
-    """True for each entry of the dense tensor that lies in a block."""
+def _has_block(table: bytes) -> Array:
+    """bool[left sector, qubit, right sector]"""
     left_sizes, right_sizes, places = read_pattern(table)
     has_block = np.zeros((len(left_sizes), 2, len(right_sizes)), bool)
     has_block[tuple(zip(*places, strict=True))] = True
-    return has_block.repeat(left_sizes, axis=0).repeat(right_sizes, axis=2)
+    return has_block
 
 
 def sector_slices(sizes: Sequence[int]) -> list[slice]:
@@ -119,13 +118,14 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
         left, _, right = array.shape
         qubits = tuple(s for s in (0, 1) if array[0, s, 0] or array[:, s].any()) or (0, 1)
         kept = array if len(qubits) == 2 else array[:, qubits[0]]
-        return cls((left, 2, right), _one_sector_table(left, right, qubits), _complex(kept).ravel())
+        return cls((left, 2, right), _table_of_rows(left, qubits, (right,)), _complex(kept).ravel())
 
     @classmethod
-    def of_matrix(cls, matrix: Array) -> "BlockTensor":
-        """As one block, at the value 0 of the middle leg."""
+    def of_matrix(cls, matrix: Array, column_sectors: tuple[int, ...] = ()) -> "BlockTensor":
+        """At the value 0 of the middle leg. It is one block, unless its columns are given sectors."""
         rows, columns = matrix.shape
-        return cls((rows, 2, columns), _one_sector_table(rows, columns, (0,)), _complex(matrix).ravel())
+        table = _table_of_rows(rows, (0,), column_sectors or (columns,))
+        return cls((rows, 2, columns), table, _complex(matrix).ravel())
 
     @property
     def pattern(self) -> Pattern:
@@ -157,13 +157,8 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
         """All of B, in complex128. It may be a view, so do not write to it."""
         if self.fill == 1:
             return self.data.astype(complex, copy=False).reshape(self.shape)
-        array = np.zeros(self.shape, complex)
-        if array.size <= SMALL_ENTRIES:
-            array[_stored_entries(self.table)] = self.data
-            return array
-        rows, columns = sector_slices(self.pattern.left_sizes), sector_slices(self.pattern.right_sizes)
-        for left, qubit, right, matrix in self.blocks():
-            array[rows[left], qubit, columns[right]] = matrix
+        array, (left_sizes, right_sizes, _) = np.zeros(self.shape, complex), self.pattern
+        array[_has_block(self.table).repeat(right_sizes, axis=2).repeat(left_sizes, axis=0)] = self.data
         return array
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> Array:
@@ -171,8 +166,9 @@ class BlockTensor(Struct, frozen=True, eq=False, gc=False, array_like=True):
 
 
 @lru_cache(maxsize=256)
-def _one_sector_table(left: int, right: int, qubits: tuple[int, ...]) -> bytes:
-    return Pattern((left,), (right,), tuple((0, qubit, 0) for qubit in qubits)).table()
+def _table_of_rows(rows: int, qubits: tuple[int, ...], right_sizes: tuple[int, ...]) -> bytes:
+    """Of a tensor that has one left sector, and every block at these values of the qubit."""
+    return Pattern((rows,), right_sizes, tuple(product([0], qubits, range(len(right_sizes))))).table()
 
 
 def _complex(array: Array) -> Array:

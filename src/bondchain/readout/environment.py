@@ -53,7 +53,6 @@ def weights_of(first: Any, second: Any = 0) -> bytes:
 IDENTITY = weights_of(np.eye(2))
 EACH_VALUE = weights_of([[1, 0], [0, 0]], [[0, 0], [0, 1]])  # |0><0| and |1><1|, side by side.
 FLIPS = weights_of([[0, 1], [0, 0]]), weights_of([[0, 0], [1, 0]])  # To close a left half, and a right one.
-UPPER_TRIANGLE = weights_of([[1, 1], [0, 1]])
 _ALL_ENTRIES = weights_of(np.ones((2, 2)))
 _LEG_OF_SECOND = weights_of([[1, 0], [0, 0]], [[0, 1], [0, 0]])  # For an environment times a site,
 _LEG_OF_FIRST = weights_of([[1, 0], [0, 0]], [[0, 0], [1, 0]])  # and for a site times an environment.
@@ -127,20 +126,16 @@ class Contractions:
         """The environment on the site's left bond. Here the operator is written [ket, bra]."""
         return self._add(half, site, _ADJOINT_B | self._closing(operator, rescale), operator)
 
-    def join(self, a: Operand, b: Operand, is_adjoint: bool = True) -> int:
-        """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t]."""
-        how = _TRACED | _ADJOINT_B * is_adjoint
-        return self._add(a, b, how | _SINGLE * (self._is_single(a) and self._is_single(b)), _ALL_ENTRIES)
+    def join(self, a: Operand, b: Operand, is_adjoint: bool = True, diagonal_size: int = 0) -> int:
+        """For each value s and t of the middle legs, the trace of a[s] b[t]†, or of a[s] b[t].
 
-    def join_halves(self, left: Operand, right: Operand, wanted: bytes, diagonal_size: int = 0) -> int:
-        """The wanted entries of the qubit's density matrix, times <psi|psi>.
-
-        Given the size of the left bond, it also finds how much of their trace each state of that bond has.
+        For a site's two halves, that is its qubit's density matrix, times <psi|psi>. Given the size of their
+        left bond, it also finds how much of that matrix's trace each state of the bond has.
         """
         if diagonal_size:
             self._more[len(self._list)] = np.zeros(diagonal_size)
-        precision = _SINGLE * (self._is_single(left) and self._is_single(right))
-        return self._add(left, right, _TRACED | _ADJOINT_B | precision, wanted)
+        precision = _SINGLE * (self._is_single(a) and self._is_single(b))
+        return self._add(a, b, _TRACED | _ADJOINT_B * is_adjoint | precision, _ALL_ENTRIES)
 
     def run(self, threads: int = 1) -> Contracted:
         """No bit depends on `threads`, nor on how contractions are grouped into lists."""

@@ -25,7 +25,7 @@ from bondchain.mps.basis import basis_rotations
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Array, Site, stored_arrays
 from bondchain.readout import environment
-from bondchain.readout.environment import EACH_VALUE, IDENTITY, UPPER_TRIANGLE, Contractions, Operand
+from bondchain.readout.environment import EACH_VALUE, Contractions, Operand
 from bondchain.readout.point import probed_bonds
 from bondchain.readout.request import PauliString, Quantities, Request
 from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Resting, Step, StepDone, Topic
@@ -57,10 +57,9 @@ class LocalReader:
         self._spectrum_bonds = set(request.spectra)
         self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
         self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
-        # Strings of Z alone need only the diagonal of a density matrix. X and Y flip their qubit.
-        flipping_lengths = {len(string) for string in strings if any(letter != "Z" for _, letter in string)}
-        self._flips_qubits = self._has_bases or 1 in flipping_lengths
-        self._flips_pairs = self._has_bases or 2 in flipping_lengths or bool(self._probed_bonds)
+        # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
+        pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}
+        self._flips_pairs = self._has_bases or bool(pair_letters - {"Z"} or self._probed_bonds)
         # How many items its partial results have between them.
         of_each_site = header.site_count * (1 + takes_digests)
         self.item_count = of_each_site + len(qubits) + len(pairs) + len(self.schmidt_bonds)
@@ -78,8 +77,8 @@ class LocalReader:
         """Read some consecutive sites. If the last begins a pair, its parts go on to the next site."""
         start, stop, work = sites[0].site.index, sites[-1].site.index + 1, Contractions()
         qubits = [resting for resting in sites if resting.site.index in self.qubits]
-        wanted, is_probed = UPPER_TRIANGLE if self._flips_qubits else IDENTITY, bool(self._probed_bonds)
-        densities = [work.join_halves(*q.halves, wanted, is_probed * len(q.site.schmidt)) for q in qubits]
+        is_probed = bool(self._probed_bonds)
+        densities = [work.join(*q.halves, diagonal_size=is_probed * len(q.site.schmidt)) for q in qubits]
         pair_joins, left_parts = [], list[int]()
         for resting in qubits:
             if left_parts:
@@ -181,7 +180,7 @@ def site_digest(site: Site) -> bytes:
 
 
 def one_qubit_paulis(densities: Array) -> Array:
-    """The traces with I, X, Y and Z of density matrices, of which only the upper triangles are given."""
+    """The traces with I, X, Y and Z of density matrices. Only their upper triangles are read."""
     up, down, flip = densities[:, 0, 0].real, densities[:, 1, 1].real, densities[:, 0, 1]
     paulis = np.stack([up + down, 2 * flip.real, -2 * flip.imag, up - down], axis=1)
     return np.asarray(paulis + 0.0)  # A change of basis would drop the sign of a zero, so none may have one.

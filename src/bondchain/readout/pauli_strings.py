@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_rotations
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout import environment
-from bondchain.readout.environment import IDENTITY, UPPER_TRIANGLE, Contractions, Environment, Operand
+from bondchain.readout.environment import IDENTITY, Contractions, Environment, Operand
 from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import PauliString, Quantities, Table
@@ -47,6 +47,10 @@ class OpenString(Struct, frozen=True, eq=False):
     @property
     def last(self) -> int:
         return self.closing_sites[-1]
+
+    @property
+    def has_wide_gap(self) -> bool:
+        return any(right - left > NEAR_SITES for left, right in pairwise([*self.letters, self.last]))
 
     def closings_in(self, sites: range) -> slice:
         closings = self.closing_sites
@@ -76,13 +80,11 @@ class PauliMeans:
         self._term_weights = np.array([weight for weight, _ in terms], float)
         self._term_edges = list(accumulate(map(len, quantities.observables.values()), initial=0))
 
-    def long_range_spans(self) -> set[range]:
+    def long_range_sites(self) -> set[int]:
         """The sites, but for its first, of each open string that has a wide gap between two letters."""
-        return {
-            range(each.first + 1, each.last + 1)
-            for each in self._spans
-            if any(right - left > NEAR_SITES for left, right in pairwise([*each.letters, each.last]))
-        }
+        return set().union(
+            *(range(each.first + 1, each.last + 1) for each in self._spans if each.has_wide_gap)
+        )
 
     def observables(self, means: Array) -> dict[str, float]:
         terms = (self._term_weights * np.append(means, 1.0)[self._term_positions]).tolist()
@@ -174,7 +176,7 @@ class PauliWalk:
         closed = {site for each in self.open_strings for site in each.closing_sites[each.closings_in(here)]}
         closed_at = [site - here.start for site in sorted(closed)]
         for at in closed_at:
-            work.join_halves(*sites[at].halves, IDENTITY)
+            work.join(*sites[at].halves)
         norms = np.zeros(len(sites))
         norms[closed_at] = one_qubit_paulis(work.run(threads).numbers)[:, 0]
         return np.where(norms > environment.LEAST_WEIGHT, norms, math.nan)
@@ -202,15 +204,13 @@ def _follow(
     """
     closings = string.closings_in(range(sites[0].site.index, sites[-1].site.index + 1))
     closing_sites, letters = string.closing_sites[closings], string.closing_letters[closings]
-    is_turned = any(resting.axis != USERS_AXIS for resting in sites)
-    wanted = UPPER_TRIANGLE if is_turned or letters.strip("Z") else IDENTITY  # Z needs only the diagonal.
     work, closed, last, joins = Contractions(), set(closing_sites), string.last, {}
     for resting in sites:
         index, tensor, (bare_half, right_half) = resting.site.index, resting.site.tensor, resting.halves
         work.is_single = bare_half.is_single
         half = bare_half if carried is None else work.left_half(carried, tensor)
         if index in closed:
-            joins[index] = work.join_halves(half, right_half, wanted)
+            joins[index] = work.join(half, right_half)
         if index < last:  # Rescaled as the sweep was here, so that the same norms serve.
             letter = string.letters.get(index)
             operator = _stored_pauli(letter, resting.axis) if letter else IDENTITY
@@ -218,7 +218,7 @@ def _follow(
 
     results, start = work.run(threads), sites[0].site.index
     paulis = one_qubit_paulis(results.numbers[[joins[index] for index in closing_sites]])
-    if is_turned and letters:
+    if letters and any(resting.axis != USERS_AXIS for resting in sites):
         paulis = in_users_bases(paulis, np.array([sites[index - start].axis for index in closing_sites]))
     values = paulis[np.arange(len(letters)), np.array([LETTERS.index(each) for each in letters], int)]
     return values, results.tensor(-1) if sites[-1].site.index < last else None

@@ -38,16 +38,10 @@ class ReadoutPlan:
                 "the request has too many Pauli strings that span many qubits.",
                 "ask for fewer or shorter ones, or save the state and read it in several runs.",
             )
-        self.read_sites = self._covered(walk.sites for walk in self.walks) | set(self.local.qubits)
+        self.read_sites = set(self.local.qubits).union(*(walk.sites for walk in self.walks))
         # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
         # boundary between its ends, so sweeps must not guess at the left bond of these sites.
-        self.correlated_sites = self._covered(self._paulis.long_range_spans())
-
-    def _covered(self, spans: Iterable[range]) -> set[int]:
-        is_covered = np.zeros(self.site_count, bool)
-        for span in spans:
-            is_covered[span.start : span.stop] = True
-        return set(np.flatnonzero(is_covered).tolist())
+        self.correlated_sites = self._paulis.long_range_sites()
 
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:
         found: dict[Topic, list[bytes]] = {topic: [] for topic in Topic}

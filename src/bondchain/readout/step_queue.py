@@ -8,7 +8,7 @@ The queue does no arithmetic, and one thread at a time may use it. Steps may run
 """
 
 import heapq
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -110,7 +110,10 @@ class StepQueue:
         held = self._held_for(piece)
         reach = held.reading.reach(piece, held.resting[piece.site])
         sites, widest_bond, bond_squares = list[Resting](), 0, 0
-        for resting in self._ready_sites(held, piece, reach[:1] if one_site_only else reach):
+        for index in reach[:1] if one_site_only else reach:
+            if sites and not self._is_ready(held, piece, index):
+                break
+            resting = held.resting[index]
             bond = max(resting.site.tensor.shape)
             if sites and bond_squares + bond**2 > MOST_BOND_SQUARES:
                 break
@@ -150,18 +153,13 @@ class StepQueue:
             self._held[key] = _Held(piece.layer, self._reader.readings[piece.purpose])
         return self._held[key]
 
-    def _ready_sites(self, held: _Held, piece: Piece, reach: range) -> Iterator[Resting]:
-        """The piece's own site, and as many of the following ones as are here and ready for it."""
-        yield held.resting[piece.site]
-        for index in reach[1:]:
-            resting = held.resting.get(index)
-            if resting is None or index not in self._owned or not held.reading.is_ready(piece, resting):
-                return
-            yield resting
+    def _is_ready(self, held: _Held, piece: Piece, index: int) -> bool:
+        """Is this site here, still ours, and ready for the moving piece?"""
+        resting = held.resting.get(index)
+        return resting is not None and index in self._owned and held.reading.is_ready(piece, resting)
 
     def _run_or_wait(self, held: _Held, piece: Piece) -> None:
-        resting = held.resting.get(piece.site)
-        if resting is not None and held.reading.is_ready(piece, resting):
+        if self._is_ready(held, piece, piece.site):
             self._make_ready(held, piece)
         else:
             held.waiting.setdefault(piece.site, []).append(piece)

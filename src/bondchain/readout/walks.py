@@ -170,9 +170,8 @@ def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Arr
 
     With a symmetry each vector lies in one sector. Sorted by that, few of them meet each block of a site.
     """
-    count, shape = len(vectors), (len(vectors), 2, sum(sizes))
     if not _is_worth_sorting(sizes):
-        return BlockTensor(shape, _unsorted_table(count, sizes), vectors.ravel()), np.arange(count)
+        return BlockTensor.of_matrix(vectors, sizes), np.arange(len(vectors))
     lies_in = np.logical_or.reduceat(vectors != 0, list(accumulate(sizes[:-1], initial=0)), axis=1)
     first_sectors = lies_in.argmax(axis=1)
     order = np.argsort(first_sectors, kind="stable")
@@ -182,12 +181,7 @@ def _in_blocks(vectors: Array, sizes: tuple[int, ...]) -> tuple[BlockTensor, Arr
     places = tuple((group, 0, sector) for group, sector in np.argwhere(has_block).tolist())
     table = Pattern(tuple(group_sizes.tolist()), sizes, places).table()
     data = vectors[order][has_block.repeat(group_sizes, axis=0).repeat(sizes, axis=1)]
-    return BlockTensor(shape, table, data), order.argsort()
-
-
-@lru_cache(maxsize=256)
-def _unsorted_table(rows: int, sizes: tuple[int, ...]) -> bytes:
-    return Pattern((rows,), sizes, tuple((0, 0, sector) for sector in range(len(sizes)))).table()
+    return BlockTensor((len(vectors), 2, sum(sizes)), table, data), order.argsort()
 
 
 @lru_cache(maxsize=1024)
