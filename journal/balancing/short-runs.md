@@ -1,6 +1,6 @@
 # Short runs keep an even first layout, and a move waits for the one before
 
-This continues [measured-links.md](measured-links.md).
+The rule by which a run counted as short was [replaced later](#the-length-of-a-run-cannot-be-guessed). This continues [measured-links.md](measured-links.md).
 
 ## Balancing made short runs slower
 On 8 and 24 machines of 8 cores, runs of one or two seconds took up to 70% longer with balancing than with `--no-balance`.
@@ -62,6 +62,23 @@ A machine that is really slow now gets an even share until it has been timed. An
 
 **Tried without, and kept.** In the model, with four seeds, `front` on 32 nodes of one core took 11% longer without `Fronts`, and 9% longer without
 the reserve for spare nodes.
+
+## The length of a run cannot be guessed
+That rule, by the slowest site's pace, did not last. On three fresh seeds and another 24 machines (commit 301ba30), all three runs of `windows` and two of
+`hotspot` moved after 0.7 to 0.9 s, and took 27 to 40% longer than with even cuts. Hot spots come and go, so a site that is held back for half a second can
+finish in the next half. We had taken three bad runs in seven for bad luck, when they were the rule's own fault.
+
+Now a run moves only once it *has lasted* ten times a move's fixed price. That needs no guess, and one constant fewer. A longer run pays for it with up to two seconds on a
+poor layout, once. **Modelled** seconds, one seed:
+
+| | `jump` | `hotspot` | `windows` | `front` |
+|---|---|---|---|---|
+| 24 machines, by the slowest site | 22.2 | 3.9 | 1.8 | 2.0 |
+| ... **by the time so far** | 23.8 | 4.4 | 2.2 | 2.2 |
+| 32 nodes on one host, by the slowest site | | 14.3 | 5.1 | 4.9 |
+| ... **by the time so far** | | 14.2 | 5.0 | 4.9 |
+
+The model favours moving, as it did for the real runs that lost, so the true cost is probably smaller.
 
 ## `front` on 32 nodes of one core
 It had become 9 to 14% slower than at 23a2faa. The planner counted 3 ms of handling for every crossing, so it gave the hot region ranges of 5 to 7 sites, where 23a2faa

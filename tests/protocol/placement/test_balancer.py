@@ -269,13 +269,13 @@ def test_the_first_layout_does_not_go_by_timings_of_earlier_runs() -> None:
     assert min(driver.run(chain(1500, 1, layer=0), for_s=0.05).values()) > 55
 
 
-@pytest.mark.parametrize(("depth", "does_move"), [(120, False), (1200, True)])
-def test_a_run_that_will_be_over_in_a_second_keeps_its_layout(depth: int, does_move: bool) -> None:
-    driver = Driver(brickwork(1200, depth), machines(24, gbit_per_s=10))
+@pytest.mark.parametrize(("for_s", "does_move"), [(1, False), (3, True)])
+def test_a_run_keeps_its_layout_until_it_can_bear_a_vain_move(for_s: float, does_move: bool) -> None:
+    driver = Driver(brickwork(1200, 1200), machines(24, gbit_per_s=10))
     driver.run(chain(1200, 64, layer=0, horizon=120), for_s=0.05)
     state = chain(1200, 64, layer=100, hot=slice(600, 630), horizon=120)
     state.layers[550:680] = 60
-    driver.run(state, for_s=1)
+    driver.run(state, for_s)
     assert (len(driver.reasons) > 1) == does_move
 
 

@@ -6,8 +6,8 @@ a few layouts, some faster and some cheaper to reach (options.py).
 
 This file decides whether to move. The time that is lost by staying with a worse layout adds up as *regret*,
 and the cuts move once that is more than a move would cost (Nicol and Saltz 1988). That rule may move just
-before the run ends, and the price is then lost. So a run that is too short to bear such a loss keeps its
-first layout.
+before the run ends, and the price is then lost. So a run keeps its first layout until it has lasted long
+enough to bear such a loss.
 """
 
 import math
@@ -35,7 +35,6 @@ CALM_PAUSES = 4  # While little changes, plans are made this many times less oft
 COMMIT_S, COMMIT_DELAYS, LONGEST_COMMIT_S = 0.02, 300, 0.2
 ANNOUNCE_S = 1e-6  # And this times the square of the nodes, since each is sent the whole layout.
 BEARABLE_LOSS = 0.1  # As a share of the whole run, for a move that turns out to be in vain.
-OLDEST_REPORT_S = 0.25  # What is known of the slowest site may be so old.
 MOVE_DELAY_S = 0.15  # From the reports that call for a move to its effect.
 STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would last this long.
 SLOW = 0.6  # Of the typical speed. The history then names the node's speed as the reason for a move.
@@ -128,7 +127,7 @@ class Balancer:
 
         left_out = [worker.name for worker in compress(workers, ~is_chosen)]
         if old and not forced_by and (to_empty := sorted(old.by_node.keys() & left_out)):
-            if self._is_too_short_for_moves(chain):
+            if self._is_too_young_for_moves:
                 return None
             forced_by = f"moving off {', '.join(to_empty)}, for a slow link"
         workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
@@ -148,7 +147,7 @@ class Balancer:
 
         self._regret_s = max(0.0, self._regret_s + _gain(options) * elapsed_s)
         better = self._worth_moving_to(options, forecast, len(old.ranges))
-        if not better or self._is_too_short_for_moves(chain):
+        if not better or self._is_too_young_for_moves:
             return None
         self._regret_s, present = 0.0, options.present
         if present.waits_for_links:
@@ -188,11 +187,10 @@ class Balancer:
     def _commit_s(self) -> float:
         return min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
 
-    def _is_too_short_for_moves(self, chain: ChainState) -> bool:
-        """This goes by the slowest site's pace so far, since the forecast expects every hot spot to last."""
-        seen_s = self._last_plan_s - self._first_plan_s - OLDEST_REPORT_S
-        whole_run_s = seen_s * self._depth / max(1, int(chain.layers.min()))
-        return self._commit_s > BEARABLE_LOSS * whole_run_s
+    @property
+    def _is_too_young_for_moves(self) -> bool:
+        """Only the time that it has already taken is sure: a run's hot spots may end at any moment."""
+        return self._commit_s > BEARABLE_LOSS * (self._last_plan_s - self._first_plan_s)
 
     def _worth_moving_to(
         self, options: LayoutOptions, forecast: Forecast, node_count: int
