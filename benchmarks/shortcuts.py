@@ -29,8 +29,9 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program, write_program
 from bondchain.readout.request import Request
-from bondchain.reference.loop import climb_reference
+from bondchain.reference.loop import run_job
 from bondchain.results.ladder import Ladder
+from bondchain.results.policies import policy_for
 
 SHORTCUTS = ("single", "blocks", "stretches", "warm")
 MOST_ERROR_RATIO = 1.5
@@ -170,7 +171,7 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
     )
     truncation = Truncation(case.cap, precision=precision, update=update)
     request = Request(tuple(names), exact_readout="stretches" not in shortcuts)
-    result, _ = climb_reference(program, truncation, request, Ladder((case.cap // 2, case.cap)))
+    result, _ = run_job(program, policy_for(Ladder((case.cap // 2, case.cap)), truncation), request)
     counts = result.counts.single_precision_gates, result.counts.block_gates, result.counts.warm_gates
     shares = (f"{count / result.gate_count:.0%}" for count in counts)
     return Run(

@@ -39,7 +39,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [pessimistic-fidelity.md](readout/pessimistic-fidelity.md) | A second fidelity, in which amplitudes add |
 | [wiped-out-states.md](readout/wiped-out-states.md) | When truncation leaves nothing, and which start states to refuse |
 | [error-bars.md](readout/error-bars.md) | An error bar from two caps: the rule, errors that both caps share, its five tests, and why we do not extrapolate |
-| [tolerance.md](readout/tolerance.md) | A ladder as one run, and how a tolerance chooses its caps |
+| [tolerance.md](readout/tolerance.md) | How a tolerance chooses its caps, and why a ladder was once one run |
 | [one-result.md](readout/one-result.md) | One type of result, and each option declared once |
 
 | Speed on the cores of one host: `cores/` | |
@@ -104,6 +104,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | Sharing a cluster: `sharing/` | |
 |---|---|
 | [fair-shares.md](sharing/fair-shares.md) | Seats first, then shares, then nodes |
+| [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members, each an ordinary run, and a policy that names them |
 | [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |

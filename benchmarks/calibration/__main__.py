@@ -29,7 +29,7 @@ from benchmarks.calibration.collect import collect, load
 from benchmarks.calibration.families import Family
 from benchmarks.calibration.fit import fit
 from benchmarks.calibration.plot import plot
-from bondchain.results.ladder import NEAR_ENOUGH
+from bondchain.results.tolerance import NEAR_ENOUGH
 
 EARLIER_TESTS = (
     families.FIRST_TEST | families.SECOND_TEST | hard_families.THIRD_TEST | later_families.FOURTH_TEST

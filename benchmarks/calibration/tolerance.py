@@ -29,8 +29,9 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request, parse_observables
-from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
+from bondchain.results.policies import policy_for
 from bondchain.results.result import Result
 
 POINTS = 3
@@ -102,7 +103,7 @@ def trials(circuit: Circuit, rng: np.random.Generator, max_bond: int) -> Iterato
     for kind, request in circuit.requests(rng).items():
         tolerance, began_s = float(10 ** rng.uniform(-5, -1.3)), time.process_time()
         ladder = Ladder((max_bond,), tolerance)
-        result, _ = climb_reference(circuit.program, Truncation(max_bond), request, ladder)
+        result, _ = run_job(circuit.program, policy_for(ladder, Truncation(max_bond)), request)
         trial = {"kind": kind, "tolerance": tolerance, "met": result.tolerance_met}
         trial |= {"cpu_s": time.process_time() - began_s, "error": circuit.error(result, request)}
         trial |= {"caps": [-rung.max_bond if rung.given_up else rung.max_bond for rung in result.rungs]}

@@ -20,7 +20,7 @@ checkpoint's layer and retention share one, of the slowest site's layers over fi
 before, a new leader took the jump from the attempt's first layer for speed.
 
 In one real run of `echo` that took 28 s, status said "about 19 s left" when about 20 were. A run in the caller's own process has no leader,
-and still counts gates. A hot spot that has yet to appear is not foreseen, and a ladder's figure is that of its present rung.
+and still counts gates. A hot spot that has yet to appear is not foreseen, and a tolerance's figure is that of its present rung.
 
 The shared rate changed no estimate much. Both forms were fed 30 modelled runs whose bonds grow to a cap, and were within a factor of two
 at 2,815 of 3,281 moments before, and 2,811 after. Each was too low without saying "at least" at 28.

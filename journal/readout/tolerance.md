@@ -1,5 +1,7 @@
 # A ladder as one run, and how a tolerance chooses its caps
 
+*Rungs are now separate runs, and share nothing: see [jobs-and-members.md](../sharing/jobs-and-members.md). The choice of caps still holds.*
+
 ## The problem
 A researcher knows how right the answer must be, and not which bond cap that takes. In release 0.1 a ladder was several
 runs that the client submitted. So a cap could not depend on an earlier result unless the client stayed, the rungs shared

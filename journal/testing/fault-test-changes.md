@@ -158,3 +158,19 @@ One check changed: `test_check.py` lists the folders that the checker may import
 ## One more file that the checker may import (not yet checked)
 `test_check.py` now also allows `system/parser_race.py`. Its one function, which retries a parse, was in `reference/code_digest.py`, where the
 checker already loaded it. It imports nothing of the cluster.
+
+## A job has members (not yet checked)
+The rungs of a ladder are now separate runs, which share no checkpoints, and events in a job's history name their member. No limit, timing or seed was changed.
+
+| Where | Change, and why it is as strict |
+|---|---|
+| The observer's checks of ladders | Each member's run now gets every check of a plain run, which covers the old ones on the points of other rungs. The checks of phases, keys and the kept state are on the job. New: a run's inputs never change, no cap runs that the reference does not run, all members have one arithmetic, and none goes on after its job has ended |
+| The old check that a finished ladder still has the points of a rung that it gave up | Dropped. The result does not use them, and a finished job no longer runs such a rung again after both copies are lost. Losing them without cause is still a breach |
+| "Pauses are reported", the final check of the disks, kept runs, and the researcher | They ask for the job's status, phase and runs, where they asked for the run's |
+| `test_ladders.py` of the simulator | It required seeds in which a rung began from a shared checkpoint. It now requires rungs side by side, a rung given up, and an extended job. Three scripted tests are new |
+| The ladder workloads | Three in ten are first submitted with a cap fewer or a looser tolerance, and extended later. The circuits are the same, but those seeds tell longer stories, and all ladder seeds other ones |
+| The planted bug "a ladder ends before it has a verdict" | Planted in `jobs._carry_out`. A second is new: rungs that go on after their job was cancelled |
+| The campaign's checks of checkpoints, restarts, epochs and attempts | They go through each member's events, where they went through the run's. The exceptions for shared checkpoints are gone. Points are counted in the folders of all members |
+| `test_the_checkpoint_that_a_rung_takes_over_must_stay` | No rung takes one over. Replaced by a test that a checkpoint must stay until its own member has a newer one |
+| `scenes/test_ladders.py` | The trap and the last check look for `member_started`, where they looked for `rung`. It is committed at the same moment: when the policy has chosen the next cap. A test of rungs side by side is new |
+| `test_blame.py`, `test_old_bugs.py` | They name the modules and the task to which the code has moved |

@@ -18,6 +18,7 @@ import tomli_w
 
 from bondchain.config import keys
 from bondchain.config.cluster import Config
+from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import Saved, saved_key
 from bondchain.runtime.store import sqlite
 from bondchain.runtime.store.store import StoreError, open_store
@@ -155,7 +156,7 @@ class Cluster:
         return psutil.Process(running.pid).children(recursive=True) if running else []
 
     def saved_files(self, within_s: float = 240.0) -> dict[str, list[str]]:
-        """The names of each run's inputs and saved readings, those of all rungs included."""
+        """The names of each job's inputs and saved readings, those of all its members included."""
 
         def read() -> list[dict[str, bytes]] | None:
             """In a list, since `wait_for` would take an empty store for no answer."""
@@ -170,7 +171,7 @@ class Cluster:
         for key, value in entries.items():
             saved = msgspec.msgpack.decode(value, type=Saved)
             inputs = [name for name in saved.copies if "/input/" in name]
-            files[key.removeprefix(prefix)] = [*inputs, *saved.point_files]
+            files.setdefault(job_of(key.removeprefix(prefix)), []).extend([*inputs, *saved.point_files])
         return files
 
     def intact_files(self, without: Collection[str] = ()) -> dict[str, list[str]]:

@@ -20,8 +20,9 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, stored_arrays, zero_site
 from bondchain.readout.request import Request
-from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
+from bondchain.results.policies import policy_for
 
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 
@@ -91,7 +92,7 @@ def reference(job: Job) -> Reference:
             program, request = Program(file), Request(every_layers=job.every_layers)
             if job.tolerance:
                 ladder = Ladder((job.max_bond,), job.tolerance)
-                result, _ = climb_reference(program, Truncation(job.max_bond, 1e-14), request, ladder)
+                result, _ = run_job(program, policy_for(ladder, Truncation(job.max_bond, 1e-14)), request)
                 return Reference(json.loads(msgspec.json.encode(result)), {})
             starts = set(program.layer_starts.tolist())
             found = {0: digests([zero_site(index) for index in range(program.site_count)])}

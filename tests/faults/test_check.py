@@ -256,19 +256,20 @@ def test_time_lost_takes_in_the_work_that_is_done_again() -> None:
 
 
 @pytest.mark.parametrize(("gone_at", "breach_count"), [(5, 1), (7, 0)])
-def test_the_checkpoint_that_a_rung_takes_over_must_stay(gone_at: float, breach_count: int) -> None:
-    shard = {"file": "shared", "copies": [{"machine": "m1"}]}
+def test_a_checkpoint_must_stay_until_its_own_member_has_a_newer(gone_at: float, breach_count: int) -> None:
+    shard = {"file": "half", "copies": [{"machine": "m1"}]}
     history = [
-        {"event": "checkpoint", "time": 2, "gate_index": 10, "shards": [shard]},
-        {"event": "checkpoint", "time": 3, "gate_index": 20, "shards": []},
-        {"event": "rung", "time": 4, "gate_index": 10},
+        {"event": "checkpoint", "member": 2, "time": 2, "gate_index": 10, "shards": [shard]},
+        {"event": "checkpoint", "member": 4, "time": 3, "gate_index": 20, "shards": []},
+        {"event": "member_done", "member": 4, "time": 4},
+        {"event": "member_done", "member": 2, "time": 6},
         {"event": "done", "time": 6},
     ]
     call = {"kind": "call", "who": "fay", "code": 200}
     lines = [
         call | {"op": "submit", "job": ["lab", 4, 4, 4], "body": {"run": "r1"}},
         call | {"op": "history", "run": "r1", "body": {"same": 0, "new": history}},
-        {"kind": "shard gone", "machine": "m1", "file": "shared", "time": gone_at},
+        {"kind": "shard gone", "machine": "m1", "file": "half", "time": gone_at},
     ]
     assert len(list(saving.saved_files_exist(Trial(lines)))) == breach_count
 

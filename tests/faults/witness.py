@@ -4,6 +4,7 @@ python -m tests.faults.witness RECORD_FOLDER MACHINE=DATA_DIR...       until SIG
 """
 
 import os
+import re
 import signal
 import sys
 import threading
@@ -48,7 +49,8 @@ def short_of_copies(
     A count alone would let the point of another rung, or of an abandoned attempt, stand in for a missing one.
     """
     holders = Counter(name for files in disks for name in files)
-    safe = Counter(name.rpartition("/")[0] for name, count in holders.items() if count >= copies)
+    folders = (name.rpartition("/")[0] for name, count in holders.items() if count >= copies)
+    safe = Counter(re.sub(r"_\d+/", "/", folder) for folder in folders)  # r7_64 is a member of r7.
     return [
         run
         for run, count in point_counts.items()

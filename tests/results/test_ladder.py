@@ -7,9 +7,12 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
+from bondchain.readout.point import Point
 from bondchain.readout.request import Request
-from bondchain.reference.loop import climb_reference, run_reference
-from bondchain.results.ladder import Climber, Ladder, choose_ladder, largest_bar
+from bondchain.reference.loop import run_job, run_reference
+from bondchain.results.ladder import Ladder, choose_ladder
+from bondchain.results.policies import policy_for
+from bondchain.results.tolerance import CapSearch, _cut_nothing, largest_bar
 
 
 def circuit(qubit_count: int, depth: int, angle: float, calm: int = 0) -> Program:
@@ -24,7 +27,9 @@ def circuit(qubit_count: int, depth: int, angle: float, calm: int = 0) -> Progra
 
 
 def climb(program, ladder, request=None, **options):
-    return climb_reference(program, Truncation(ladder.max_bond), request or Request(), ladder, **options)[0]
+    return run_job(program, policy_for(ladder, Truncation(ladder.max_bond)), request or Request(), **options)[
+        0
+    ]
 
 
 def test_a_tolerance_is_met_at_every_point_and_in_every_table():
@@ -54,6 +59,21 @@ def test_a_cap_that_cut_nothing_ends_the_ladder():
     assert met.tolerance_met and not missed.tolerance_met and "Lower the cutoff" in missed.warnings[-1]
 
 
+def test_a_cap_that_cut_something_only_between_two_points_does_not_pass_for_idle():
+    """In an echo the bonds swell and shrink again, and no point may be there to see it."""
+    calm = Point(layer=40, final=True, gate_index=200, bond_dimensions=[2, 4, 4, 4, 2])
+    assert _cut_nothing(16, 1e-14, [replace(calm, truncation_error=1e-13)])
+    assert not _cut_nothing(16, 1e-14, [replace(calm, truncation_error=1e-9)])
+    assert not _cut_nothing(16, 1e-14, [replace(calm, bond_dimensions=[2, 9, 9, 9, 2], final=False), calm])
+
+
+def test_what_a_start_state_had_lost_is_not_blamed_on_the_cap():
+    _, sites = run_reference(circuit(6, 20, 0.1), Truncation(7))
+    start = [replace(site, clock=0, layer=0, history=0) for site in sites]
+    result = climb(circuit(6, 20, 1.0), Ladder((1024,), 1e-9), start=start)
+    assert result.settings.max_bond == 32 and "saved state" in result.warnings[-1]
+
+
 def test_a_hopeless_rung_is_given_up_at_the_same_point_however_late_that_is_seen():
     program, ladder, request = circuit(12, 100, 1.0), Ladder((128,), 1e-3), Request(probes=True)
     result = climb(program, ladder)
@@ -61,14 +81,13 @@ def test_a_hopeless_rung_is_given_up_at_the_same_point_however_late_that_is_seen
     points = {rung.max_bond: [] for rung in result.rungs}
     for cap, own in points.items():
         run_reference(program, Truncation(cap), request, on_point=own.append)
-    assert Climber(ladder, program.header, Truncation(128), request).climb(points).rungs == result.rungs
+    assert CapSearch(ladder, program.header, Truncation(128), request).climb(points).rungs == result.rungs
 
 
 @pytest.mark.parametrize("caps", [(8, 16), (8, 9, 32), (64, 128)])
-def test_rungs_share_the_layers_before_a_cap_matters_and_keep_their_bits(caps):
-    program, request, gates = circuit(12, 80, 1.0, calm=64), Request(every_layers=4), []
-    result = climb(program, Ladder(caps), request, on_gate=lambda done, _: gates.append(done))
-    assert gates.count(32) == 1 and gates.count(program.header.gate_count) == (1 if 64 in caps else len(caps))
+def test_each_rung_has_the_bits_of_a_run_by_itself(caps):
+    program, request = circuit(12, 80, 1.0, calm=64), Request(every_layers=4)
+    result = climb(program, Ladder(caps), request)
     for cap, rung in zip(caps, result.ladder, strict=True):
         alone, _ = run_reference(program, Truncation(cap), replace(request, probes=True))
         assert rung.state_digest == alone.state_digest and np.array_equal(

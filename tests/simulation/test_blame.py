@@ -2,9 +2,10 @@
 
 import pytest
 
-from bondchain.protocol.leader import coordinator
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.leader import runs, upkeep
 from bondchain.protocol.leader.orders import Dispatcher
-from bondchain.protocol.ledger import Draft, Run
+from bondchain.protocol.ledger import Run
 from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
@@ -168,8 +169,8 @@ def test_a_run_is_released_once_it_has_got_past_its_trouble():
 LEADERS_STEPS = [
     *((RunController, name) for name in ("__init__", "claim", "observe", "decide")),
     (Dispatcher, "_assign"),
-    (coordinator, "estimate_claim"),
-    (coordinator.replication, "review"),
+    (runs, "estimate_claim"),
+    (upkeep.replication, "review"),
 ]
 
 

@@ -4,10 +4,63 @@ from collections import Counter
 
 import pytest
 
+from bondchain.protocol.leader.status import job_status
+from bondchain.protocol.ledger import Tuning
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LADDERS_FROM, simulate
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
 
 
 @pytest.mark.parametrize("first_seed", range(LADDERS_FROM, LADDERS_FROM + 45, 15))
 def test_faults_change_only_the_speed_of_a_ladder(first_seed):
     tally = sum(map(simulate, range(first_seed, first_seed + 15)), Counter())
-    assert tally["rungs begun from a shared checkpoint"] and tally["other rungs"]
+    assert tally["commits with rungs side by side"] and tally["commits with a rung given up"]
+    assert tally["history: extended"]
+
+
+def submit(cluster, ladder, depth=60, keep_state=False):
+    workload = LadderWorkload(ladder, 8, brickwork(8, depth), Request())
+    cluster.submit_workload(workload, Tuning(checkpoint_every_s=1.0, balance=False), keep_state)
+    return cluster.observer.ledger
+
+
+def test_a_new_leader_adopts_all_rungs_that_run_side_by_side():
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        ledger = submit(cluster, Ladder((2, 3, 4)), depth=200)
+        cluster.until(lambda: len(ledger.runs) == 3 and all(run.started_at for run in ledger.runs.values()))
+        assert all(run.plan for run in ledger.runs.values())
+        cluster.crash(cluster.leader())
+        cluster.finish()
+        assert [run.attempt for run in ledger.runs_in("r1")] == [1, 1, 1]
+
+
+def test_the_time_left_is_that_of_the_slowest_rung():
+    with scene() as cluster:
+        submit(cluster, Ladder((2, 4)), depth=400)
+
+        def times_left_s():
+            term = cluster.leader() and cluster.leader().core.term
+            if not term or len(term.controllers) < 2:
+                return None
+            ledger = term.ledger
+            stages = [
+                each.stage(ledger.runs[name], ledger.saved[name]) for name, each in term.controllers.items()
+            ]
+            status = job_status(ledger, "r1", cluster.leader().core.roster, term.controllers)
+            return all(stage.left_s for stage in stages) and (status.time_left_s, [s.left_s for s in stages])
+
+        of_job, of_rungs = cluster.until(times_left_s)
+        assert of_job == max(of_rungs)
+
+
+def test_a_finished_ladder_runs_again_only_the_rung_whose_reading_is_lost():
+    with scene(machine_count=3) as cluster:
+        ledger = submit(cluster, Ladder((2, 4)), depth=10, keep_state=True)
+        cluster.finish()
+        for machine, name in cluster.files("r1_2/points/"):
+            machine.volume.rot(name)
+        cluster.until(lambda: ledger.job("r1").phase == "active")
+        cluster.finish()
+        assert [run.attempt for run in ledger.runs_in("r1")] == [1, 2]

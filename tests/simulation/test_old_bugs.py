@@ -3,7 +3,7 @@
 import pytest
 
 from bondchain.protocol.leader.commands import Declare, Retune
-from bondchain.protocol.tasks import JudgeLadder, OpenProgram
+from bondchain.protocol.tasks import ConsultPolicy, OpenProgram
 from bondchain.readout.request import Request
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.submission import Tuning
@@ -145,7 +145,7 @@ def test_a_leader_with_a_dead_disk_lets_another_lead():
         cluster.finish()
 
 
-@pytest.mark.parametrize("kind", [OpenProgram, JudgeLadder])
+@pytest.mark.parametrize("kind", [OpenProgram, ConsultPolicy])
 def test_a_file_whose_first_read_never_returns_is_read_again(kind):
     with scene() as cluster:
         leader, lost = cluster.until(cluster.leader), []

@@ -8,9 +8,9 @@ import pytest
 
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.leader import status
+from bondchain.protocol.drafts import JobDraft
+from bondchain.protocol.leader import jobs, status
 from bondchain.protocol.leader.handover import Handover
-from bondchain.protocol.leader.jobs import Judge
 from bondchain.protocol.node import gates
 from bondchain.protocol.node.gates import GateQueue
 from bondchain.protocol.node.link import Link, Links
@@ -158,11 +158,12 @@ BUGS = {
         "candidate.node_count > own_count",
         "candidate.node_count >= own_count",
     ),
-    "a ladder ends before it has a verdict": (
-        "right answer",
-        Judge.manage,
-        "climb is not None and climb.next_cap is None",
-        "climb is None or climb.next_cap is None",
+    "a ladder ends before it has a verdict": ("right answer", jobs._carry_out, "decision.is_final and ", ""),
+    "the rungs of a ladder go on after it was cancelled": (
+        "cancelled for good",
+        JobDraft.end_runs,
+        "draft.end(phase, reason)",
+        "pass",
     ),
 }
 

@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
 from functools import cache, partial
 from importlib.metadata import version
 from pathlib import Path
@@ -24,17 +25,18 @@ from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.readout.point import Point
-from bondchain.reference.loop import climb_reference, is_users_state, own_arithmetic, run_reference
+from bondchain.reference.loop import is_users_state, run_job
 from bondchain.reference.state import load_state, save_state
-from bondchain.results.ladder import Climb
-from bondchain.results.result import Frame, Origin, Result, assemble
+from bondchain.results.policies import Decision, policy_for
+from bondchain.results.result import Frame, Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
+from bondchain.system.rate import MovingRate
 
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
-PACE_WINDOW_S = 0.02
+PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
+POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 RUNS_AT_ONCE = 32  # Of a sweep. More would only wait in the queue.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
@@ -56,25 +58,37 @@ class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
 
 
-class _GateTime:
-    """The CPU time that gates or readings have lately taken.
+class _Patience:
+    """Raises _TooSlow once the gates, or the readings, that are left would take too long.
 
-    A busy host does not count, as a cluster would be no faster on it.
+    It counts CPU time, since a cluster would be no faster on a host that is busy.
     """
 
-    def __init__(self) -> None:
-        self._since = time.thread_time(), -math.inf
-        self._last_two = 0.0, 0.0
+    def __init__(self, limit_s: float) -> None:
+        self._limit_s, self._rate = limit_s, MovingRate(window_s=0.0)
+        self._next_look_s, self._was_slow = 0.0, False
 
-    def time_for_s(self, left: float) -> float:
-        """For so many as are left now. That number rises again with each rung of a ladder."""
-        (since_s, was_left), now_s = self._since, time.thread_time()
-        if left > was_left:
-            self._since = now_s, left
-        elif left < was_left and now_s - since_s >= PACE_WINDOW_S:
-            self._since = now_s, left
-            self._last_two = self._last_two[1], (now_s - since_s) / (was_left - left)
-        return left * min(self._last_two)  # One slow window may be an import, or the garbage collector.
+    def check(self, left: float) -> None:
+        if (now_s := time.thread_time()) < self._next_look_s:
+            return
+        self._next_look_s = now_s + PACE_WINDOW_S
+        self._rate.add(now_s, -left)
+        is_slow = (self._rate.time_for_s(left) or 0.0) > self._limit_s
+        if (
+            is_slow and self._was_slow
+        ):  # A single slow look may be due to an import, or the garbage collector.
+            raise _TooSlow
+        self._was_slow = is_slow
+
+
+@dataclass(eq=False)
+class _JobUnderWay:
+    description: JobDescription
+    compiled: Compiled
+    run: str = ""  # Its id on the cluster, for as long as it has one.
+    result: Result | None = None
+    points_told: int = 0
+    points_due_s: float = 0.0
 
 
 class Execution:
@@ -90,14 +104,10 @@ class Execution:
         tuning: Tuning | None = None,
         on_points: OnPoints | None = None,
     ) -> None:
-        self._jobs, self._display, self._on_points = jobs, display, on_points
+        self._descriptions, self._display, self._on_points = jobs, display, on_points
         self._tuning = tuning or Tuning()
         self._began_s = time.monotonic()
-        self._compiled: list[Compiled] = []
-        self._results: list[Result | None] = [None] * len(jobs)
-        self._run_ids: dict[int, str] = {}
-        self._points_told = [0] * len(jobs)
-        self._points_due_s = [0.0] * len(jobs)
+        self._jobs: list[_JobUnderWay] = []
         self._cancelled = threading.Event()
         self._has_own_cluster = False  # Which then runs the same release, and need not check our programs.
 
@@ -107,23 +117,24 @@ class Execution:
 
     def in_this_process(self, until: int | None = None) -> list[Result]:
         with self._programs():
-            for at in range(len(self._jobs)):
-                self._run_here(at, math.inf, until)
+            for job in self._jobs:
+                self._run_here(job, math.inf, until)
         return self._finished()
 
     def on_this_host(self, host: HostOptions) -> list[Result]:
         """Unless a cluster was asked for, jobs run in this process for as long as that looks quicker."""
-        is_certain = (
-            host != HostOptions() or self._tuning != Tuning() or any(job.is_large for job in self._jobs)
-        )
+        wants_cluster = host != HostOptions() or self._tuning != Tuning()
+        needs_cluster = wants_cluster or any(job.is_large for job in self._descriptions)
         with ExitStack() as stack:
-            # It starts as we compile.
-            cluster = stack.enter_context(HostCluster(host)) if is_certain else None
+            cluster = (
+                stack.enter_context(HostCluster(host)) if needs_cluster else None
+            )  # It starts as we compile.
             stack.enter_context(self._programs(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
-                    for at in range(len(self._jobs)):
-                        self._run_here(at, CLUSTER_RUN_S + CLUSTER_START_S / (len(self._jobs) - at))
+                    for done_count, job in enumerate(self._jobs):
+                        share_of_start_s = CLUSTER_START_S / (len(self._jobs) - done_count)
+                        self._run_here(job, patience_s=CLUSTER_RUN_S + share_of_start_s)
                     return self._finished()
                 cluster = stack.enter_context(HostCluster(host))
             self._has_own_cluster = True
@@ -150,7 +161,7 @@ class Execution:
                 self._display.say(f"submitted as {run}")
 
         def on_outage(error: Unreachable) -> None:
-            if not (self._run_ids or any(self._results)):
+            if not any(job.run or job.result for job in self._jobs):
                 raise error
             self._display.say(f"still waiting: {error}", "yellow")
 
@@ -158,8 +169,9 @@ class Execution:
             with self._programs():
                 self._run_on(client, secrets.token_hex(12), on_submitted, on_outage, keep)
         finally:
+            abandoned = [job.run for job in self._jobs if job.run and not keep]
             with suppress(Unreachable):
-                for run in () if keep else self._run_ids.values():
+                for run in abandoned:
                     with suppress(BadInput):  # It has ended already.
                         client.cancel(run)
                     client.delete(run)
@@ -168,66 +180,62 @@ class Execution:
     @contextmanager
     def _programs(self, identity: str | None = None) -> Iterator[None]:
         """Jobs that can be resumed have an `identity`, so that they choose the same seed again."""
-        self._jobs = seeded(self._jobs, identity or secrets.token_hex())
+        descriptions = seeded(self._descriptions, identity or secrets.token_hex())
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             with self._display.compiling():
-                self._compiled = compile_jobs(self._jobs, Path(scratch))
+                self._jobs = list(map(_JobUnderWay, descriptions, compile_jobs(descriptions, Path(scratch))))
             yield
 
-    def _run_here(self, at: int, patience_s: float, until: int | None = None) -> None:
+    def _run_here(self, job: _JobUnderWay, patience_s: float, until: int | None = None) -> None:
         """Give up once the gates or the readings that are left would take longer than `patience_s`."""
-        job, compiled, points = self._jobs[at], self._compiled[at], list[Point]()
-        gate_count = compiled.header.gate_count if until is None else until
-        gates, readings, shown_s = _GateTime(), _GateTime(), time.monotonic()
+        asked, header = job.description, job.compiled.header
+        gate_count = header.gate_count if until is None else until
+        for_gates, for_readings, shown_s = _Patience(patience_s), _Patience(patience_s), time.monotonic()
 
         def on_gate(done: int, sites: Sequence[Site]) -> None:
             nonlocal shown_s
-            if gates.time_for_s(gate_count - done) > patience_s:
-                raise _TooSlow
+            for_gates.check(gate_count - done)
             if time.monotonic() - shown_s > SHOW_EVERY_S:
+                shown_s = time.monotonic()
                 self._check_cancelled()
-                shown_s, bond = time.monotonic(), max(len(site.schmidt) for site in sites)
-                before, others = self._gates_apart_from([at])
-                error = sum(site.discarded for site in sites)
-                self._display.update(before + done, others + gate_count, bond, error)
-                if not job.ladder:
-                    self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
+                self._show_sites(job, done, gate_count, sites)
 
         def on_reading(left: float) -> None:
             self._check_cancelled()
-            if readings.time_for_s(left) > patience_s:
-                raise _TooSlow
+            for_readings.check(left)
 
-        def on_point(point: Point) -> None:
-            points.append(point)
-            self._tell_points(
-                at, lambda: assemble(compiled.header, job.truncation, job.request, points, own_arithmetic())
-            )
-
-        def on_ladder_point(climb: Climb, so_far: Callable[[], Result]) -> None:
-            self._display.tell_of_climb("", job.ladder, climb)
-            if climb.next_cap == job.truncation.max_bond:
-                self._tell_points(at, so_far)
+        def on_point(member: int, decision: Decision, so_far: Callable[[], Result]) -> None:
+            self._display.tell_of_climb("", asked.ladder, decision.climb)
+            if member == asked.truncation.max_bond:
+                self._tell_points(job, so_far)
 
         self._check_cancelled()
-        start = load_state(job.start_state, compiled.header) if job.start_state else None
-        if job.ladder:
-            run = partial(climb_reference, ladder=job.ladder, on_point=on_ladder_point)
-        else:
-            run = partial(run_reference, on_point=on_point)
-        with compiled.path.open("rb") as file:
+        start = load_state(asked.start_state, header) if asked.start_state else None
+        with job.compiled.path.open("rb") as file:
             program = Program(file)
-            if until is not None and (job.save_state or job.ladder) and not is_users_state(program, until):
+            if (
+                until is not None
+                and (asked.save_state or asked.ladder)
+                and not is_users_state(program, until)
+            ):
                 raise BadInput(
                     f"the circuit never has the state at gate index {until:,}, so there is none to save or "
                     "to give error bars for: the compiler fuses and moves gates.",
                     "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
                 )
-            run = partial(run, on_gate=on_gate, on_reading=on_reading)
-            result, sites = run(program, job.truncation, job.request, start=start, until=until)
-        if job.save_state:
-            save_state(job.save_state, sites)
-        self._finish(at, result)
+            run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
+            policy = policy_for(asked.ladder, asked.truncation)
+            result, sites = run(program, policy, asked.request, start=start, until=until)
+        if asked.save_state:
+            save_state(asked.save_state, sites)
+        self._finish(job, result)
+
+    def _show_sites(self, job: _JobUnderWay, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
+        others_done, others_count = self._gates_apart_from([job])
+        largest_bond, error = max(len(site.schmidt) for site in sites), sum(site.discarded for site in sites)
+        self._display.update(others_done + gates_done, others_count + gate_count, largest_bond, error)
+        if not job.description.ladder:
+            self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
 
     def _run_on(
         self,
@@ -238,73 +246,72 @@ class Execution:
         keep: bool = True,
     ) -> None:
         """Submit the jobs that are left, and follow them side by side."""
-        while left := [at for at, result in enumerate(self._results) if result is None][:RUNS_AT_ONCE]:
+        while left := [job for job in self._jobs if job.result is None][:RUNS_AT_ONCE]:
             try:
-                for at in left:
+                for job in left:
                     self._check_cancelled()
-                    if at not in self._run_ids:
-                        on_submitted(self._submit(at, client, key))
-                statuses = {at: client.status(self._run_ids[at], wait_s=0.2 * (at == left[0])) for at in left}
-                self._display.show(*statuses.values(), others=self._gates_apart_from(left))
-                for at, status in statuses.items():
-                    self._follow(at, client, status)
-                    if self._results[at] and not keep:
-                        client.delete(self._run_ids.pop(at))
+                    if not job.run:
+                        job.run = self._submit(job, client, key)
+                        on_submitted(job.run)
+                statuses = [client.status(job.run, wait_s=POLL_S if job is left[0] else 0.0) for job in left]
+                self._display.show(*statuses, others=self._gates_apart_from(left))
+                for job, status in zip(left, statuses, strict=True):
+                    self._follow(job, client, status)
+                    if job.result and not keep:
+                        run, job.run = job.run, ""
+                        client.delete(run)
             except Unreachable as error:
                 on_outage(error)
 
-    def _submit(self, at: int, client: Client, key: str) -> str:
-        job = self._jobs[at]
+    def _submit(self, job: _JobUnderWay, client: Client, key: str) -> str:
+        asked, place = job.description, self._jobs.index(job)
         submission = Submission(
-            f"{key}-{at + 1}" if at else key,
-            job.name,
-            job.truncation,
-            job.request,
+            f"{key}-{place + 1}" if place else key,
+            asked.name,
+            asked.truncation,
+            asked.request,
             self._tuning,
-            keep_state=bool(job.save_state),
-            ladder=job.ladder,
+            keep_state=bool(asked.save_state),
+            ladder=asked.ladder,
             freshly_compiled=self._has_own_cluster,
         )
-        self._run_ids[at] = client.submit(self._compiled[at].path, submission, job.start_state)
-        return self._run_ids[at]
+        return client.submit(job.compiled.path, submission, asked.start_state)
 
-    def _follow(self, at: int, client: Client, status: Status) -> None:
+    def _follow(self, job: _JobUnderWay, client: Client, status: Status) -> None:
         if status.stale:
             return
         if status.state in ("failed", "cancelled"):
-            raise RunFailed(status.reason or f"run {status.run} was cancelled")
+            raise RunFailed(status.reason or f"run {job.run} was cancelled")
         if status.state == "done":
-            result, timeline = client.result(status.run), client.timeline(status.run)
-            if folder := self._jobs[at].save_state:
-                client.save_state(status.run, folder)
-            self._finish(at, result, timeline)
-        elif status.point_count > self._points_told[at] and is_at_largest_cap(status):
-            self._tell_points(at, lambda: client.result(status.run, partial=True))
+            result, timeline = client.result(job.run), client.timeline(job.run)
+            if folder := job.description.save_state:
+                client.save_state(job.run, folder)
+            self._finish(job, result, timeline)
+        elif status.point_count > job.points_told and is_at_largest_cap(status):
+            self._tell_points(job, lambda: client.result(job.run, partial=True))
 
-    def _finish(self, at: int, result: Result, timeline: Sequence[Frame] = ()) -> None:
-        job = self._jobs[at]
-        origin = Origin(job.name, str(job.start_state or ""), library_versions())
-        self._results[at] = result.with_origin(origin, timeline)
-        self._points_due_s[at] = 0.0
-        self._tell_points(at, lambda: result)
+    def _finish(self, job: _JobUnderWay, result: Result, timeline: Sequence[Frame] = ()) -> None:
+        origin = Origin(job.description.name, str(job.description.start_state or ""), library_versions())
+        job.result, job.points_due_s = result.with_origin(origin, timeline), 0.0
+        self._tell_points(job, lambda: result)
 
-    def _tell_points(self, at: int, fetch: Callable[[], Result]) -> None:
+    def _tell_points(self, job: _JobUnderWay, fetch: Callable[[], Result]) -> None:
         """No point is told twice, even if the job is begun again elsewhere."""
         began_s = time.monotonic()
-        if not (self._on_points and self._jobs[at].request.wants_series) or began_s < self._points_due_s[at]:
+        if not (self._on_points and job.description.request.wants_series) or began_s < job.points_due_s:
             return
         result = fetch()
-        is_of_last_rung = self._results[at] or result.settings.max_bond == self._jobs[at].truncation.max_bond
-        if is_of_last_rung and result.series and len(result.series) > self._points_told[at]:
-            self._points_told[at] = len(result.series)
+        gives_the_result = job.result or result.settings.max_bond == job.description.truncation.max_bond
+        if gives_the_result and result.series and len(result.series) > job.points_told:
+            job.points_told = len(result.series)
             self._on_points(result)
-        self._points_due_s[at] = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+        job.points_due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
 
-    def _gates_apart_from(self, running: list[int]) -> tuple[int, int]:
-        """How many gates the other jobs have had, and how many they have."""
-        counts = [compiled.header.gate_count for compiled in self._compiled]
-        done = sum(count for count, result in zip(counts, self._results, strict=True) if result)
-        return done, sum(counts) - sum(counts[at] for at in running)
+    def _gates_apart_from(self, running: list[_JobUnderWay]) -> tuple[int, int]:
+        """How many gates the other jobs have had, and how many they have in all."""
+        others = [job for job in self._jobs if job not in running]
+        done_count = sum(job.compiled.header.gate_count for job in others if job.result)
+        return done_count, sum(job.compiled.header.gate_count for job in others)
 
     def _check_cancelled(self) -> None:
         if self._cancelled.is_set():
@@ -314,7 +321,9 @@ class Execution:
         self._display.finish()
         wall_s = time.monotonic() - self._began_s
         return [
-            replace(result, timing=replace(result.timing, compile_s=compiled.compile_s, wall_s=wall_s))
-            for result, compiled in zip(self._results, self._compiled, strict=True)
-            if result
+            replace(
+                job.result, timing=replace(job.result.timing, compile_s=job.compiled.compile_s, wall_s=wall_s)
+            )
+            for job in self._jobs
+            if job.result
         ]

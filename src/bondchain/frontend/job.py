@@ -73,13 +73,13 @@ class Compiled:
 def compile_jobs(jobs: Sequence[JobDescription], scratch: Path) -> list[Compiled]:
     """One program for each job. Jobs that differ only in their cutoff or precision share theirs."""
     known: dict[object, Compiled] = {}
-    keys = [
-        (id(job.circuit), job.request, job.start_state, job.ladder, job.truncation.max_bond) for job in jobs
-    ]
-    for key, job in zip(keys, jobs, strict=True):
+    compiled = []
+    for job in jobs:
+        key = id(job.circuit), job.request, job.start_state, job.ladder, job.truncation.max_bond
         if key not in known:
             known[key] = _compile(job, scratch / f"{len(known)}.program")
-    return [known[key] for key in keys]
+        compiled.append(known[key])
+    return compiled
 
 
 def _compile(job: JobDescription, path: Path) -> Compiled:
@@ -100,12 +100,12 @@ def _compile(job: JobDescription, path: Path) -> Compiled:
         header = compile_circuit(job.circuit, path, options)
     compile_s = time.monotonic() - began_s
 
-    with path.open("rb") as file:
+    with path.open("rb") as file:  # Making a reader checks the request against the program.
         Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
     if job.ladder:
         job.ladder.check_size(job.request, header)
     if job.start_state:
-        for _ in stream_state(job.start_state, header):
+        for _ in stream_state(job.start_state, header):  # Reading each site checks it.
             pass
     else:
         check_needs_no_state(header)

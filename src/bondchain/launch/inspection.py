@@ -13,7 +13,7 @@ from bondchain.launch import one_host
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock
-from bondchain.protocol.leader.status import on_one_file_system, run_status, with_last_frame
+from bondchain.protocol.leader.status import job_status, on_one_file_system, run_status, with_last_frame
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.runtime.store.store import read_frames, read_history, read_ledger
 from bondchain.schemas.status import Status
@@ -46,9 +46,10 @@ def status_in(folder: Path, run: str | None) -> Status:
 
 
 def _named_or_newest(ledger: Ledger, run: str | None) -> str | None:
-    if run is not None and run not in ledger.runs:
+    jobs = ledger.job_ids()
+    if run is not None and run not in jobs:
         raise BadInput(f"there is no run {run}")
-    return run or max(ledger.runs, key=lambda name: ledger.runs[name].number, default=None)
+    return run or max(jobs, key=lambda name: ledger.runs[name].number, default=None)
 
 
 def _stored_status(folder: Path, run: str) -> Status:
@@ -58,14 +59,14 @@ def _stored_status(folder: Path, run: str) -> Status:
         why_stale = "the cluster is not running. Start it again with the same command, and the run goes on"
     read = partial(one_host.read_store, folder)
     ledger = read_ledger(read)
-    found = run_status(ledger.runs[run], ledger.saved[run], _empty_roster(folder), None, stale=why_stale)
+    found = job_status(ledger, run, _empty_roster(folder), {}, stale=why_stale)
     # An empty roster has heard of no node, but we can see which processes are alive.
     alive = {process.name for process in one_host.processes(folder)}
     unreachable = tuple(name for name in found.unreachable if name not in alive)
     found = replace(found, unreachable=unreachable, stale=found.ended_at is None)
     if one_host.load_config(folder).one_file_system:
         found = on_one_file_system(found)
-    return with_last_frame(found, read_frames(read, run))
+    return with_last_frame(found, read_frames(read, ledger.main_run(run).id))
 
 
 def _status_of_no_run(folder: Path) -> Status:

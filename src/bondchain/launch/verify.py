@@ -13,7 +13,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.replication import name_sites
-from bondchain.protocol.ledger import Manifest, Run, Saved, files_of
+from bondchain.protocol.ledger import Job, Manifest, Run, Saved, files_of
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
@@ -35,17 +35,33 @@ class CheckResult:
 def verify(config: Config, read: Read) -> list[CheckResult]:
     """The cluster may be running, so a file counts as missing only if the store still names it afterwards."""
     ledger, check_results = read_ledger(read), []
-    for run in sorted(ledger.runs.values(), key=lambda run: run.number):
-        events = [msgspec.json.decode(line) for line in read_history(read, run.id).splitlines()]
-        check_result = CheckResult(run.id, len(events))
-        if len(events) < run.event - run.forgotten and run.id in read_ledger(read, run.id).runs:
-            check_result.breaches.append(
-                f"the history lacks {run.event - run.forgotten - len(events)} events"
-            )
-        check_result.breaches += check_history(events, run.spec.site_count, run.spec.keep_state)
-        _check_files(config, read, run, ledger.saved[run.id], check_result)
+    for job in map(ledger.job, ledger.job_ids()):
+        events = [msgspec.json.decode(line) for line in read_history(read, job.id).splitlines()]
+        check_result = CheckResult(job.id, len(events))
+        missing_count = job.event - job.forgotten - len(events)
+        if missing_count > 0 and job.id in read_ledger(read, job.id).runs:
+            check_result.breaches.append(f"the history lacks {missing_count} events")
+        sound: dict[str, Path] = {}  # A copy of each file. The first run finds the program for the others.
+        for run in ledger.runs_in(job.id):
+            own = _events_of(run, job, events)
+            check_result.breaches += check_history(own, run.spec.site_count, run.spec.keep_state)
+            sound |= _check_copies(config, read, job, run, ledger.saved[run.id], check_result)
+            _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
     return check_results
+
+
+def _events_of(run: Run, job: Job | Run, events: list[Event]) -> list[Event]:
+    """An event that names no member may be from when the job was only its first run."""
+    if isinstance(job, Run):
+        return events
+
+    def run_named_by(event: Event) -> str | None:
+        return job.runs.get(event["member"]) if "member" in event else job.id
+
+    own = [event for event in events if run_named_by(event) == run.id]
+    is_whole = job.forgotten == 0
+    return [{"event": "submitted"}, *own] if is_whole else own
 
 
 def check_history(events: Sequence[Event], site_count: int, keep_state: bool = False) -> Iterator[str]:
@@ -54,7 +70,6 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
     epoch, attempt = (0, 1) if is_whole else (None, None)
     standing: list[int | None] = [0 if is_whole else None]  # What a restart could load, newest last.
     computed_s = {0: 0.0}  # How long each checkpoint had taken to compute, by its gate index.
-    shared = None  # The checkpoint that a ladder keeps for its next rung, however old.
     for event in events:
         if "out_of_reach_s" in event:
             yield from _check_retirement(event, computed_s, standing)
@@ -75,14 +90,8 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
                 if event["gate_index"] < (standing[-1] or 0):
                     yield f"the checkpoint at gate {event['gate_index']} is older than the one before it"
                 standing = [*standing, event["gate_index"]]
-                shared = event["gate_index"] if event.get("shared") else shared
                 if len(standing) > KEPT_MANIFESTS:
-                    newest = standing[-KEPT_MANIFESTS:]
-                    standing = [0, *(each for each in standing[1:] if each == shared not in newest), *newest]
-            case "rung":
-                if event["gate_index"] and None not in standing and event["gate_index"] not in standing:
-                    yield f"the rung at cap {event['max_bond']} began at a gate that was not saved"
-                standing, shared = [0, event["gate_index"]], event["gate_index"]
+                    standing = [0, *standing[-KEPT_MANIFESTS:]]
             case "retired" if event["gate_index"] in standing[1:]:
                 del standing[standing.index(event["gate_index"], 1)]
             case "restart":
@@ -94,8 +103,10 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
                 if attempt not in (None, event["attempt"] - 1):
                     yield f"attempt {event['attempt']} follows attempt {attempt}"
                 attempt = event["attempt"]
-            case "done":
+            case "done" | "member_done":
                 standing = [0, standing[-1]] if keep_state else [0]
+            case "member_cancelled":
+                standing = [0]
 
 
 def _check_retirement(
@@ -126,8 +137,7 @@ def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:
             yield f"{name} has sites {name_sites(shard['sites'])} on too few machines"
 
 
-def _check_files(config: Config, read: Read, run: Run, saved: Saved, check_result: CheckResult) -> None:
-    sound = _check_copies(config, read, run, saved, check_result)
+def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: CheckResult) -> None:
     with _open(sound.get(run.input_names[0])) as program_file:
         if program_file is None:
             return
@@ -144,11 +154,13 @@ def _check_files(config: Config, read: Read, run: Run, saved: Saved, check_resul
         check_result.breaches.append("the run is done, but its result is not saved")
 
 
-def _check_copies(config: Config, read: Read, run: Run, saved: Saved, result: CheckResult) -> dict[str, Path]:
+def _check_copies(
+    config: Config, read: Read, job: Job | Run, run: Run, saved: Saved, result: CheckResult
+) -> dict[str, Path]:
     """Check every copy against its name. Returns a sound copy of each file that has one."""
     sound: dict[str, Path] = {}
     faults = []
-    inputs = run.input_names if run.phase in ("active", "done") else []
+    inputs = run.input_names if run.id == job.id and job.phase in ("active", "done") else []
     for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
         machines = set(saved.copies.get(name, ()))
         if len(machines) < config.copy_count:
@@ -160,7 +172,7 @@ def _check_copies(config: Config, read: Read, run: Run, saved: Saved, result: Ch
                 faults.append((name, machine, f"{path} {fault}"))
             else:
                 sound[name] = path
-    copies_now = read_ledger(read, run.id).saved.get(run.id, Saved()).copies if faults else {}
+    copies_now = read_ledger(read, job.id).saved.get(run.id, Saved()).copies if faults else {}
     result.breaches += [fault for name, machine, fault in faults if machine in copies_now.get(name, ())]
     return sound
 

@@ -10,7 +10,7 @@ A *shard* is a file of sites. Checkpoints and saved states are made of them, and
 
 import math
 import zipfile
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import IO, Any
 
 import numpy as np
@@ -39,18 +39,9 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     last_block_layer: float = 0.0  # One more than the layer of the last of them.
     single_precision_gates: float = 0.0
     single_precision_misses: float = 0.0  # Vain tries. The kernel tries less often after them.
-    # Every bond cap from this one up would have given the bond's gates the same bits. Infinite once the run's
-    # own cap may have mattered. The rungs of a ladder share a state while this is finite in all its sites.
-    same_from_cap: float = 0.0
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
     warm_gates: float = 0.0  # How many gates started from the old basis.
     warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
-
-
-def same_from_cap(running_totals: Iterable[float]) -> int | None:
-    """That running total for several sites together. None if the cap has mattered."""
-    largest = max(running_totals, default=0.0)
-    return int(largest) if math.isfinite(largest) else None
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:
@@ -67,6 +58,9 @@ RUNNING_TOTALS = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is f
 ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred")
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 _SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
+# For a time between releases 0.1 and 0.2, shards had one more field before `blurred`. It is ignored.
+_WITH_DROPPED_FIELD = [*SCALARS.descr[:14], ("same_from_cap", "<f8"), *SCALARS.descr[14:]]
+_SCALARS_OF_ANY_RELEASE += [np.dtype(_WITH_DROPPED_FIELD[:count]) for count in range(15, 19)]
 _ENTRY_TYPES = ["<c16", "<c8"]
 
 
@@ -108,6 +102,7 @@ def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
         tensor = BlockTensor.from_table(table, _read_array(shard, f"blocks_{index}", _ENTRY_TYPES, 1))
     if tensor.shape[0] != len(schmidt):
         raise ValueError(f"site {index} has shape {tensor.shape} and {len(schmidt)} Schmidt values")
+    scalars.pop("same_from_cap", None)
     # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
     scalars.setdefault("discarded_amplitude", math.sqrt(max(1, scalars["clock"]) * abs(scalars["discarded"])))
     return Site(tensor=tensor, schmidt=schmidt, **scalars)

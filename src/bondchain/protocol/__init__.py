@@ -7,6 +7,7 @@ run/ controls one run, and leader/ drives those three. The files here are what t
     effects.py   what a state machine hears, and what it asks for
     tasks.py     the work that they ask for, as plain data
     ledger.py    what the store holds
+    drafts.py    changes to that, before they are committed
     layout.py    which node has which sites
     failures.py  the ways in which a node's work can fail
     timings.py   how long a node's gates have taken

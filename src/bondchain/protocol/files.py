@@ -5,6 +5,9 @@
     r7/checkpoint-12/<digest>-<size>.npz     a shard
     r7/points/<digest>-<size>.point          what was read at one layer
 
+A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
+shares the inputs and working copies of the first.
+
 A name says what the bytes must be, so a file can be checked by itself and never changes. Folders are deleted
 whole, and only once the store says that they will never be needed again, so an order to delete does no harm
 however late it is carried out.
@@ -41,16 +44,20 @@ def run_of(name: str) -> str:
     return name.partition("/")[0]
 
 
+def job_of(run: str) -> str:
+    return run.partition("_")[0]
+
+
 def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
 
 
 def input_name(run: str, content: str) -> str:
-    return f"{run}/input/{content}"
+    return f"{job_of(run)}/input/{content}"
 
 
 def work_name(run: str, content: str) -> str:
-    return f"{run}/work/{content}"
+    return f"{job_of(run)}/work/{content}"
 
 
 def checkpoint_folder(run: str, serial: int) -> str:

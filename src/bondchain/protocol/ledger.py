@@ -1,10 +1,21 @@
-"""What the store holds. Only the leader changes it, and nothing takes effect until it is committed."""
+"""What the store holds. Only the leader changes it, and nothing takes effect until it is committed.
+
+    ledger/run/r7       a Run: what it computes, its phase, and its present attempt
+    ledger/saved/r7     what that run has Saved: checkpoints, points, and the machines that hold them
+    ledger/job/r7       a Job, but only if it may have several members. Their runs are r7, r7_64, ...
+    ledger/cluster      the last id given out, and what the operator has declared about machines
+    ledger/note/NAME    notes of the service, such as tokens
+    history/r7/SERIAL   one event of a job's history
+    timeline/r7/frames  a run's bonds and cuts over time
+
+Every coordinator holds the keys under ledger/ in memory, as a `Ledger`. drafts.py makes changes to them.
+"""
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from itertools import chain
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 from msgspec import Struct
@@ -12,18 +23,13 @@ from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.failures import FailureHistory
-from bondchain.protocol.files import input_name, size_of
+from bondchain.protocol.files import input_name, job_of, size_of
 from bondchain.protocol.layout import Layout
-from bondchain.results.ladder import Climb, Ladder
+from bondchain.results.ladder import Ladder
+from bondchain.results.policies import Decision, Policy, policy_for
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
-
-HISTORY_LENGTH = 10_000  # Events kept for each run; older ones are dropped.
-HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
-OLD_HISTORY_LENGTH = 50  # And once the run has been over for so long:
-OLD_AFTER_S = 14 * 24 * 3600.0
-
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
 
@@ -37,11 +43,6 @@ class Manifest(Struct, frozen=True):
     shards: tuple[Shard, ...]
     computed_s: float = 0.0  # How long the run had computed when its slowest site got here,
     threads: int = 1  # and on how many threads it then ran. They say what losing this checkpoint costs.
-
-    @property
-    def same_from_cap(self) -> int | None:
-        caps = [shard.same_from_cap for shard in self.shards if shard.same_from_cap is not None]
-        return max(caps) if len(caps) == len(self.shards) else None
 
     def assert_whole(self, site_count: int) -> None:
         sites = sorted(site for shard in self.shards for site in shard.sites)
@@ -62,8 +63,10 @@ class Inputs(Struct, frozen=True):
 
 
 class Spec(Struct, frozen=True):
+    """What was submitted, or the part of it that one run computes."""
+
     owner: str
-    key: str  # Chosen by the client. The same owner and key always mean the same run.
+    key: str  # Chosen by the client. The same owner and key always mean the same job.
     name: str
     inputs: Inputs
     site_count: int
@@ -71,9 +74,7 @@ class Spec(Struct, frozen=True):
     tuning: Tuning = Tuning()
     keep_state: bool = False
     compile_s: float = 0.0
-    ladder: Ladder | None = (
-        None  # With one, the cap in `inputs` is that of the present rung: see protocol/leader/jobs.py.
-    )
+    ladder: Ladder | None = None  # Only a job has one. Its largest cap is that of `inputs`.
 
 
 class Participant(Struct, frozen=True):
@@ -119,46 +120,29 @@ Phase = Literal["staging", "active", "done", "failed", "cancelled"]
 UNFINISHED: tuple[Phase, ...] = ("staging", "active")
 
 
-# `rename` keeps the names under which fields are stored.
-class Run(Struct, frozen=True, rename={"failure_history": "suspicion", "checkpoint_serial": "mark"}):
+class LedgerEntry(Struct, frozen=True):
+    """What a job and a run both have. A plain job is one run, whose entry serves as the job's too."""
+
     id: str
     spec: Spec
     submitted_at: float
-    phase: Phase = "staging"  # Staging lasts until the inputs are safe; only then is the run confirmed.
+    phase: Phase = "staging"  # Staging lasts until the inputs are safe; only then is the job confirmed.
     reason: str = ""  # Why it failed or is paused.
-    arithmetic: str | None = None
-    plan: AttemptPlan | None = None
-    started_at: float | None = None
-    gates_done_at: float | None = None
     ended_at: float | None = None
     held: bool = False  # Its owner has suspended it.
-    computed_s: float = 0.0  # A recent reading of its work clock, for the next leader.
-    forgotten: int = 0  # How many of its first events have been dropped from the history.
+    # The rest is about the history, which only a job has.
+    event: int = 0  # The serial of its last event.
+    forgotten: int = 0  # How many of its first events have been dropped.
     history_bytes: int = 0  # Of all the events that it has ever had.
-    block_ends: tuple[int, ...] = ()  # The last event of each of the history's full blocks.
-    failure_history: FailureHistory = FailureHistory()
-    climb: Climb | None = None  # The last verdict on its ladder.
-    earlier_attempts: int = 0  # Those of the rungs before this one,
-    earlier_restarts: int = 0  # and how many of them were not a rung's first.
-    # Each of these is the last number given out.
-    attempt: int = 0
-    version: int = 0
-    epoch: int = 0
-    checkpoint_serial: int = 0
-    event: int = 0
-    checkpoint_count: int = 0
+    block_ends: tuple[int, ...] = ()  # The last event of each of its full blocks.
 
     @property
     def number(self) -> int:
-        return int(self.id[1:])
+        return int(job_of(self.id)[1:])
 
     @property
     def max_bond(self) -> int:
         return self.spec.inputs.truncation.max_bond
-
-    @property
-    def restart_count(self) -> int:
-        return self.earlier_restarts + max(0, self.attempt - self.earlier_attempts - 1)
 
     @property
     def input_names(self) -> list[str]:
@@ -169,22 +153,49 @@ class Run(Struct, frozen=True, rename={"failure_history": "suspicion", "checkpoi
         """The inputs without which no result can be read."""
         return self.input_names[:2]
 
+    @property
+    def policy(self) -> Policy:
+        return policy_for(self.spec.ladder, self.spec.inputs.truncation)
+
+
+# `rename` keeps the names under which fields are stored.
+class Run(LedgerEntry, frozen=True, rename={"failure_history": "suspicion", "checkpoint_serial": "mark"}):
+    arithmetic: str | None = None  # It is bound to one from its first attempt on.
+    plan: AttemptPlan | None = None
+    started_at: float | None = None
+    gates_done_at: float | None = None
+    computed_s: float = 0.0  # A recent reading of its work clock, for the next leader.
+    failure_history: FailureHistory = FailureHistory()
+    # Each of these is the last number given out.
+    attempt: int = 0
+    version: int = 0
+    epoch: int = 0
+    checkpoint_serial: int = 0
+    checkpoint_count: int = 0
+
+    @property
+    def restart_count(self) -> int:
+        return max(0, self.attempt - 1)
+
+
+class Job(LedgerEntry, frozen=True, kw_only=True):
+    """A job that may have several members: see results/policies.py and leader/jobs.py."""
+
+    runs: dict[int, str]  # For each member that has ever been asked for, the id of its run.
+    decision: Decision  # The last of its policy.
+
+    @classmethod
+    def of(cls, run: Run) -> "Job":
+        """A plain job as one whose first member is its run, with the history that it has had."""
+        shared = {name: getattr(run, name) for name in LedgerEntry.__struct_fields__}
+        job = cls(**shared, runs={run.max_bond: run.id}, decision=Decision((run.max_bond,)))
+        return replace(job, reason="")
+
 
 class SavedPoint(Struct, frozen=True):
     layer: int
     file: str
     final: bool
-    same_from_cap: int | None = None
-
-
-class SavedRung(Struct, frozen=True):
-    """What is kept of a ladder's rung while the run is at another."""
-
-    max_bond: int
-    points: tuple[SavedPoint, ...]
-    probes: bool
-    gates_s: float
-    readout_s: float
 
 
 class Saved(Struct, frozen=True):
@@ -193,13 +204,10 @@ class Saved(Struct, frozen=True):
     manifests: tuple[Manifest, ...] = ()  # Newest first.
     points: tuple[SavedPoint, ...] = ()  # In order, with no gap.
     copies: dict[str, tuple[str, ...]] = {}  # The machines that hold each of their files, and each input.
-    rungs: tuple[SavedRung, ...] = ()
 
     @property
     def point_files(self) -> list[str]:
-        """Of all rungs."""
-        rungs = [self.points, *(rung.points for rung in self.rungs)]
-        return [point.file for points in rungs for point in points]
+        return [point.file for point in self.points]
 
     @property
     def size_bytes(self) -> int:
@@ -230,6 +238,7 @@ class Cluster(Struct, frozen=True):
 
 
 _decode_run = msgspec.msgpack.Decoder(Run).decode
+_decode_job = msgspec.msgpack.Decoder(Job).decode
 _decode_saved = msgspec.msgpack.Decoder(Saved).decode
 
 
@@ -237,17 +246,22 @@ def run_key(run: str) -> str:
     return f"{Ledger.PREFIX}run/{run}"
 
 
+def job_key(job: str) -> str:
+    return f"{Ledger.PREFIX}job/{job}"
+
+
 def saved_key(run: str) -> str:
     return f"{Ledger.PREFIX}saved/{run}"
 
 
 def runs_changed_by(changes: Changes) -> list[str]:
-    prefixes = run_key(""), saved_key("")
+    """A change to a job counts as one to its first run."""
+    prefixes = run_key(""), saved_key(""), job_key("")
     return list(dict.fromkeys(key.rpartition("/")[2] for key in changes if key.startswith(prefixes)))
 
 
-def history_prefix(run: str) -> str:
-    return f"history/{run}/"
+def history_prefix(job: str) -> str:
+    return f"history/{job}/"
 
 
 def timeline_key(run: str) -> str:
@@ -258,8 +272,8 @@ def note_key(name: str) -> str:
     return f"{Ledger.PREFIX}note/{name}"
 
 
-def history_key(run: str, serial: int) -> str:
-    return f"{history_prefix(run)}{serial:012}"
+def history_key(job: str, serial: int) -> str:
+    return f"{history_prefix(job)}{serial:012}"
 
 
 @dataclass
@@ -271,22 +285,43 @@ class Ledger:
     cluster: Cluster = field(default_factory=Cluster)
     runs: dict[str, Run] = field(default_factory=dict)
     saved: dict[str, Saved] = field(default_factory=dict)
+    jobs: dict[str, Job] = field(default_factory=dict)  # Plain ones are not among them: ask `job`.
     notes: dict[str, bytes] = field(default_factory=dict)  # Kept for the service, which alone reads them.
-    ids: dict[str, dict[str, str]] = field(default_factory=dict)  # Of the runs, by owner and then by key.
+    ids: dict[str, dict[str, str]] = field(default_factory=dict)  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
 
-    def runs_of(self, owner: str) -> list[Run]:
-        return [self.runs[run] for run in self.ids.get(owner, {}).values()]
+    def job(self, name: str) -> Job | Run:
+        return self.jobs.get(name) or self.runs[name]
 
-    def find(self, owner: str, key: str) -> Run | None:
-        return self.runs.get(self.ids.get(owner, {}).get(key, ""))
+    def job_ids(self) -> list[str]:
+        """Oldest first."""
+        return [name for name in self.runs if name == job_of(name)]
 
-    def excerpt(self, runs: Iterable[Run]) -> "Ledger":
-        """A copy to try changes on, with only these runs."""
+    def jobs_of(self, owner: str) -> list[str]:
+        return list(self.ids.get(owner, {}).values())
+
+    def find(self, owner: str, key: str) -> str | None:
+        return self.ids.get(owner, {}).get(key)
+
+    def runs_in(self, job: str) -> list[Run]:
+        """The first is the one that has the job's id."""
+        names = self.jobs[job].runs.values() if job in self.jobs else [job]
+        return [self.runs[name] for name in names]
+
+    def main_run(self, job: str) -> Run:
+        """That of the member which stands for the job."""
+        entry = self.job(job)
+        return entry if isinstance(entry, Run) else self.runs[entry.runs.get(entry.decision.main, job)]
+
+    def excerpt(self, jobs: Iterable[str]) -> "Ledger":
+        """A copy with only these jobs, to try changes on or to read at leisure. It counts no copies."""
         excerpt = Ledger(self.cluster)
-        for run in runs:
-            excerpt._put_run(run)
-            excerpt._put_saved(run.id, self.saved[run.id])
+        for name in jobs:
+            if name in self.jobs:
+                excerpt.jobs[name] = self.jobs[name]
+            for run in self.runs_in(name):
+                excerpt._put_run(run)
+                excerpt.saved[run.id] = self.saved[run.id]
         return excerpt
 
     def cluster_with(self, **fields: object) -> Changes:
@@ -302,6 +337,10 @@ class Ledger:
                     self._put_saved(run, _decode_saved(raw))
                 case ["ledger", "run", run], None:
                     self._remove(run)
+                case ["ledger", "job", job], bytes(raw):
+                    self.jobs[job] = _decode_job(raw)
+                case ["ledger", "job", job], None:
+                    self.jobs.pop(job, None)
                 case ["ledger", "cluster"], bytes(raw):
                     self.cluster = msgspec.msgpack.decode(raw, type=Cluster)
                 case ["ledger", "note", name], bytes(raw):
@@ -311,7 +350,7 @@ class Ledger:
 
     def _put_run(self, run: Run) -> None:
         self.runs[run.id] = run
-        self.ids.setdefault(run.spec.owner, {})[run.spec.key] = run.id
+        self.ids.setdefault(run.spec.owner, {})[run.spec.key] = job_of(run.id)
 
     def _put_saved(self, run: str, saved: Saved) -> None:
         if before := self.saved.get(run):
@@ -323,78 +362,8 @@ class Ledger:
         self._put_saved(name, Saved())
         del self.saved[name]
         run = self.runs.pop(name, None)  # It may have been made in the same commit.
-        if run and self.ids[run.spec.owner].get(run.spec.key) == name:
+        if run and self.find(run.spec.owner, run.spec.key) == name:
             del self.ids[run.spec.owner][run.spec.key]
-
-
-class Draft:
-    """Changes to one run, to be committed together with the history that tells of them."""
-
-    def __init__(self, run: Run, saved: Saved, wall_s: float) -> None:
-        self.run, self.saved, self.wall_s = run, saved, wall_s
-        self.extra: Changes = {}
-
-    def update(self, **fields: Any) -> None:
-        self.run = replace(self.run, **fields)
-
-    def replan(self, **fields: Any) -> None:
-        assert self.run.plan is not None
-        version = self.run.version + 1
-        self.update(version=version, plan=replace(self.run.plan, version=version, **fields))
-
-    def save(self, copies: Mapping[str, tuple[str, ...]] | None = None, **fields: Any) -> None:
-        """Change what is saved, and forget the copies of files that are no longer part of it."""
-        saved = replace(self.saved, **fields)
-        known = {**saved.copies, **(copies or {})}
-        names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
-        self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
-
-    def record(self, event: str, **fields: Any) -> None:
-        serial = self.run.event + 1
-        self.update(event=serial)
-        line = {"time": self.wall_s, "event": event, **fields}
-        self.extra[history_key(self.run.id, serial)] = encoded = msgspec.json.encode(line)
-        self._count_history_bytes(len(encoded))
-        self.shorten_history(HISTORY_LENGTH)
-
-    def _count_history_bytes(self, size_bytes: int) -> None:
-        """Events are dropped a block at a time, so that the size of each need not be remembered."""
-        run = self.run
-        total_bytes, block_ends = run.history_bytes + size_bytes, run.block_ends
-        if total_bytes // HISTORY_BLOCK_BYTES > run.history_bytes // HISTORY_BLOCK_BYTES:
-            block_ends = (*block_ends, run.event)
-        if len(block_ends) >= HISTORY_BLOCKS:
-            self.shorten_history(run.event - block_ends[0])
-            block_ends = block_ends[1:]
-        self.update(history_bytes=total_bytes, block_ends=block_ends)
-
-    def shorten_history(self, length: int) -> None:
-        if serials := range(self.run.forgotten + 1, self.run.event - length + 1):
-            self.extra |= dict.fromkeys(history_key(self.run.id, serial) for serial in serials)
-            self.update(forgotten=serials[-1])
-
-    def end(self, phase: Phase, reason: str = "") -> None:
-        """A failed run keeps its checkpoints, so that submitting it again resumes it."""
-        self.update(phase=phase, reason=reason, plan=None, held=False, ended_at=self.wall_s)
-        if phase != "failed":
-            keep = phase == "done" and self.run.spec.keep_state
-            self.save(manifests=self.saved.manifests[:1] if keep else ())
-        self.record(phase, **({"reason": reason} if reason else {}))
-
-    def changes(self, ledger: Ledger) -> Changes:
-        changes = dict(self.extra)
-        if self.run is not ledger.runs.get(self.run.id):
-            changes[run_key(self.run.id)] = msgspec.msgpack.encode(self.run)
-        if self.saved is not ledger.saved.get(self.run.id):
-            changes[saved_key(self.run.id)] = msgspec.msgpack.encode(self.saved)
-        return changes
-
-
-def erase(run: Run) -> Changes:
-    """The changes that remove every trace of a run from the store."""
-    serials = range(run.forgotten + 1, run.event + 1)
-    keys = [run_key(run.id), saved_key(run.id), timeline_key(run.id)]
-    return dict.fromkeys(keys + [history_key(run.id, serial) for serial in serials])
 
 
 def files_of(manifests: Iterable[Manifest]) -> list[str]:

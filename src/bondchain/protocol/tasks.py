@@ -4,7 +4,6 @@ A state machine never waits. It returns one of these among its effects, runtime/
 another thread, and the event `TaskDone` brings back what that returned or raised. Each docstring says what.
 """
 
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -15,11 +14,11 @@ from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.files import Listing, Transfer
-from bondchain.protocol.ledger import Inputs
+from bondchain.protocol.ledger import Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import Step
-from bondchain.results.ladder import Climber
+from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
 
 
@@ -151,10 +150,18 @@ class OpenProgram(Task):
     probes: bool
 
 
-class JudgeLadder(Task):
-    """Read a ladder's new points, and ask its policy what comes next. Gives a `Climb`."""
+class Consultation(NamedTuple):
+    """What a job's policy has decided, and all that makes asking it again cheaper."""
 
-    climber: Callable[[], Climber]  # Making it parses the request, which is no work for the leader's loop.
-    files_by_cap: dict[int, list[str]]
-    copies: dict[str, str]  # For each file that has not been read yet, its copy on this machine.
-    read: dict[str, Point]  # By file. The task adds to it, and nothing else may touch it meanwhile.
+    decision: Decision
+    saved: dict[int, tuple[SavedPoint, ...]]  # By member: the points that the decision is about.
+    policy: Policy
+    read: dict[str, Point]  # The same points, by file.
+
+
+class ConsultPolicy(Task):
+    """Read a job's new points from their working copies, and ask its policy. Gives a `Consultation`."""
+
+    job: Job
+    saved: dict[int, tuple[SavedPoint, ...]]
+    earlier: Consultation | None  # It is handed over: whoever asks must not use its policy again.

@@ -14,7 +14,6 @@ from msgspec import msgpack
 from bondchain.errors import BadInput
 from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log
 from bondchain.mps.program import Program
-from bondchain.mps.site import same_from_cap
 from bondchain.readout.local import LocalReader, summary_columns
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import Point, pack
@@ -73,7 +72,6 @@ class ReadoutPlan:
             last_block_layers=[int(after) - 1 for after in of_bonds["last_block_layer"]],
             single_precision_gates=int(_total(of_sites["single_precision_gates"])),
             warm_gates=int(_total(of_sites["warm_gates"])),
-            same_from_cap=same_from_cap(of_sites["same_from_cap"]),
             readout_mismatch=max(map(msgpack.decode, found[Topic.MISMATCH]), default=0.0),
             observables=self._paulis.observables(means),
             correlations=self._paulis.correlations(means),

@@ -58,7 +58,6 @@ class Point(Struct, frozen=True):
     last_block_layers: list[int] = []  # and the layer of the last that did, or -1.
     single_precision_gates: int = 0
     warm_gates: int = 0
-    same_from_cap: int | None = None  # See Site. None if the cap has mattered.
     readout_mismatch: float = 0.0  # The worst that any boundary between two stretches kept: see stretches.py.
     observables: dict[str, float] = {}  # Empty if the point was read only to watch the fidelity.
     correlations: dict[str, Correlations] = {}

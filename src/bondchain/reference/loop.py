@@ -23,7 +23,7 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
 from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import fingerprint
-from bondchain.results.ladder import Climb, Climber, Ladder, is_shared, join_rungs
+from bondchain.results.policies import Decision, Policy
 from bondchain.results.result import Result, Timing, assemble
 from bondchain.system.memory import ensure_room
 
@@ -55,50 +55,48 @@ def run_reference(
     `on_reading` gets how many readings are left, fractions too, after every step of one.
     """
     request = request or Request()
-    loop = _Loop(program, truncation, request, _first_sites(program, request, start), (), until)
+    loop = _Loop(program, truncation, request, start, until)
     for point in loop.read_points(on_gate, on_reading):
         if on_point:
             on_point(point)
     return loop.result(), loop.final_sites()
 
 
-def climb_reference(
+def run_job(
     program: Program,
-    truncation: Truncation,
+    policy: Policy,
     request: Request,
-    ladder: Ladder,
     *,
     start: Sequence[Site] | None = None,
     until: int | None = None,
     on_gate: OnGate | None = None,
     on_reading: OnReading | None = None,
-    on_point: Callable[[Climb, Callable[[], Result]], None] | None = None,
+    on_point: Callable[[int, Decision, Callable[[], Result]], None] | None = None,
 ) -> tuple[Result, list[Site]]:
-    """The same for a ladder. `on_point` gets how far it has got, and a way to the rung's result so far."""
-    request = replace(request, probes=True)
-    climber = Climber(ladder, program.header, truncation, request)
-    first_sites = _first_sites(program, request, start)
-    shared_sites, shared_points = first_sites, list[Point]()  # As far as no cap has mattered.
+    """The same for each member that the policy asks for, in turn. The sites are the main member's.
+
+    `on_point` gets the member that read it, what the policy now says, and a way to the member's result so
+    far.
+    """
+    request = replace(request, probes=request.probes or policy.needs_probes)
+    policy.study(program.header, request)
     points: dict[int, list[Point]] = {}
     results: dict[int, Result] = {}
-    climb = climber.climb(points)
-    while cap := climb.next_cap:
-        if shared_points and not is_shared(shared_points[-1].same_from_cap, cap):
-            shared_sites, shared_points = first_sites, []
-        loop = _Loop(program, replace(truncation, max_bond=cap), request, shared_sites, shared_points, until)
-        points[cap] = loop.points
-        climb = climber.climb(points)
-        for point in loop.read_points(on_gate, on_reading):
-            if point.same_from_cap is not None:
-                shared_sites, shared_points = list(loop.sites), list(loop.points)
-            climb = climber.climb(points)
+    decision = policy.next(points)
+    while not decision.is_final:
+        member = next(each for each in decision.members if each not in results)
+        loop = _Loop(program, policy.truncation_of(member), request, start, until)
+        points[member] = loop.points
+        for _ in loop.read_points(on_gate, on_reading):
+            decision = policy.next(points)
             if on_point:
-                on_point(climb, loop.result)
-            if climb.next_cap != cap:
+                on_point(member, decision, loop.result)
+            if member not in decision.members:
                 break
-        results[cap] = loop.result()
-    whole = [results[rung.max_bond] for rung in climb.rungs if not rung.given_up]
-    return join_rungs(ladder, climb, whole), loop.final_sites()
+        results[member] = loop.result()
+        if member == decision.main:
+            sites = loop.final_sites()
+    return policy.combine(decision, results), sites
 
 
 def _first_sites(program: Program, request: Request, start: Sequence[Site] | None) -> list[Site]:
@@ -108,15 +106,14 @@ def _first_sites(program: Program, request: Request, start: Sequence[Site] | Non
 
 
 class _Loop:
-    """The run at one cap. `sites` are as they were at the last of `points`, or else at the start."""
+    """One run. `sites` and `points` are as far as it has got."""
 
     def __init__(
         self,
         program: Program,
         truncation: Truncation,
         request: Request,
-        sites: Sequence[Site],
-        points: Sequence[Point],
+        start: Sequence[Site] | None,
         until: int | None,
     ) -> None:
         self._began_s, self._readout_s, gate_count = time.perf_counter(), 0.0, program.header.gate_count
@@ -125,15 +122,14 @@ class _Loop:
         self._until = gate_count if until is None else until
         if not 0 <= self._until <= gate_count:
             raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
-        self.sites, self.points = list(sites), list(points)
+        self.sites, self.points = _first_sites(program, request, start), list[Point]()
         self._has_values = is_users_state(program, self._until)
 
     def read_points(self, on_gate: OnGate | None, on_reading: OnReading | None) -> Iterator[Point]:
         sites, points, reader, truncation = self.sites, self.points, self._reader, self._truncation
-        gates_done = points[-1].gate_index if points else 0
-        gates = islice(self._program.stored_gates(), gates_done, None)
+        gates, gates_done = self._program.stored_gates(), 0
         memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
-        stops = _stops(self._program, reader, self._until)[len(points) :]
+        stops = _stops(self._program, reader, self._until)
         readings_left = float(len(stops))
 
         def on_step(share: float) -> None:

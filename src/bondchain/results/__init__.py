@@ -2,7 +2,9 @@
 
     result.py      the result, assembled from the readings
     tables.py      a result as text or HTML
-    ladder.py      which bond cap to run next
+    policies.py    which members a job has, and how their results become one
+    ladder.py      one circuit at several bond caps
+    tolerance.py   choosing those caps to meet a tolerance
     error_bars.py  error bars from two bond caps: the rule
     evidence.py    what the two caps show of each value
     losses.py      what truncation discarded near an observable

@@ -31,8 +31,9 @@ from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
 from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.leader import coordinator as core
-from bondchain.protocol.leader.commands import Command
+from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
+from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, timeline_key
 from bondchain.protocol.messages import Orders, Report
 from bondchain.protocol.tasks import Task, TaskDone
@@ -122,7 +123,7 @@ class CoordinatorProcess:
             for each in self.config.coordinators
         ]
 
-    def term(self) -> core.Term:
+    def term(self) -> Term:
         """Our term as leader, or NotLeader. Without the lock, only look up single values of its ledger."""
         if (term := self._core.term) is not None and self.roster.highest_term > term.number:
             raise NotLeader("nodes have obeyed a later leader than this coordinator's store knows of")
@@ -131,7 +132,7 @@ class CoordinatorProcess:
         return term
 
     @contextmanager
-    def leading(self) -> Iterator[core.Term]:
+    def leading(self) -> Iterator[Term]:
         """As `view`, for the leader alone."""
         with self._lock:
             yield self.term()
@@ -139,7 +140,7 @@ class CoordinatorProcess:
     def ask(self, command: Command) -> str:
         """Raises Refused or NotLeader."""
         answer: Future[str | Exception] = Future()
-        self._feed(core.Ask(command, answer.set_result))
+        self._feed(Ask(command, answer.set_result))
         try:
             value = answer.result(ANSWER_WITHIN_S)
         except TimeoutError:

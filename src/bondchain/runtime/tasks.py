@@ -18,6 +18,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
+from bondchain.schemas.shards import content_of
 
 
 def perform(task: tasks.Task, disk: Disk) -> object:
@@ -52,11 +53,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             _check_files(names, disk)
         case tasks.OpenProgram([program_name, request_name], probes):
             return _open_program(program_name, request_name, probes, disk)
-        case tasks.JudgeLadder(climber, files_by_cap, copies, read):
-            for name, copy in copies.items():
-                with disk.open(copy) as file:
-                    read[name] = msgspec.msgpack.decode(file.read(), type=Point)
-            return climber().climb({cap: [read[name] for name in own] for cap, own in files_by_cap.items()})
+        case tasks.ConsultPolicy():
+            return _consult_policy(task, disk)
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
@@ -66,6 +64,20 @@ def _open_program(program_name: str, request_name: str, probes: bool, disk: Disk
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)
     return Program(disk.open(program_name)), replace(request, probes=request.probes or probes)
+
+
+def _consult_policy(task: tasks.ConsultPolicy, disk: Disk) -> tasks.Consultation:
+    job, earlier = task.job, task.earlier
+    policy, read = (earlier.policy, earlier.read) if earlier else (job.policy, {})
+    if earlier is None:
+        program_name, request_name = job.program_and_request
+        program, request = _open_program(program_name, request_name, policy.needs_probes, disk)
+        policy.study(program.header, request)
+    for name in sorted({point.file for own in task.saved.values() for point in own} - read.keys()):
+        with disk.open(work_name(job.id, content_of(name))) as file:
+            read[name] = msgspec.msgpack.decode(file.read(), type=Point)
+    points = {member: [read[point.file] for point in own] for member, own in task.saved.items()}
+    return tasks.Consultation(policy.next(points), task.saved, policy, read)
 
 
 def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded:

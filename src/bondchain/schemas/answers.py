@@ -76,6 +76,7 @@ class Event(Struct, frozen=True):
     reason: str = ""
     gate_index: int | None = None
     serial: int = 0
+    member: int | None = None  # Which of its job's members it is about. In a ladder, that is the bond cap.
     max_bond: int | None = None  # Of a ladder's rung.
 
 

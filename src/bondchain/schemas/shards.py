@@ -20,7 +20,6 @@ class Shard(Struct, frozen=True):
 
     file: str
     sites: tuple[int, ...]
-    same_from_cap: int | None = None  # See Site. None if the cap has mattered.
 
 
 def content_of(name: str) -> str:

@@ -58,7 +58,7 @@ class Status(Struct, frozen=True, kw_only=True):
     started_at: float | None
     ended_at: float | None
     restart_count: int = 0
-    ladder: Ladder | None = None  # With one, the gates, bonds, times and `max_bond` are the present rung's.
+    ladder: Ladder | None = None  # With one, gates, bonds and `max_bond` are of its largest cap so far.
     climb: Climb | None = None
     nodes_reason: str = ""  # Why it has that many nodes.
     swings: tuple[int, ...] = ()  # For each cut, over how many sites it swings.

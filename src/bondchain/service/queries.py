@@ -1,9 +1,12 @@
-"""What a coordinator tells people about runs, and does for them. Calls block, and hold the lock briefly."""
+"""What a coordinator tells people about jobs, and does for them. Calls block, and hold the lock briefly.
+
+The API and its messages call a job a run, as most jobs are one.
+"""
 
 import io
 import time
-from collections import Counter
-from collections.abc import Collection, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
@@ -14,11 +17,10 @@ from msgspec.structs import replace
 
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import Transfer, run_of, size_of
+from bondchain.protocol.files import Transfer, job_of, run_of, size_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
-from bondchain.protocol.leader.jobs import ladder_result
-from bondchain.protocol.leader.status import machine_statuses, on_one_file_system, run_status, with_duties
-from bondchain.protocol.ledger import Ledger, Run, Saved, SavedRung, timeline_key
+from bondchain.protocol.leader.status import job_status, machine_statuses, on_one_file_system, with_duties
+from bondchain.protocol.ledger import Ledger, Run, Saved, timeline_key
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.point import Point
@@ -46,17 +48,17 @@ class Queries:
         self._process = process
         self._read_stale = partial(process.store.read, stale=True)
 
-    def status(self, caller: Caller, run_id: str, stale: bool = False) -> Status:
+    def status(self, caller: Caller, job: str, stale: bool = False) -> Status:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
         roster = self._process.roster
         try:
             with self._process.leading() as term:
-                run, saved = _find(term.ledger, caller, run_id)
-                status = run_status(run, saved, roster, term.controllers.get(run_id))
+                _check_access(term.ledger, caller, job)
+                status = job_status(term.ledger, job, roster, term.controllers)
         except NotLeader as why:
-            run, saved = self._record(caller, run_id, stale)
+            ledger = self._ledger_of(caller, job, stale)
             with self._process.view():
-                status = run_status(run, saved, roster, None, stale=self.explain(why))
+                status = job_status(ledger, job, roster, {}, stale=self.explain(why))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
         others = [process for each in self._process.coordinators() for process in each.processes]
@@ -72,16 +74,21 @@ class Queries:
                 found[question] = error
         return found
 
-    def last_frames(self, run_ids: Collection[str]) -> dict[str, list[Frame]]:
-        """The last frame that each of these runs has saved, if it has one and the store answers."""
+    def last_frames(self, jobs: Collection[str]) -> dict[str, list[Frame]]:
+        """The last frame that each of these jobs has saved, if it has one and the store answers."""
+        keys = {job: timeline_key(job) for job in jobs}
+        with suppress(NotLeader), self._process.leading() as term:
+            keys |= {
+                job: timeline_key(term.ledger.main_run(job).id) for job in jobs if job in term.ledger.jobs
+            }
         found: dict[str, bytes] = {}
         with suppress(StoreError):
-            found = self._process.store.read_keys([timeline_key(name) for name in run_ids])
-        return {name: decode_frames(found.get(timeline_key(name)))[-1:] for name in run_ids}
+            found = self._process.store.read_keys(list(keys.values()))
+        return {job: decode_frames(found.get(key))[-1:] for job, key in keys.items()}
 
-    def check_access(self, caller: Caller, run_id: str) -> None:
+    def check_access(self, caller: Caller, job: str) -> None:
         """It never blocks."""
-        _run(self._process.term().ledger, caller, run_id)
+        _check_access(self._process.term().ledger, caller, job)
 
     def explain(self, why: Exception) -> str:
         """Why the leader's word cannot be had from this coordinator."""
@@ -94,45 +101,45 @@ class Queries:
         return f"this coordinator does not lead; {leader.name} does, at {leader.url}"
 
     def runs(self, caller: Caller, limit: int) -> list[Summary]:
-        """The caller's unfinished runs and the newest `limit` of the others, oldest first."""
+        """The caller's unfinished jobs and the newest `limit` of the others, oldest first."""
         roster = self._process.roster
         with self._process.leading() as term:
             ledger = term.ledger
-            newest_first = reversed(ledger.runs.values() if caller.operator else ledger.runs_of(caller.user))
-            ended = islice((run for run in newest_first if run.id not in term.unfinished), limit)
-            records = [(run, ledger.saved[run.id]) for run in ended]
-            summaries = [
-                _summarise(run, ledger.saved[name], roster, term.controllers.get(name))
-                for name in term.unfinished
-                if _may_see(caller, run := ledger.runs[name])
-            ]
-        summaries += [_summarise(run, saved, roster, None) for run, saved in records]  # These cannot change.
+            newest_first = reversed(ledger.runs if caller.operator else ledger.jobs_of(caller.user))
+            all_ended = (job for job in newest_first if job == job_of(job) and job not in term.unfinished)
+            ended = list(islice(all_ended, limit))
+            excerpt = ledger.excerpt(ended)
+            unfinished = [job for job in term.unfinished if _may_see(caller, ledger.runs[job])]
+            summaries = [_summarise(ledger, job, roster, term.controllers) for job in unfinished]
+        summaries += [_summarise(excerpt, job, roster, {}) for job in ended]  # These need no lock.
         return sorted(summaries, key=lambda summary: (len(summary.run), summary.run))
 
     def queue(self) -> list[Share]:
         with self._process.leading() as term:
-            runs = [term.ledger.runs[name] for name in term.unfinished]
+            jobs = [term.ledger.runs_in(job) for job in term.unfinished]
             threads = {name: node.identity.threads for name, node in self._process.roster.nodes.items()}
+        runs = [run for own in jobs for run in own]
         held = [(run.spec.owner, node) for run in runs if run.plan for node in run.plan.layout.by_node]
-        sharing = Counter(node for _, node in held)
-        counts = Counter((run.spec.owner, run.plan is not None) for run in runs)
+        sharer_counts = Counter(node for _, node in held)
+        held_threads = defaultdict[str, float](float)
+        for owner, node in held:
+            held_threads[owner] += threads.get(node, 0) / sharer_counts[node]
+        counts = Counter((own[0].spec.owner, any(run.plan for run in own)) for own in jobs)
         return [
             Share(
-                owner,
-                counts[owner, True],
-                counts[owner, False],
-                sum(threads.get(node, 0) / sharing[node] for holder, node in held if holder == owner),
+                owner, running=counts[owner, True], waiting=counts[owner, False], threads=held_threads[owner]
             )
-            for owner in sorted({run.spec.owner for run in runs})
+            for owner in sorted({owner for owner, _ in counts})
         ]
 
     def machines(self, caller: Caller, stale: bool = False) -> list[MachineStatus]:
-        """Each node names only those of its runs that the caller may see."""
+        """Each node names only those of its jobs that the caller may see."""
         try:
             with self._process.leading() as term:
-                own = {name for name in term.unfinished if _may_see(caller, term.ledger.runs[name])}
+                own = {job for job in term.unfinished if _may_see(caller, term.ledger.runs[job])}
                 found = machine_statuses(self._process.roster, None if caller.operator else own)
-                runs, copies = [term.ledger.runs[name] for name in term.unfinished], +term.ledger.copy_counts
+                runs = [run for job in term.unfinished for run in term.ledger.runs_in(job)]
+                copies = +term.ledger.copy_counts
         except NotLeader:
             if not stale:
                 raise
@@ -157,87 +164,108 @@ class Queries:
             raise NotFound(f"there is no machine {machine}; `bondchain machine list` names them")
         self._process.ask(Declare(machine, state))
 
-    def cancel(self, caller: Caller, run_id: str) -> None:
-        self._process.ask(Cancel(self._record(caller, run_id)[0].id))
+    def cancel(self, caller: Caller, job: str) -> None:
+        self.check_access(caller, job)
+        self._process.ask(Cancel(job))
 
-    def delete(self, caller: Caller, run_id: str) -> None:
-        self._process.ask(Delete(self._record(caller, run_id)[0].id))
+    def delete(self, caller: Caller, job: str) -> None:
+        self.check_access(caller, job)
+        self._process.ask(Delete(job))
 
-    def change(self, caller: Caller, run_id: str, change: Change) -> None:
-        self._process.ask(Retune(self._record(caller, run_id)[0].id, change.priority, change.suspended))
+    def change(self, caller: Caller, job: str, change: Change) -> None:
+        self.check_access(caller, job)
+        self._process.ask(Retune(job, change.priority, change.suspended))
 
-    def history(self, caller: Caller, run_id: str, stale: bool = False) -> bytes:
-        self._record(caller, run_id, stale)
-        return read_history(partial(self._process.store.read, stale=stale), run_id)
+    def history(self, caller: Caller, job: str, stale: bool = False) -> bytes:
+        self._ledger_of(caller, job, stale)
+        return read_history(partial(self._process.store.read, stale=stale), job)
 
-    def events(self, caller: Caller, run_id: str, after: int, stale: bool = False) -> Events:
+    def events(self, caller: Caller, job: str, after: int, stale: bool = False) -> Events:
         """The store is read only if there is something new, and little of it if little is."""
-        run, _ = self._record(caller, run_id, stale)
-        if (first := max(after, run.forgotten) + 1) > run.event:
+        entry = self._ledger_of(caller, job, stale).job(job)
+        if (first := max(after, entry.forgotten) + 1) > entry.event:
             return Events([], more=False)
         read = partial(self._process.store.read, stale=stale)
-        lines = read_history_page(read, run_id, first, digits=1 if run.event - first < 10 else 2)
+        lines = read_history_page(read, job, first, digits=1 if entry.event - first < 10 else 2)
         events = [replace(msgspec.json.decode(line, type=Event), serial=n) for n, line in lines.items()]
-        return Events(events, more=max(lines, default=0) < run.event)
+        return Events(events, more=max(lines, default=0) < entry.event)
 
-    def timeline(self, caller: Caller, run_id: str, stale: bool = False) -> list[Frame]:
+    def timeline(self, caller: Caller, job: str, stale: bool = False) -> list[Frame]:
+        """That of the job's main member."""
+        run = self._ledger_of(caller, job, stale).main_run(job)
         with suppress(NotLeader), self._process.leading() as term:
-            _find(term.ledger, caller, run_id)
-            if controller := term.controllers.get(run_id):
+            if controller := term.controllers.get(run.id):
                 return list(controller.timeline.frames)
-        self._record(caller, run_id, stale)
-        return read_frames(partial(self._process.store.read, stale=stale), run_id)
+        return read_frames(partial(self._process.store.read, stale=stale), run.id)
 
-    def result(self, caller: Caller, run_id: str, so_far: bool = False) -> Result:
-        run, saved = self._record(caller, run_id)
-        if run.phase != "done" and not so_far:
+    def result(self, caller: Caller, name: str, so_far: bool = False) -> Result:
+        """Each member's result is assembled from its points, and the job's policy combines them."""
+        ledger = self._ledger_of(caller, name)
+        job, runs = ledger.job(name), ledger.runs_in(name)
+        if job.phase != "done" and not so_far:
             raise Refused(
-                f"run {run_id} has no result: it {_NOT_DONE[run.phase]}{run.reason and ': '}{run.reason}"
+                f"run {name} has no result: it {_NOT_DONE[job.phase]}{job.reason and ': '}{job.reason}"
             )
-        if not saved.copies.keys() >= set(run.program_and_request):
-            raise Refused(f"the circuit of run {run_id} is not saved, so there is nothing to read")
-        program_name, request_name = run.program_and_request
+        if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
+            raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
+        program_name, request_name = job.program_and_request
         header = self._program_header(program_name)
         request = msgspec.msgpack.decode(self._load(request_name), type=Request)
-        ended_at = run.ended_at or time.time()
-        timing = Timing(run.spec.compile_s + ended_at - run.submitted_at, run.spec.compile_s)
-        counts = Counts(run.checkpoint_count, run.restart_count, run.epoch)
+        now, compile_s = time.time(), job.spec.compile_s
+        timing = Timing(compile_s + (job.ended_at or now) - job.submitted_at, compile_s)
+        counts = Counts(
+            checkpoints=sum(run.checkpoint_count for run in runs),
+            restarts=sum(run.restart_count for run in runs),
+            layout_epochs=sum(run.epoch for run in runs),
+        )
 
-        def result_of(rung: SavedRung) -> Result:
-            with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-                files = readers.map(self._load, [point.file for point in rung.points])
-                points = [msgspec.msgpack.decode(data, type=Point) for data in files]
+        def result_of(run: Run) -> Result:
+            inputs, ended_at = run.spec.inputs, run.ended_at or now
+            gates_done_at = run.gates_done_at or ended_at
+            gates_s = gates_done_at - (run.started_at or gates_done_at)
             return assemble(
                 header,
-                replace(run.spec.inputs.truncation, max_bond=rung.max_bond),
-                replace(request, probes=request.probes or rung.probes),
-                points,
+                inputs.truncation,
+                replace(request, probes=request.probes or inputs.probes),
+                self._points(ledger.saved[run.id]),
                 run.arithmetic or "",
-                replace(timing, gates_s=rung.gates_s, readout_s=rung.readout_s),
+                replace(timing, gates_s=gates_s, readout_s=ended_at - gates_done_at),
                 counts,
             )
 
-        return ladder_result(run, saved, ended_at, result_of)
+        if isinstance(job, Run):
+            return result_of(job)
+        begun = [member for member in job.decision.members if member in job.runs]
+        results = {member: result_of(ledger.runs[job.runs[member]]) for member in begun}
+        return job.policy.combine(job.decision, results) if results else result_of(runs[0])
 
-    def state(self, caller: Caller, run_id: str) -> tuple[Shard, ...]:
-        run, saved = self._record(caller, run_id)
-        if not run.spec.keep_state:
-            raise Refused(f"run {run_id} was not asked to keep its final state")
-        if run.phase != "done":
-            raise Refused(f"run {run_id} has no final state: it {_NOT_DONE[run.phase]}")
+    def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
+        ledger = self._ledger_of(caller, name)
+        job, saved = ledger.job(name), ledger.saved[ledger.main_run(name).id]
+        if not job.spec.keep_state:
+            raise Refused(f"run {name} was not asked to keep its final state")
+        if job.phase != "done":
+            raise Refused(f"run {name} has no final state: it {_NOT_DONE[job.phase]}")
         if not saved.manifests or saved.manifests[0].layer != saved.read_through:
-            raise Refused(f"run {run_id} stopped before the end of its circuit, so it kept no state")
+            raise Refused(f"run {name} stopped before the end of its circuit, so it kept no state")
         return saved.manifests[0].shards
 
-    def shard(self, caller: Caller, run_id: str, number: int) -> Iterator[bytes]:
+    def shard(self, caller: Caller, job: str, number: int) -> Iterator[bytes]:
         """Straight from a machine that holds it: the whole state may not fit on ours."""
-        if number >= len(shards := self.state(caller, run_id)):
-            raise NotFound(f"the state of run {run_id} has only {len(shards)} shards")
+        if number >= len(shards := self.state(caller, job)):
+            raise NotFound(f"the state of run {job} has only {len(shards)} shards")
         for transfer in self._sources(shards[number].file):
             with suppress(OSError):
                 chunks = self._process.disk.read(transfer)
                 return _chain(next(chunks), chunks)
         raise NotLeader(f"no machine that holds {shards[number].file} can be reached")
+
+    def _points(self, saved: Saved) -> list[Point]:
+        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+            return [
+                msgspec.msgpack.decode(data, type=Point)
+                for data in readers.map(self._load, saved.point_files)
+            ]
 
     def _load(self, name: str) -> bytes:
         return self._process.disk.load(self._sources(name))
@@ -261,15 +289,18 @@ class Queries:
             saved = term.ledger.saved.get(run_of(name), Saved())
             return self._process.roster.sources(name, saved.copies.get(name, ()))
 
-    def _record(self, caller: Caller, run_id: str, stale: bool = False) -> tuple[Run, Saved]:
+    def _ledger_of(self, caller: Caller, job: str, stale: bool = False) -> Ledger:
+        """What the ledger says of one job. With `stale`, a follower reads its own copy of the store."""
         try:
             with self._process.leading() as term:
-                return _find(term.ledger, caller, run_id)
+                _check_access(term.ledger, caller, job)
+                return term.ledger.excerpt([job])
         except NotLeader:
             read_one = partial(self._read_stale, limit=1)  # The keys of r1 are prefixes of those of r1000.
-            if not stale or run_id not in (ledger := read_ledger(read_one, run_id)).saved:
-                raise  # The run may be newer than our copy.
-            return _find(ledger, caller, run_id)
+            if not stale or job not in (ledger := read_ledger(read_one, job)).saved:
+                raise  # The job may be newer than our copy.
+            _check_access(ledger, caller, job)
+            return ledger
 
 
 _NOT_DONE = {
@@ -284,22 +315,18 @@ def _may_see(caller: Caller, run: Run) -> bool:
     return caller.operator or run.spec.owner == caller.user
 
 
-def _run(ledger: Ledger, caller: Caller, run_id: str) -> Run:
-    if (run := ledger.runs.get(run_id)) is None:
-        raise NotFound(f"there is no run {run_id}")
-    if not _may_see(caller, run):
-        raise Forbidden(f"run {run_id} belongs to somebody else")
-    return run
+def _check_access(ledger: Ledger, caller: Caller, job: str) -> None:
+    if (first_run := ledger.runs.get(job)) is None:
+        raise NotFound(f"there is no run {job}")
+    if not _may_see(caller, first_run):
+        raise Forbidden(f"run {job} belongs to somebody else")
 
 
-def _find(ledger: Ledger, caller: Caller, run_id: str) -> tuple[Run, Saved]:
-    return _run(ledger, caller, run_id), ledger.saved[run_id]
-
-
-def _summarise(run: Run, saved: Saved, roster: Roster, controller: RunController | None) -> Summary:
-    status = run_status(run, saved, roster, controller, detail=False)
+def _summarise(ledger: Ledger, job: str, roster: Roster, controllers: Mapping[str, RunController]) -> Summary:
+    status = job_status(ledger, job, roster, controllers, detail=False)
     shared = {name: getattr(status, name) for name in Summary.__struct_fields__ if hasattr(status, name)}
-    return Summary(**shared, node_count=len(status.nodes), kept_bytes=saved.size_bytes)
+    kept_bytes = sum(ledger.saved[run.id].size_bytes for run in ledger.runs_in(job))
+    return Summary(**shared, node_count=len(status.nodes), kept_bytes=kept_bytes)
 
 
 def _chain(first: bytes, rest: Iterator[bytes]) -> Iterator[bytes]:

@@ -1,4 +1,4 @@
-"""From an upload to a confirmed run. Whatever a researcher sends, only their own submissions wait for it."""
+"""From an upload to a confirmed job. Whatever a researcher sends, only their own submissions wait for it."""
 
 import asyncio
 import math
@@ -22,9 +22,8 @@ from bondchain.circuit import options
 from bondchain.circuit.sandbox.parent import check_state, compile_file, find_start_axes, warm_up
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
-from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S
-from bondchain.protocol.files import size_of
 from bondchain.protocol.leader.commands import Submit
+from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.request import MAX_TEXT, check_truncation
 from bondchain.reference.state import check_needs_no_state
@@ -67,15 +66,17 @@ class CompileSlots:
                 self._changed.notify_all()
 
     def _next(self) -> object:
+        """The first ticket of the user who has least compiling, if there is a slot for it."""
         ticket, user = min(self._waiting.items(), key=lambda item: self._running[item[1]])
-        return ticket if self._running.total() < self._count * (1 if self._running[user] else 2) else None
+        slot_count = self._count if self._running[user] else 2 * self._count
+        return ticket if self._running.total() < slot_count else None
 
 
 class Submissions:
     def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
         self._process, self._phases, self._limits = process, phases, process.config.limits
-        self._turns = CompileSlots(self._limits.compile_count)
-        # Its own, so that no other call waits for one.
+        self._slots = CompileSlots(self._limits.compile_count)
+        # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
         self._held_bytes: dict[str, dict[Path, int]] = defaultdict(dict)  # By user, then by upload.
@@ -86,9 +87,9 @@ class Submissions:
         self._threads.submit(warm_up, with_qiskit=may_take_over)
 
     async def submit(self, caller: Caller, request: Request) -> str:
-        """Return the run's id, once its inputs are durable."""
+        """Return the job's id, once its inputs are durable."""
         most_bytes = math.inf if caller.operator else self._limits.upload_bytes
-        self._process.term()
+        self._process.term()  # Only the leader takes an upload.
         check_size(size := int(request.headers.get("content-length", 0)), most_bytes)
         if self._under_way[caller.user] >= UNDER_WAY_PER_USER:
             raise Busy(f"you have {UNDER_WAY_PER_USER} submissions under way already")
@@ -100,14 +101,14 @@ class Submissions:
             await on_thread(self._make_room, share, size)
             upload = await receive(request, share, most_bytes)
             spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
-            run_id = await on_thread(self._process.ask, Submit(spec, folder))
-            copying_s = sum(map(size_of, spec.inputs.contents())) / SLOWEST_COPY_BYTES_PER_S
-            phase = await self._phases.outlast(run_id, ["staging"], CONFIRM_WITHIN_S + copying_s)
+            job = await on_thread(self._process.ask, Submit(spec, folder))
+            within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
+            phase = await self._phases.outlast(job, ["staging"], within_s)
             if phase in ("staging", None):
                 raise NotLeader(
                     "the circuit could not be saved on enough machines, so the run is not confirmed"
                 )
-            return run_id
+            return job
         except OSError as error:
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None
@@ -131,12 +132,12 @@ class Submissions:
 
     def _prepare_in_turn(self, caller: Caller, upload: Upload, folder: str) -> Spec:
         """Even decoding the settings waits for the turn: they can take ten times their size in memory."""
-        with self._turns.take(caller.user):
+        with self._slots.take(caller.user):
             return self._prepare(caller, upload, folder)
 
     def _prepare(self, caller: Caller, upload: Upload, folder: str) -> Spec:
-        if strangers := upload.parts.keys() - FORM.keys():
-            raise BadInput(f"the form has a part named {min(strangers)[:60]!r}.", f"send {', '.join(FORM)}.")
+        if unknown := upload.parts.keys() - FORM.keys():
+            raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
         submission: Submission = decode(upload.only("submission").read_bytes(), Submission, "the submission")
         check_truncation(submission.truncation)
@@ -160,23 +161,19 @@ class Submissions:
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
         raw = msgspec.msgpack.encode(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
-        truncation, ladder = submission.truncation, submission.ladder
-        if ladder:
-            ladder.check_size(submission.request, header)
-            truncation = replace(truncation, max_bond=ladder.first_cap)
+        if submission.ladder:
+            submission.ladder.check_size(submission.request, header)
         return Spec(
             owner=caller.user,
             key=submission.key,
             name=submission.name,
-            inputs=Inputs(
-                content_of(program), content_of(request), truncation, start, probes=ladder is not None
-            ),
+            inputs=Inputs(content_of(program), content_of(request), submission.truncation, start),
             site_count=header.site_count,
             gate_count=header.gate_count,
             tuning=submission.tuning,
             keep_state=submission.keep_state,
             compile_s=time.monotonic() - began_s,
-            ladder=ladder,
+            ladder=submission.ladder,
         )
 
     def _check_quota(self, user: str, key: str) -> None:
@@ -184,8 +181,9 @@ class Submissions:
         with self._process.leading() as term:
             if term.ledger.find(user, key):
                 return
-            own = [term.ledger.saved[run.id] for run in term.ledger.runs_of(user)]
-        kept_bytes, limits = sum(saved.size_bytes for saved in own), self._limits
+            own = term.ledger.jobs_of(user)
+            saved = [term.ledger.saved[run.id] for job in own for run in term.ledger.runs_in(job)]
+        kept_bytes, limits = sum(each.size_bytes for each in saved), self._limits
         if len(own) >= limits.kept_runs or kept_bytes >= limits.kept_bytes:
             raise Refused(
                 f"you keep {len(own):,} runs of {kept_bytes / 2**30:.3g} GiB in all, and the limits are "

@@ -74,15 +74,16 @@ def differences(got: Line, right: Line) -> list[str]:
 
 
 def each_site_has_one_owner(trial: Trial) -> Iterator[str]:
-    last_epoch: dict[str, int] = {}
+    last_epoch: dict[tuple[str, int | None], int] = {}
     for run, event in trial.events("layout"):
         trial.counts["layouts"] += 1
         owned = [site for part in event["ranges"] for site in range(part["start"], part["stop"])]
         if owned != list(range(trial.jobs[run].qubits)):
             yield f"{run}: in epoch {event['epoch']}, a site has no owner or two"
-        if event["epoch"] <= last_epoch.get(run, 0):
-            yield f"{run}: epoch {event['epoch']} follows epoch {last_epoch[run]}"
-        last_epoch[run] = event["epoch"]
+        member = run, event.get("member")
+        if event["epoch"] <= last_epoch.get(member, 0):
+            yield f"{run}: epoch {event['epoch']} follows epoch {last_epoch[member]}"
+        last_epoch[member] = event["epoch"]
 
 
 def history_only_grows(trial: Trial) -> Iterator[str]:
@@ -92,6 +93,7 @@ def history_only_grows(trial: Trial) -> Iterator[str]:
             yield f"{run}: two readers saw different histories"
         if any(a["time"] < b["began"] and len(b["body"]) < len(a["body"]) for a, b in pairwise(reads)):
             yield f"{run}: its history shrank"
+    for run, history in trial.histories_of_members():
         attempts = [event["attempt"] for event in history if "attempt" in event]
         if attempts != sorted(attempts):
             yield f"{run}: an old attempt changed something after a newer one began"

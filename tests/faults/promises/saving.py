@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from tests.faults.jobs import reference
-from tests.faults.promises.trial import ENDED, Trial
+from tests.faults.promises.trial import ENDED, MEMBER_ENDED, Trial
 from tests.faults.record import Line
 from tests.faults.witness import by_rack
 
@@ -35,11 +35,13 @@ def saved_files_exist(trial: Trial) -> Iterator[str]:
     """Both copies are there when the manifest is committed, and stay until a newer one is."""
     first_seen = {(line["machine"], line["file"]): line["time"] for line in reversed(trial.lines["shard"])}
     gone = {(line["machine"], line["file"]): line["time"] for line in reversed(trial.lines["shard gone"])}
-    for run, history in trial.histories.items():
-        turns = [event for event in history if event["event"] in ("checkpoint", "retired", "rung", *ENDED)]
-        for event, successor in pairwise(turns):
-            due, needed_until = event["time"] + SEEN_WITHIN_S + trial.skew_s, successor["time"] - trial.skew_s
-            checkpoint = trial.checkpoint_of(run, event)
+    for run, history in trial.histories_of_members():
+        turns = [
+            event for event in history if event["event"] in ("checkpoint", "retired", *ENDED, *MEMBER_ENDED)
+        ]
+        for checkpoint, successor in pairwise(turns):
+            due = checkpoint["time"] + SEEN_WITHIN_S + trial.skew_s
+            needed_until = successor["time"] - trial.skew_s
             excused = trial.damaged(checkpoint["time"], successor["time"])
             for shard in checkpoint.get("shards", ()):
                 for machine in {copy["machine"] for copy in shard["copies"]} - excused:
@@ -74,28 +76,23 @@ def saved_tensors_are_the_references(trial: Trial) -> Iterator[str]:
 
 
 def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
-    for run, history in trial.histories.items():
+    for run, history in trial.histories_of_members():
         saved: list[Line] = []
-        shared: list[Line] = []  # A ladder keeps the newest that no cap has touched, however old.
         for event in history:
-            fallback = saved or shared
-            newest = fallback[-1]["gate_index"] if fallback else 0
+            newest = saved[-1]["gate_index"] if saved else 0
             if event["event"] == "checkpoint":
                 if saved and event["gate_index"] <= newest:
                     yield f"{run}: the checkpoint at gate {event['gate_index']} follows one at {newest}"
-                saved, shared = [*saved[-1:], event], [event] if event.get("shared") else shared
+                saved = [*saved[-1:], event]
             elif event["event"] == "retired":
                 saved = [each for each in saved if each["gate_index"] != event["gate_index"]]
-                shared = [each for each in shared if each["gate_index"] != event["gate_index"]]
-            elif event["event"] == "rung":
-                kept = [each for each in (*saved, *shared) if each["gate_index"] == event["gate_index"]]
-                saved = shared = kept[:1]
-                if event["gate_index"] and not saved:
-                    yield f"{run}: a rung began at gate {event['gate_index']}, which was not saved"
+            elif event["event"] in ("member_done", "member_cancelled"):
+                saved = []  # It runs again only if its readings are lost.
             elif event["event"] == "restart":
                 trial.counts["restarts"] += 1
                 if event["gate_index"] != newest:
                     yield f"{run}: restarted from gate {event['gate_index']}, with {newest} saved"
+    for run, history in trial.histories.items():
         named = {None} | {event["gate_index"] for event in history if event["event"] == "checkpoint"}
         for index in {call["body"]["saved_gate_index"] for call in trial.answers["status", run]} - named:
             yield f"{run}: status called gate {index} saved, and no manifest names it"
@@ -116,7 +113,10 @@ def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
 def _retired_for_being_out_of_reach(trial: Trial, run: str, event: Line) -> Iterator[str]:
     """That is allowed only after a fault that lasted longer than computing the checkpoint again would."""
     trial.counts["checkpoints retired for being out of reach"] += 1
-    name, history = f"{run}: gate {event['gate_index']} was retired", trial.histories[run]
+    name, history = (
+        f"{run}: gate {event['gate_index']} was retired",
+        trial.history_of_member(run, event.get("member")),
+    )
     earlier, later = history[: history.index(event)], history[history.index(event) :]
     computed_s = {0: 0.0} | {e["gate_index"]: e["computed_s"] for e in earlier if e["event"] == "checkpoint"}
     retired, fallback, missed_s = event["gate_index"], event["fallback_gate_index"], event["out_of_reach_s"]
@@ -163,12 +163,18 @@ def copies_are_in_two_racks(trial: Trial) -> Iterator[str]:
 
 
 def _statuses_while_newest(trial: Trial, run: str, checkpoint: Line) -> Iterator[Line]:
-    """A later rung, or a run that went back, may save the same gate again in other files."""
+    """Another member, or a run that went back, may save the same gate again in other files."""
     index, since = checkpoint["gate_index"], checkpoint["time"]
     alike = (e for e in trial.histories[run] if e["event"] == "checkpoint" and e["gate_index"] == index)
     until = min((event["time"] for event in alike if event["time"] > since), default=math.inf)
     for call in trial.statuses(run):
-        if call["body"]["saved_gate_index"] == index and since < call["began"] and call["time"] < until:
+        is_of_member = checkpoint.get("member") in (None, call["body"].get("max_bond"))
+        if (
+            is_of_member
+            and call["body"]["saved_gate_index"] == index
+            and since < call["began"]
+            and call["time"] < until
+        ):
             yield call
 
 

@@ -13,7 +13,7 @@ from tests.faults.witness import short_of_copies
 
 NOTICED_WITHIN_S = 60.0  # Damage may go unnoticed until the next scrub.
 ENDED = ("done", "cancelled", "failed")
-FIRST_CAP = 16  # Of a run with a tolerance.
+MEMBER_ENDED = tuple(f"member_{end}" for end in ENDED)
 
 
 class Trial:
@@ -51,19 +51,17 @@ class Trial:
 
     def job_at(self, run: str, event: Line) -> Job:
         """The run with one cap whose states this run must have had at that event."""
-        job, history = self.jobs[run], self.histories[run]
-        if not job.tolerance:
-            return job
-        caps = [each["max_bond"] for each in history[: history.index(event)] if each["event"] == "rung"]
-        return job._replace(max_bond=caps[-1] if caps else FIRST_CAP, tolerance=None)
+        job = self.jobs[run]
+        return job._replace(max_bond=event["member"], tolerance=None) if job.tolerance else job
 
-    def checkpoint_of(self, run: str, event: Line) -> Line:
-        """For a rung, the checkpoint that it took over, if any. Otherwise the event itself."""
-        if event["event"] != "rung":
-            return event
-        earlier = reversed(self.histories[run][: self.histories[run].index(event)])
-        checkpoints = (each for each in earlier if each["event"] == "checkpoint")
-        return next((each for each in checkpoints if each["gate_index"] == event["gate_index"]), event)
+    def history_of_member(self, run: str, member: int | None) -> list[Line]:
+        """With the events that are about the job as a whole. Those of a plain job name no member."""
+        return [event for event in self.histories[run] if event.get("member", member) == member]
+
+    def histories_of_members(self) -> Iterator[tuple[str, list[Line]]]:
+        for run, history in self.histories.items():
+            members = {event["member"] for event in history if "member" in event}
+            yield from ((run, self.history_of_member(run, member)) for member in sorted(members) or [None])
 
     def short_of_two_copies(self, disks: Iterable[list[str]]) -> list[str]:
         """The runs that lack a second copy of some file, among those that have a result and were kept."""

@@ -55,8 +55,7 @@ def resubmit(*ladders: Ladder | None) -> Ledger:
     """Send one key with each ladder in turn. None is a plain run at cap 8."""
     ledger = Ledger()
     for ladder in ladders:
-        spec = submit("a", ladder.first_cap if ladder else 8).spec
-        spec = replace(spec, inputs=replace(spec.inputs, probes=ladder is not None), ladder=ladder)
+        spec = replace(submit("a", ladder.max_bond if ladder else 8).spec, ladder=ladder)
         ledger.apply(carry_out(Submit(spec, "folder"), ledger, 0.0, bool)[0])
     return ledger
 
@@ -68,8 +67,28 @@ def test_error_bars_cannot_rest_on_a_plain_run(ladder):
 
 
 def test_a_plain_run_may_be_a_rung_that_no_bar_rests_on():
-    assert resubmit(None, ladder := Ladder((8, 16, 32))).runs["r1"].spec.ladder == ladder
+    assert resubmit(None, ladder := Ladder((8, 16, 32))).job("r1").spec.ladder == ladder
 
 
 def test_a_ladder_of_one_cap_may_be_repeated_without_the_ladder():
     assert resubmit(Ladder((8,)), None, Ladder((8,))) == resubmit(Ladder((8,)))
+
+
+@pytest.mark.parametrize("ladder", [Ladder((4, 8)), Ladder((8,), 0.1)])
+def test_the_same_key_without_its_ladder_is_refused_and_changes_nothing(ladder):
+    with pytest.raises(Refused, match="other settings"):
+        resubmit(ladder, None)
+
+
+def test_a_ladder_takes_a_new_cap_anywhere_but_gives_none_up():
+    assert resubmit(Ladder((4, 16)), ladder := Ladder((2, 4, 8, 16, 32))).job("r1").spec.ladder == ladder
+    with pytest.raises(Refused, match="list its own too: 4,16"):
+        resubmit(Ladder((4, 16)), Ladder((8, 16)))
+
+
+def test_a_ladder_that_waits_is_one_run_and_leaves_nothing_when_deleted():
+    ledger = resubmit(Ladder((4, 8, 16)))
+    assert [run.max_bond for run in ledger.runs.values()] == [16]
+    for command in Cancel("r1"), Delete("r1"):
+        ledger.apply(carry_out(command, ledger, 0.0, bool)[0])
+    assert not (ledger.jobs or ledger.runs or ledger.saved or ledger.find("ada", "a"))

@@ -2,9 +2,10 @@
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft
 from bondchain.protocol.effects import Clock
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
-from bondchain.protocol.ledger import Draft, Inputs, Run, Saved, Spec
+from bondchain.protocol.ledger import Inputs, Run, Saved, Spec
 from bondchain.protocol.messages import Identity, Report
 from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, Loss, suspect_layers
 from bondchain.protocol.timings import NO_TIMINGS

@@ -6,6 +6,7 @@ A seed uses only a few kinds, so that each is also seen without the others to ma
 
 from functools import partial
 
+from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.commands import Declare
 from bondchain.schemas.refusals import Refused
 from tests.simulation.harm.kept_runs import fail_over_with_kept_runs
@@ -292,9 +293,13 @@ class Faults:
 
     def failover_with_kept_runs(self):
         """As soon as one run is done, there are hundreds like it, and the next leader must take them in."""
-        runs = self._cluster.observer.ledger.runs
-        while not (done := [name for name, run in runs.items() if run.phase == "done"]):
-            if self._healing and all(run.phase == "cancelled" for run in runs.values()):
+        ledger = self._cluster.observer.ledger
+
+        def phases():
+            return {name: ledger.job(name).phase for name in ledger.runs if name == job_of(name)}
+
+        while not (done := [name for name, phase in phases().items() if phase == "done"]):
+            if self._healing and set(phases().values()) <= {"cancelled"}:
                 return
             yield 0.5
         fail_over_with_kept_runs(self._cluster, done[0])

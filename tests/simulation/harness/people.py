@@ -4,6 +4,7 @@ Each is a generator that yields the seconds it waits.
 """
 
 import msgspec
+from msgspec.structs import replace
 
 from bondchain.protocol.leader.commands import Cancel, Delete, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
@@ -52,12 +53,17 @@ class Researcher:
         self._owner, self._tuning, self._keep_state = owner, tuning or Tuning(), keep_state
         self._key = f"key{len(cluster.observer.workloads)}"
         cluster.observer.workloads[self._key] = workload
+        self._ladder = workload.first_ladder or workload.ladder
         self.run = None
         self.is_content = False
 
     def story(self, begin_s=0.0, cancel_after_s=None, suspend_after_s=None, deletes=False):
         yield begin_s
         yield from self._submit()
+        if self._ladder != self._workload.ladder:
+            yield self._world.between(0.1, 20)
+            self._ladder = self._workload.ladder
+            yield from self._submit()
         if suspend_after_s is not None:
             yield suspend_after_s
             yield from insist(self._cluster, Retune(self.run, held=True))
@@ -66,7 +72,7 @@ class Researcher:
         if cancel_after_s is not None:
             yield cancel_after_s
             answer = yield from insist(self._cluster, Cancel(self.run))
-            was_cancelled = self._cluster.observer.ledger.runs[self.run].phase == "cancelled"
+            was_cancelled = self._cluster.observer.ledger.job(self.run).phase == "cancelled"
             require(was_cancelled != isinstance(answer, Refused), "cancelled for good", answer)
         if cancel_after_s is None or not was_cancelled:
             yield from self._await_result()
@@ -105,7 +111,7 @@ class Researcher:
         require(not isinstance(run, Refused), "only speed may degrade", run)
         give_up_s = self._world.now_s + CONFIRM_WITHIN_S
         while process.leads and self._world.now_s < give_up_s and run in process.core.term.ledger.runs:
-            if process.core.term.ledger.runs[run].phase != "staging":
+            if process.core.term.ledger.job(run).phase != "staging":
                 return run
             yield POLL_S
         return None
@@ -117,7 +123,10 @@ class Researcher:
         work = self._workload
         start = tuple(Shard(write(".npz", data), sites) for sites, data in work.start_shards)
         program, request = write(".program", work.program_bytes), write(".request", work.request_bytes)
-        inputs = Inputs(program, request, work.truncation, start, probes=work.ladder is not None)
+        truncation = (
+            replace(work.truncation, max_bond=self._ladder.max_bond) if self._ladder else work.truncation
+        )
+        inputs = Inputs(program, request, truncation, start)
         sizes = work.site_count, work.gate_count
         return Spec(
             self._owner,
@@ -127,7 +136,7 @@ class Researcher:
             *sizes,
             self._tuning,
             self._keep_state,
-            ladder=work.ladder,
+            ladder=self._ladder,
         )
 
     def _await_result(self):
@@ -135,19 +144,24 @@ class Researcher:
             yield 3 * POLL_S
             process = yield from find_leader(self._cluster)
             ledger = process.core.term.ledger
-            if (run := ledger.runs.get(self.run)) is None:
+            if self.run not in ledger.runs:
                 require(self.run in self._cluster.observer.ledger.runs, "nothing saved is lost", self.run)
-            elif run.phase == "failed":  # The observer has made sure that faults took all copies of an input.
+            elif (
+                job := ledger.job(self.run)
+            ).phase == "failed":  # The observer has made sure that faults took all copies of an input.
                 yield from self._submit()
-            elif run.phase == "done" and (points := self._read_result(process, run, ledger.saved[run.id])):
+            elif job.phase == "done" and (points := self._read_result(process, job, ledger)):
                 require(points == self._workload.points, "right answer", self.run)
                 self._world.say(self._owner, f"has the right answer to {self.run}")
                 return
 
-    def _read_result(self, process, run, saved):
+    def _read_result(self, process, job, ledger):
+        saved = ledger.saved[ledger.main_run(job.id).id]
+        copies = ledger.saved[job.id].copies | saved.copies
+
         def read(disk):
-            names = [*run.program_and_request, *(each.file for each in saved.points)]
-            files = [disk.load(process.core.roster.sources(name, saved.copies[name])) for name in names]
+            names = [*job.program_and_request, *saved.point_files]
+            files = [disk.load(process.core.roster.sources(name, copies[name])) for name in names]
             return [msgspec.msgpack.decode(data, type=Point) for data in files[2:]]
 
         return [untimed(point) for point in self._on_disk(process, read) or ()]

@@ -16,8 +16,9 @@ from bondchain.mps.program import Program, write_program
 from bondchain.mps.site import Site, write_sites, zero_site
 from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
-from bondchain.reference.loop import climb_reference, run_reference
+from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
+from bondchain.results.policies import policy_for
 from tests.mps.symmetries import KINDS, symmetric_matrix
 
 
@@ -46,7 +47,7 @@ SHAPES = [brickwork] * 7 + [_staircase] * 4 + [_idle_stretches] * 4 + [_empty]
 class Workload:
     """What a researcher submits, and the reference's value of every site after each of its gates."""
 
-    ladder = None
+    ladder = first_ladder = None
 
     def __init__(
         self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=(), symmetry=None
@@ -96,18 +97,25 @@ class Workload:
 
 
 class LadderWorkload:
-    """The yardstick for each of its rungs is a run at that cap alone, which shares nothing with any other."""
+    """The yardstick for each of its rungs is a run at that cap alone, which shares nothing with any other.
 
-    def __init__(self, ladder, qubit_count, places, request, seed=0):
+    With a `first_ladder`, that is submitted first, and the job is later extended to `ladder`.
+    """
+
+    def __init__(self, ladder, qubit_count, places, request, seed=0, first_ladder=None):
         probed = replace(request, probes=True)
         self.at = cache(lambda cap: Workload(qubit_count, places, probed, cap, seed))
         first = self.at(ladder.first_cap)
-        self.ladder, self.truncation, self.start_shards = ladder, first.truncation, []
+        self.ladder, self.truncation, self.start_shards = ladder, Truncation(ladder.max_bond), []
         self.program_bytes, self.request_bytes = first.program_bytes, msgspec.msgpack.encode(request)
         self.site_count, self.gate_count = first.site_count, first.gate_count
         program = Program(io.BytesIO(self.program_bytes))
-        self.result, _ = climb_reference(program, Truncation(ladder.max_bond), request, ladder)
-        self.points = self.at(self.result.settings.max_bond).points
+        self.first_ladder = first_ladder
+        self.results = {
+            each: run_job(program, policy_for(each, Truncation(each.max_bond)), request)[0]
+            for each in filter(None, [first_ladder, ladder])
+        }
+        self.points = self.at(self.results[ladder].settings.max_bond).points
 
 
 def untimed(point):
@@ -177,7 +185,7 @@ def draw_single_precision_workload(number):
 
 @cache
 def draw_ladder_workload(number):
-    """In some, only one bond has gates at first, so that the rungs have many layers to share."""
+    """In some, only one bond has gates at first, so that a rung is given up late, or not at all."""
     random = Random(f"ladder {number}")
     qubit_count, calm = random.choice([4, 6, 8, 10, 12]), random.choice([0, 10, 20])
     places = brickwork(qubit_count, calm + random.randint(6, 26))
@@ -187,7 +195,16 @@ def draw_ladder_workload(number):
         ladder = Ladder(random.choice([(2, 4), (2, 3, 4), (4, 8, 16)]))
     else:
         ladder = Ladder((random.choice([4, 12, 48, 64]),), random.choice([0.3, 0.03, 1e-6, 1e-13]))
-    return LadderWorkload(ladder, qubit_count, places, request, number)
+    first_ladder = _lesser(ladder, random) if random.random() < 0.3 else None
+    return LadderWorkload(ladder, qubit_count, places, request, number, first_ladder)
+
+
+def _lesser(ladder, random):
+    """One cap fewer, which may be the middle one or the largest; or a looser tolerance, and a lower limit."""
+    if ladder.tolerance:
+        return Ladder((random.choice([ladder.max_bond, ladder.max_bond * 3 // 4]),), 30 * ladder.tolerance)
+    left_out = random.choice(ladder.caps[1:])
+    return Ladder(tuple(cap for cap in ladder.caps if cap != left_out))
 
 
 @cache

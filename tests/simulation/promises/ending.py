@@ -6,7 +6,7 @@ and the store. Each check here yields (promise, detail) for whatever is not so y
 
 from itertools import chain
 
-from bondchain.protocol.files import folder_of
+from bondchain.protocol.files import folder_of, job_of
 from bondchain.protocol.ledger import files_of
 from tests.simulation.harness.world import Breach
 
@@ -32,7 +32,7 @@ def _first_flaw(cluster, all_are_content):
 def _flaws_of_runs(cluster):
     ledger = cluster.observer.ledger
     for name, saved in ledger.saved.items():
-        if ledger.runs[name].phase in ("staging", "active"):
+        if {ledger.runs[name].phase, ledger.job(job_of(name)).phase} & {"staging", "active"}:
             yield "never stuck", _states(cluster)
         for file, machines in saved.copies.items():
             if not all(_serves(cluster.machines[machine], file) for machine in machines):
@@ -55,6 +55,8 @@ def _may_stay(ledger, folder):
     if name not in ledger.runs:
         return False
     if kind in ("input", "points") or ledger.runs[name].phase == "failed":
+        return True
+    if kind == "work" and ledger.job(name).phase == "failed":  # All of a job's runs share it.
         return True
     return folder in map(folder_of, files_of(ledger.saved[name].manifests))
 

@@ -13,9 +13,9 @@ import msgspec
 from bondchain.mps.site import read_sites
 from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import classify
-from bondchain.protocol.leader.jobs import points_by_cap
-from bondchain.protocol.leader.status import run_status
-from bondchain.protocol.ledger import Ledger, Saved
+from bondchain.protocol.files import job_of
+from bondchain.protocol.leader.status import job_status
+from bondchain.protocol.ledger import Ledger, Saved, runs_changed_by
 from bondchain.protocol.messages import Envelope, Orders, Report
 from bondchain.readout.point import Point
 from bondchain.schemas.shards import content_of
@@ -23,7 +23,7 @@ from tests.simulation.harness.trace import short
 from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
 from tests.simulation.promises.census import Census
-from tests.simulation.promises.waits import Waits
+from tests.simulation.promises.waits import Waits, run_told_of
 
 REPORT_PAUSE_WITHIN_S = 3.5
 REPORT_PAUSE_WHEN_BUSY_S = 10.0  # While the leader waits for a commit or for the run's program.
@@ -102,13 +102,14 @@ class Observer:
         world, ledger = self._world, self.ledger
         require(term == self._cluster.store.term, "deposed leader", f"a write of term {term} was accepted")
         runs, saved = dict(ledger.runs), dict(ledger.saved)
+        jobs = runs | ledger.jobs
         ledger.apply(changes)
         self._written_off |= {name for name, state in ledger.cluster.machines.items() if state == "gone"}
         events = defaultdict(list)
         for key, value in changes.items():
             if key.startswith("history/") and value:
                 line = msgspec.json.decode(value)
-                events[key.split("/")[1]].append(line)
+                events[run_told_of(ledger, key, line)].append(line)
                 world.tally[f"history: {line['event']}"] += 1
                 world.note("store", *sorted(value for value in line.values() if type(value) in (int, float)))
                 if line["event"] == "restart" and not self.allows_rollback:
@@ -119,9 +120,7 @@ class Observer:
         for name, run in ledger.runs.items():
             if run is not runs.get(name) or ledger.saved[name] is not saved.get(name):
                 before, saved_before = runs.get(name), saved.get(name, Saved())
-                self._check_phase(before, run, saved_before)
-                if run.spec.ladder:
-                    saved_before = self._check_rungs(before or run, run, saved_before)
+                self._check_run(before, run)
                 self._check_saved(run, saved_before, ledger.saved[name], events[name])
                 self._check_pending_checkpoint(run, ledger.saved[name])
                 if run.plan and (name, run.plan.version) not in self._plans:
@@ -129,55 +128,69 @@ class Observer:
                 require(
                     not run.plan or self._plans[name, run.plan.version] == run.plan, "one owner", run.plan
                 )
+        for name in {job_of(name) for name in runs_changed_by(changes)} & ledger.runs.keys():
+            self._check_phase(jobs.get(name), ledger.job(name), saved.get(name, Saved()))
+            if name in ledger.jobs:
+                self._check_rungs(ledger.jobs[name])
         for name in runs.keys() - ledger.runs.keys():
-            require(runs[name].phase != "active", "nothing saved is lost", f"{name} was erased while active")
-            del self._ids[runs[name].spec.key]
+            was_active = jobs[job_of(name)].phase == "active"
+            require(not was_active, "nothing saved is lost", f"{name} was erased while active")
+            self._ids.pop(runs[name].spec.key, None)
 
     def _workload_of(self, run):
         return self.workloads[run.spec.key].at(run.max_bond)
 
-    def _check_rungs(self, before, run, saved_before):
-        """Returns what had been saved at the run's present cap. All that a new rung takes over is checked."""
-        saved, expected = self.ledger.saved[run.id], self.workloads[run.spec.key].result
-        had, has = points_by_cap(before, saved_before), points_by_cap(run, saved)
-        for cap, points in had.items():
-            lost = [point.file for point in points if point not in has.get(cap, ())]
-            is_excused = not lost or self._is_gone(lost[0], saved_before.copies)
-            require(is_excused, "nothing saved is lost", f"a point at cap {cap} was given up")
-        require(all(file in saved.copies for file in saved.point_files), "two copies", "of a rung's points")
-        rungs = run.climb.rungs if run.climb else ()
-        is_on_course = set(rungs) <= set(expected.rungs)
-        require(is_on_course, "right answer", f"{rungs} are not among the reference's {expected.rungs}")
-        if run.phase == "done":
-            ending = rungs, run.climb.tolerance_met, run.max_bond
-            wanted = expected.rungs, expected.tolerance_met, expected.settings.max_bond
-            require(ending == wanted, "right answer", f"the ladder ended with {ending}")
-            for rung in rungs:
-                has_points = has[rung.max_bond] and has[rung.max_bond][-1].layer >= rung.layer
-                require(has_points, "right answer", f"a point at cap {rung.max_bond} is missing")
-        if before.max_bond == run.max_bond:
-            return saved_before
-        self._world.tally["rungs begun from a shared checkpoint" if saved.manifests else "other rungs"] += 1
-        return Saved(copies=saved_before.copies)
-
-    def _check_phase(self, before, run, saved_before):
-        require(self._ids.setdefault(run.spec.key, run.id) == run.id, "one run for each key", run.id)
-        was = before.phase if before else "staging"
-        require(was != "cancelled" or run.phase == was, "cancelled for good", f"{run.id} is {run.phase}")
-        if run.phase == "failed" and was != "failed":
-            copies = saved_before.copies
-            is_lost = any(name not in copies or self._is_gone(name, copies) for name in run.input_names)
-            poison = self.poisons.get(run.spec.key)
-            is_harmful = poison and poison.reason and run.reason.startswith(poison.reason)
-            require(is_lost or is_harmful, "only speed may degrade", f"{run.id} failed: {run.reason}")
-        if run.phase == "active" and was == "staging":
-            unsaved = set(run.input_names) - self.ledger.saved[run.id].copies.keys()
-            require(not unsaved, "two copies", f"{run.id} was confirmed without {unsaved}")
+    def _check_run(self, before, run):
+        is_unchanged = before is None or before.spec.inputs == run.spec.inputs
+        require(is_unchanged, "right answer", f"the inputs of {run.id} were changed")
         if run.phase == "done":
             saved, workload = self.ledger.saved[run.id], self._workload_of(run)
             require(len(saved.points) == len(workload.points), "right answer", "a point is missing")
-            if run.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
-                kept = [manifest.gate_index for manifest in saved.manifests]
+
+    def _check_rungs(self, job):
+        """Each member's run is checked as any other. This is about which members there are."""
+        runs = {member: self.ledger.runs[name] for member, name in job.runs.items()}
+        results = self.workloads[job.spec.key].results
+        expected, climb = results[job.spec.ladder], job.decision.climb
+        is_on_course = set(climb.rungs) <= set(expected.rungs)
+        require(is_on_course, "right answer", f"{climb.rungs} are not among the reference's {expected.rungs}")
+        needless = runs.keys() - {rung.max_bond for result in results.values() for rung in result.rungs}
+        require(not needless, "right answer", f"the reference does not run the caps {needless}")
+        kinds = {run.arithmetic for run in runs.values()}
+        require(len(kinds) == 1, "one arithmetic", kinds)
+        if job.phase in ("done", "failed", "cancelled"):
+            left = [run.id for run in runs.values() if run.phase == "active"]
+            require(not left, "cancelled for good", f"{left} go on, though their job is {job.phase}")
+        for run in runs.values():
+            is_stopped = run.phase == "cancelled" and job.phase == "active"
+            self._world.tally["commits with a rung given up"] += is_stopped
+        self._world.tally["commits with rungs side by side"] += sum(bool(r.plan) for r in runs.values()) > 1
+        if job.phase == "done":
+            ending = climb.rungs, climb.tolerance_met, self.ledger.main_run(job.id).max_bond
+            wanted = expected.rungs, expected.tolerance_met, expected.settings.max_bond
+            require(ending == wanted, "right answer", f"the ladder ended with {ending}")
+            for cap in climb.whole_caps:
+                require(runs[cap].phase == "done", "right answer", f"cap {cap} is {runs[cap].phase}")
+
+    def _check_phase(self, before, job, saved_before):
+        require(self._ids.setdefault(job.spec.key, job.id) == job.id, "one run for each key", job.id)
+        was = before.phase if before else "staging"
+        require(was != "cancelled" or job.phase == was, "cancelled for good", f"{job.id} is {job.phase}")
+        if job.phase == "failed" and was != "failed":
+            copies = saved_before.copies
+            is_lost = any(name not in copies or self._is_gone(name, copies) for name in job.input_names)
+            poison = self.poisons.get(job.spec.key)
+            is_harmful = poison and poison.reason and job.reason.startswith(poison.reason)
+            require(is_lost or is_harmful, "only speed may degrade", f"{job.id} failed: {job.reason}")
+        if job.phase == "active" and was == "staging":
+            unsaved = set(job.input_names) - self.ledger.saved[job.id].copies.keys()
+            require(not unsaved, "two copies", f"{job.id} was confirmed without {unsaved}")
+        if job.phase == "done":
+            main = self.ledger.main_run(job.id)
+            require(main.phase == "done", "right answer", f"{main.id} is {main.phase}")
+            workload = self._workload_of(main)
+            if job.spec.keep_state and workload.points[-1].gate_index == workload.gate_count:
+                kept = [manifest.gate_index for manifest in self.ledger.saved[main.id].manifests]
                 require(kept == [workload.gate_count], "right answer", f"the kept state is at {kept}")
 
     def _check_saved(self, run, before, saved, events):
@@ -273,11 +286,9 @@ class Observer:
     def _check_pauses_are_told(self, process):
         core, heard_s = process.core, self._heard_s[process]
         for name, run in core.term.ledger.runs.items():
-            status = run_status(
-                run, core.term.ledger.saved[name], core.roster, core.term.controllers.get(name)
-            )
+            status = job_status(core.term.ledger, job_of(name), core.roster, core.term.controllers)
             is_busy = core.term.committing is not None or name not in core.term.controllers
             limit_s = REPORT_PAUSE_WHEN_BUSY_S if is_busy else REPORT_PAUSE_WITHIN_S
-            for participant in run.plan.participants if status.state == "running" else ():
+            for participant in run.plan.participants if run.plan and status.state == "running" else ():
                 silent_s = core.clock.now_s - max(heard_s.get(participant, 0), core.roster.led_since_s)
                 require(silent_s < limit_s, "pauses are reported", f"{name} without {participant}")

@@ -15,6 +15,12 @@ LEAST_WAIT_GRACE_PERIODS = 3
 PROMISE = "nothing saved is lost"
 
 
+def run_told_of(ledger, key, event):
+    """The run that an event is about, given the event's key in the store."""
+    job = key.split("/")[1]
+    return ledger.jobs[job].runs[event["member"]] if "member" in event and job in ledger.jobs else job
+
+
 class Waits:
     def __init__(self, cluster):
         self._cluster, self._world = cluster, cluster.world
@@ -31,7 +37,8 @@ class Waits:
         for changes in (effect.changes for effect in effects if type(effect) is Commit):
             for key, value in changes.items():
                 if key.startswith("history/") and b'"out_of_reach_s"' in (value or b""):
-                    self._judge(leader, key.split("/")[1], msgspec.json.decode(value))
+                    event = msgspec.json.decode(value)
+                    self._judge(leader, run_told_of(leader.core.term.ledger, key, event), event)
 
     def _judge(self, leader, run, event):
         ledger, now_s = leader.core.term.ledger, self._world.now_s

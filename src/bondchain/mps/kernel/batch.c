@@ -22,7 +22,7 @@
 typedef struct {
     uint64_t clock, layer, history;
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
-    double block_gates, last_block_layer, single_gates, single_misses, same_from_cap, blurred;
+    double block_gates, last_block_layer, single_gates, single_misses, blurred;
     double warm_gates, warm_caution;
 } Record;
 
@@ -138,7 +138,7 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
 }
 
 /* A bond's running totals are kept by the site on its right. */
-static void add_totals(Record *left, Record *right, const Outcome *out, Size cap, Times before, Times now) {
+static void add_totals(Record *left, Record *right, const Outcome *out, Times before, Times now) {
     double blur = out->right.is_single ? SINGLE_BLUR : 0;
     right->discarded += out->discarded;
     right->discarded_amplitude += sqrt(out->discarded) + blur, right->blurred += blur;
@@ -148,10 +148,6 @@ static void add_totals(Record *left, Record *right, const Outcome *out, Size cap
     right->single_gates += out->right.is_single, right->warm_gates += out->is_warm;
     right->cpu_s += now.cpu_s - before.cpu_s;
     left->path_s = right->path_s = MAX(left->path_s, right->path_s) + (now.path_s - before.path_s);
-    /* A cap plays no part in a gate whose pair cannot have more Schmidt values than that. In any other it may
-     * change the bits, even if it cuts nothing, as only the weights up to the cap are computed one by one. */
-    Size most_values = 2 * MIN(out->left.left, out->right.right);
-    right->same_from_cap = MAX(right->same_from_cap, most_values <= cap ? most_values : INFINITY);
 }
 
 INLINE double fill(Tensor t) { return t.entry_count / (2.0 * t.left * t.right); }
@@ -196,7 +192,7 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
             take_step(right, out.right, layer, left->index);
             Times before = now;
             now = thread_times();
-            add_totals(&left->record, &right->record, &out, b->settings.max_bond, before, now);
+            add_totals(&left->record, &right->record, &out, before, now);
             spent->gate_count++, spent->cpu_s += now.cpu_s - before.cpu_s;
             if ((spent->modelled_s += cost_s(b->cost_s, out.left, out.right)) >= budget_s) return;
             moved = true;

@@ -9,7 +9,6 @@ A new file is not in any inventory yet. So whoever asks for it to be copied also
 
 from collections.abc import Iterable, Mapping
 from functools import partial
-from itertools import takewhile
 from zlib import crc32
 
 from msgspec.structs import replace
@@ -17,8 +16,16 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, FileCopy, Roster
-from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, checkpoint_folder, folder_of, size_of
-from bondchain.protocol.ledger import Draft, Ledger, Manifest, Run, files_of
+from bondchain.protocol.drafts import Draft, JobDraft
+from bondchain.protocol.files import (
+    PARALLEL_TRANSFERS,
+    Transfer,
+    checkpoint_folder,
+    folder_of,
+    job_of,
+    size_of,
+)
+from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved, files_of
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
@@ -286,7 +293,6 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
         reason = "every copy of this reading is gone; it will be made again"
         draft.record("lost", layer=first_lost, reason=reason)
         draft.update(plan=None)
-    _give_up_points_of_other_rungs(draft, lost)
     if run.phase == "done" and draft.saved != saved:
         draft.update(phase="active", ended_at=None)
 
@@ -294,21 +300,15 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
         kept = {name: machines for name, machines in draft.saved.copies.items() if name not in lost_inputs}
         draft.saved = replace(draft.saved, copies=kept)
         draft.record("lost", reason="every copy of the submitted circuit is gone")
-    needed = {"active": run.input_names, "done": run.program_and_request}.get(draft.run.phase, [])
-    if not draft.saved.copies.keys() >= set(needed):
+    if run.id == job_of(run.id):  # A job's first run keeps the inputs for all.
+        fail_without_inputs(draft, draft.saved)
+
+
+def fail_without_inputs(draft: Draft | JobDraft, saved: Saved) -> None:
+    entry = draft.entry
+    needed = {"active": entry.input_names, "done": entry.program_and_request}.get(entry.phase, [])
+    if not saved.copies.keys() >= set(needed):
         draft.end("failed", "every copy of the submitted circuit is gone; submit it again to resume")
-
-
-def _give_up_points_of_other_rungs(draft: Draft, lost: set[str]) -> None:
-    """The ladder's policy will go back to such a rung."""
-    rungs = []
-    for rung in draft.saved.rungs:
-        points = tuple(takewhile(lambda point: point.file not in lost, rung.points))
-        rungs.append(replace(rung, points=points))
-        if points != rung.points:
-            reason = f"every copy of this reading at bond cap {rung.max_bond} is gone; it will be made again"
-            draft.record("lost", layer=rung.points[len(points)].layer, reason=reason)
-    draft.save(rungs=tuple(rungs))
 
 
 def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
@@ -318,9 +318,11 @@ def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
         run_id, _, kind = folder.partition("/")
         run = ledger.runs.get(run_id)
         if run is None:
-            if run_id[:1] == "r" and run_id[1:].isdecimal() and int(run_id[1:]) <= ledger.cluster.last_run:
+            job = job_of(run_id)
+            was_given_out = job[:1] == "r" and job[1:].isdecimal() and int(job[1:]) <= ledger.cluster.last_run
+            if was_given_out and job not in ledger.runs:
                 dead.add(run_id)
-        elif kind == "work" and run.phase in ("done", "cancelled"):
+        elif kind == "work" and ledger.job(run_id).phase in ("done", "cancelled"):
             dead.add(folder)
         elif (serial := kind.removeprefix("checkpoint-")).isdecimal():
             manifests = ledger.saved[run_id].manifests

@@ -1,9 +1,13 @@
 """A coordinator, and what it decides for the whole cluster while it leads.
 
-    coordinator.py  taking the lead, and each round of decisions
+    coordinator.py  following, taking the lead, and giving it up
+    term.py         what a new leader does first, and what it does at each tick
     commands.py     what people ask for
+    upkeep.py       saving what is submitted, and repairing what is saved
+    runs.py         how a run gets nodes and a controller
     queue.py        the runs that wait for nodes
-    jobs.py         which bond cap a ladder runs next
+    jobs.py         starting and stopping the members of a job, as its policy asks
+    reads.py        reading files without holding up a tick
     orders.py       turning what is committed into orders for nodes
     containment.py  keeping a bug about one run from stopping the others
     handover.py     whether another coordinator should lead

@@ -5,35 +5,39 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from bondchain.protocol.ledger import UNFINISHED, Changes, Draft, Ledger, Run, Saved, Spec, erase, note_key
+from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
+from bondchain.protocol.leader.jobs import member_spec
+from bondchain.protocol.ledger import UNFINISHED, Changes, Job, Ledger, Run, Saved, Spec, note_key
 from bondchain.results.error_bars import smaller_cap
 from bondchain.results.ladder import Ladder
+from bondchain.results.policies import policy_for
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import is_old_name
 from bondchain.schemas.status import MachineState
+from bondchain.schemas.submission import Tuning
 
 
 @dataclass(frozen=True)
 class Submit:
     spec: Spec
-    folder: str  # On the leader's machine; it holds the inputs until the run is confirmed.
+    folder: str  # On the leader's machine; it holds the inputs until the job is confirmed.
 
 
 @dataclass(frozen=True)
 class Cancel:
-    run: str
+    job: str
 
 
 @dataclass(frozen=True)
 class Delete:
-    run: str
+    job: str
 
 
 @dataclass(frozen=True)
 class Retune:
     """None leaves a setting as it is."""
 
-    run: str
+    job: str
     priority: int | None = None
     held: bool | None = None
 
@@ -55,17 +59,23 @@ class Put:
 Command = Submit | Cancel | Delete | Retune | Declare | Put
 
 
+@dataclass
+class Ask:
+    command: Command
+    answer: Callable[[str | Exception], None]  # With the job's id, or "" if there is none.
+
+
 def carry_out(
     command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool]
 ) -> tuple[Changes, str]:
-    """What to commit, and the id of the run that it is about, if any. Raises Refused."""
+    """What to commit, and the id of the job that it is about, if any. Raises Refused."""
     match command:
+        case Submit(spec) if name := ledger.find(spec.owner, spec.key):
+            return _submit_again(draft_job(ledger, name, wall_s), spec).changes(ledger), name
         case Submit(spec):
-            draft = _submit(ledger, spec, wall_s)
-            changes = draft.changes(ledger)
-            if draft.run.id not in ledger.runs:
-                changes |= ledger.cluster_with(last_run=ledger.cluster.last_run + 1)
-            return changes, draft.run.id
+            number = ledger.cluster.last_run + 1
+            draft = _new_job(f"r{number}", spec, wall_s)
+            return draft.changes(ledger) | ledger.cluster_with(last_run=number), draft.entry.id
         case Cancel(name):
             _cancel(draft := _find(ledger, name, wall_s))
             return draft.changes(ledger), name
@@ -73,9 +83,9 @@ def carry_out(
             _retune(draft := _find(ledger, name, wall_s), command)
             return draft.changes(ledger), name
         case Delete(name):
-            if (run := _find(ledger, name, wall_s).run).phase in UNFINISHED:
+            if (job := _find(ledger, name, wall_s).entry).phase in UNFINISHED:
                 raise Refused(f"run {name} has not ended; cancel it first")
-            return erase(run), name
+            return erase(job), name
         case Declare(machine, state):
             if state == "gone" and is_answering(machine):
                 raise Refused(f"{machine} is answering, so it is not gone; drain it instead")
@@ -88,91 +98,127 @@ def carry_out(
             return {note_key(key): value}, ""
 
 
-def run_named_by(command: Command, ledger: Ledger) -> Run | None:
-    """The only run that the command reads or changes, if it exists yet."""
+def job_named_by(command: Command, ledger: Ledger) -> str | None:
+    """The only job that the command reads or changes, if it exists yet."""
     match command:
         case Submit(spec):
             return ledger.find(spec.owner, spec.key)
-        case Cancel(name) | Retune(name) | Delete(name):
-            return ledger.runs.get(name)
+        case Cancel(name) | Retune(name) | Delete(name) if name in ledger.runs:
+            return name
     return None
 
 
-def _find(ledger: Ledger, name: str, wall_s: float) -> Draft:
+def _find(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
     if name not in ledger.runs:
         raise Refused(f"there is no run {name}")
-    return Draft(ledger.runs[name], ledger.saved[name], wall_s)
+    return draft_job(ledger, name, wall_s)
 
 
-def _cancel(draft: Draft) -> None:
-    if draft.run.phase == "done":
-        raise Refused(f"run {draft.run.id} is already done")
-    if draft.run.phase != "cancelled":
+def _cancel(draft: Draft | JobDraft) -> None:
+    if draft.entry.phase == "done":
+        raise Refused(f"run {draft.entry.id} is already done")
+    if draft.entry.phase != "cancelled":
         draft.end("cancelled")
 
 
-def _retune(draft: Draft, command: Retune) -> None:
-    run = draft.run
-    if run.phase != "active":
-        raise Refused(f"run {run.id} {'is not confirmed yet' if run.phase == 'staging' else 'has ended'}")
-    if command.priority not in (None, run.spec.tuning.priority):
-        draft.update(spec=replace(run.spec, tuning=replace(run.spec.tuning, priority=command.priority)))
-    if command.held not in (None, run.held):
-        draft.update(held=command.held)
+def _retune(draft: Draft | JobDraft, command: Retune) -> None:
+    job = draft.entry
+    if job.phase != "active":
+        raise Refused(f"run {job.id} {'is not confirmed yet' if job.phase == 'staging' else 'has ended'}")
+    if command.priority is not None:
+        _set_tuning(draft, replace(job.spec.tuning, priority=command.priority))
+    if command.held not in (None, job.held):
+        for each in (draft, *draft.runs):
+            each.update(held=command.held)
 
 
-def _submit(ledger: Ledger, spec: Spec, wall_s: float) -> Draft:
-    """A new run; or the one with this owner and key, retuned or extended, and revived if it had failed."""
-    if (run := ledger.find(spec.owner, spec.key)) is None:
-        return Draft(Run(f"r{ledger.cluster.last_run + 1}", spec, wall_s), Saved(), wall_s)
-    draft = Draft(run, ledger.saved[run.id], wall_s)
-    if is_old_name(run.spec.inputs.program):
-        raise Refused(
-            f"run {run.id} has the same key or folder, and was submitted to an earlier release.\n"
-            "  To fix: give this run its own --dir or --key. What the old one has saved can still be read."
-        )
-    if spec.ladder and _is_same_circuit_and_request(run.spec, spec):
-        _check_can_give_error_bars(draft, spec.ladder)
-    if not (_is_same_circuit_and_request(run.spec, spec) and _asks_for_no_less(run.spec, spec)):
-        raise Refused(
-            f"run {run.id} has the same key or folder, but another circuit or other settings.\n"
-            "  To fix: repeat its command to go on with it, or give this run its own --dir or --key."
-        )
-    if spec.ladder and spec.ladder != run.spec.ladder and run.phase != "cancelled":
-        draft.update(spec=replace(run.spec, ladder=spec.ladder), climb=None)
-        draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
-        if run.phase == "done":
-            draft.update(phase="active", ended_at=None)
-    if run.phase == "failed":
-        draft.update(phase="staging", reason="", ended_at=None)
-    if draft.run.phase not in ("done", "cancelled") and run.spec.tuning != spec.tuning:
-        draft.update(spec=replace(draft.run.spec, tuning=spec.tuning))
+def _set_tuning(draft: Draft | JobDraft, tuning: Tuning) -> None:
+    for each in (draft, *draft.runs):
+        if each.entry.spec.tuning != tuning:
+            each.update(spec=replace(each.entry.spec, tuning=tuning))
+
+
+def _new_job(name: str, spec: Spec, wall_s: float) -> Draft | JobDraft:
+    """It begins with the run of its main member alone, which holds its place in the queue."""
+    if spec.ladder is None:
+        return Draft(Run(name, spec, wall_s), Saved(), wall_s)
+    decision = policy_for(spec.ladder, spec.inputs.truncation).next({})
+    draft = JobDraft(Job(name, spec, wall_s, runs={}, decision=decision), [], wall_s)
+    draft.add(decision.main, Run(name, member_spec(draft.entry, decision.main), wall_s))
     return draft
 
 
-def _check_can_give_error_bars(draft: Draft, ladder: Ladder) -> None:
-    """A cap that was run by itself read no probes. It may join a ladder, but no bar can rest on it."""
-    has_probes = {rung.max_bond: rung.probes for rung in draft.saved.rungs}
-    has_probes[draft.run.max_bond] = draft.run.spec.inputs.probes
+def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
+    """The job with this owner and key is retuned or extended, and revived if it had failed."""
+    _check_is_same_job(draft, spec)
+    job = draft.entry
+    if job.phase == "cancelled":
+        return draft
+    if spec.ladder and spec.ladder != job.spec.ladder:
+        draft = _extend(draft, replace(job.spec, inputs=spec.inputs, ladder=spec.ladder))
+    if job.phase == "failed":
+        draft.reopen("staging")
+        draft.runs[0].reopen("staging")  # Its inputs may have been lost, so they are saved again.
+    if draft.entry.phase != "done":
+        _set_tuning(draft, spec.tuning)
+    return draft
+
+
+def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
+    """Give the job another policy. The runs that it has had serve that one too, as far as it needs them."""
+    if isinstance(draft, Draft):
+        draft = JobDraft(Job.of(draft.run), [(draft.run, draft.saved)], draft.wall_s)
+    assert spec.ladder is not None
+    draft.update(spec=spec, decision=policy_for(spec.ladder, spec.inputs.truncation).next({}))
+    draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
+    if draft.entry.phase == "done":
+        draft.reopen()
+    return draft
+
+
+def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
+    job = draft.entry
+    if is_old_name(job.spec.inputs.program):
+        raise Refused(
+            f"run {job.id} has the same key or folder, and was submitted to an earlier release.\n"
+            "  To fix: give this run its own --dir or --key. What the old one has saved can still be read."
+        )
+    is_same_circuit = _is_same_circuit_and_request(job.spec, spec)
+    if is_same_circuit and spec.ladder:
+        _check_can_give_error_bars(draft.runs[0].run, spec.ladder)
+    if is_same_circuit and _asks_for_no_less(job.spec, spec):
+        return
+    how_to_extend = ""
+    if is_same_circuit and (ladder := job.spec.ladder) and ladder.tolerance is None:
+        how_to_extend = f" To add bond caps to it, list its own too: {','.join(map(str, ladder.caps))}."
+    raise Refused(
+        f"run {job.id} has the same key or folder, but another circuit or other settings.\n"
+        f"  To fix: repeat its command to go on with it, or give this run its own --dir or --key."
+        + how_to_extend
+    )
+
+
+def _check_can_give_error_bars(first: Run, ladder: Ladder) -> None:
+    """A run that began as a plain job read no probes. It may join a ladder, but no bar can rest on it."""
     compared_caps = ladder.max_bond, smaller_cap(ladder.caps, ladder.max_bond)
-    for cap, is_probed in has_probes.items():
-        if not is_probed and (cap in compared_caps or ladder.tolerance is not None):
-            raise Refused(
-                f"run {draft.run.id} has the same key or folder, and ran bond cap {cap} without the readings "
-                "that error bars need.\n"
-                "  To fix: give this run its own --dir or --key. The earlier run stays as it is."
-            )
+    may_be_compared = first.max_bond in compared_caps or ladder.tolerance is not None
+    if may_be_compared and not first.spec.inputs.probes:
+        raise Refused(
+            f"run {first.id} has the same key or folder, and ran bond cap {first.max_bond} without the "
+            "readings that error bars need.\n"
+            "  To fix: give this run its own --dir or --key. The earlier run stays as it is."
+        )
 
 
 def _is_same_circuit_and_request(old: Spec, new: Spec) -> bool:
     """Whether they differ in nothing but their bond caps and tuning."""
     truncation = replace(old.inputs.truncation, max_bond=new.inputs.truncation.max_bond)
-    inputs = replace(old.inputs, truncation=truncation, probes=new.inputs.probes)
+    inputs = replace(old.inputs, truncation=truncation)
     return inputs == new.inputs and old.keep_state == new.keep_state
 
 
 def _asks_for_no_less(old: Spec, new: Spec) -> bool:
-    """The same run may be asked for more: for further caps, or for a smaller tolerance or a larger limit."""
+    """The same job may be asked for more: for further caps, or for a smaller tolerance or a larger limit."""
     before, now = (spec.ladder or Ladder((spec.inputs.truncation.max_bond,)) for spec in (old, new))
     if before.tolerance is None or now.tolerance is None:
         return before.tolerance == now.tolerance and set(before.caps) <= set(now.caps)

@@ -1,184 +1,173 @@
-"""The leader's side of a ladder. To everything else, a ladder is an ordinary run whose bond cap changes.
+"""The leader's side of a job that has several members: it makes their runs match what the policy asks for.
 
-The run's inputs name the cap of the present rung, and `Saved.points` are that rung's. When the policy
-(results/ladder.py) asks for another cap, one commit ends the attempt, moves those points to `Saved.rungs`,
-and changes the cap. The run then gets a fresh controller, and starts from the newest checkpoint that the old
-cap had not touched. The policy sees only points that are saved, so a new leader comes to the same decisions.
+Each member is an ordinary run, with its own attempts, checkpoints and points. Whenever the leader has decided
+about any of them, it brings their job up to date in the same commit:
+
+1. The job follows its runs. It fails if one of them does, and is reopened if one has lost what it had saved.
+2. The runs follow the policy (results/policies.py). Those that it names are started, and the others stopped.
+3. Once the policy has had its last word and those runs are done, the job is done.
+
+The policy sees only points that are saved, so a new leader comes to the same decisions. A plain job needs
+none of this, since it ends with its only run.
 """
 
 from collections.abc import Callable
-from functools import cache
 
 import msgspec
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.replication import Replicator
-from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.failures import FailureHistory
+from bondchain.protocol.cluster.replication import Replicator, fail_without_inputs
+from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.files import work_name
-from bondchain.protocol.ledger import Draft, Run, Saved, SavedPoint, SavedRung
-from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run.controller import RunController
-from bondchain.protocol.run.stalls import Stall
-from bondchain.protocol.tasks import JudgeLadder, Task
+from bondchain.protocol.leader.reads import BackgroundRead
+from bondchain.protocol.ledger import Job, Run, SavedPoint, Spec
+from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task
 from bondchain.readout.point import Point
-from bondchain.results.ladder import Climb, Climber, climb_given_caps, is_shared, join_rungs
-from bondchain.results.result import Result
+from bondchain.results.policies import Decision
 from bondchain.schemas.shards import content_of
 
-RETRY_READ_S = 0.5
-JUDGING_TIME_SHARE = 0.1  # Of the leader's time. A long series has points faster than they need judging.
+POLICY_TIME_SHARE = 0.1  # Of the leader's time. A long series has points faster than the policy needs them.
+OUT_OF_REACH = "what it runs next depends on readings whose machines are out of reach"
 
-ByCap = dict[int, tuple[SavedPoint, ...]]
-
-
-def points_by_cap(run: Run, saved: Saved) -> ByCap:
-    return {rung.max_bond: rung.points for rung in saved.rungs} | {run.max_bond: saved.points}
+SavedPoints = dict[int, tuple[SavedPoint, ...]]  # By member.
 
 
-def ladder_result(
-    run: Run, saved: Saved, ended_at: float, result_of: Callable[[SavedRung], Result]
-) -> Result:
-    """The result, or the best so far. With a tolerance that is the last whole rung's, as it has bars."""
-    ladder, present = run.spec.ladder, _present_rung(run, saved, ended_at)
-    if ladder is None:
-        return result_of(present)
-    climb, kept = run.climb or Climb(), {rung.max_bond: rung for rung in (*saved.rungs, present)}
-    whole = [kept.get(rung.max_bond) for rung in climb.rungs if not rung.given_up]
-    rungs = [rung for rung in whole if rung and rung.points and rung.points[-1].final]
-    if not rungs or len(rungs) < len(whole):  # Some may have been lost, and are being made again.
-        return join_rungs(ladder, Climb(), [result_of(present)])
-    results = list(map(result_of, rungs))
-    is_ahead = ladder.tolerance is None and present.max_bond > rungs[-1].max_bond
-    if is_ahead and (so_far := result_of(present)).observables:
-        results.append(so_far)
-    return join_rungs(ladder, climb, results)
+def member_spec(job: Job, member: int) -> Spec:
+    policy, spec = job.policy, job.spec
+    inputs = replace(spec.inputs, truncation=policy.truncation_of(member), probes=policy.needs_probes)
+    keep_state = spec.keep_state and member == job.decision.main
+    return replace(spec, inputs=inputs, keep_state=keep_state, ladder=None)
 
 
-def _present_rung(run: Run, saved: Saved, ended_at: float) -> SavedRung:
-    gates_done_at = run.gates_done_at or ended_at
-    gates_s, readout_s = gates_done_at - (run.started_at or gates_done_at), ended_at - gates_done_at
-    return SavedRung(run.max_bond, saved.points, run.spec.inputs.probes, gates_s, readout_s)
+class JobController:
+    """One for each such job, while a run of it has a controller or the job waits for its policy."""
 
+    def __init__(self, job: Job, roster: Roster, emit: Callable[[Task], None]) -> None:
+        self._ladder, self._roster, self._clock = job.spec.ladder, roster, roster.clock
+        self.replicator = Replicator(roster)
+        self._reading = BackgroundRead(roster.clock, emit)
+        self._last: Consultation | None = None
+        self._asked_s = self._rest_until_s = 0.0
 
-class Judge:
-    """Asks the policy about one run, on another thread, after bringing its points to the leader's machine."""
+    def is_for(self, job: Job) -> bool:
+        """A job that has been extended has another policy, and needs another controller."""
+        return job.spec.ladder == self._ladder
 
-    def __init__(
-        self,
-        policy: Callable[[], Climber],
-        roster: Roster,
-        machine: str,
-        emit: Callable[[Task], None],
-        patience_s: float = 30.0,
-    ) -> None:
-        self._policy, self._patience_s, self._asked_s = policy, patience_s, 0.0
-        self._climber = cache(policy)  # Making it parses the request, which is no work for the leader's loop.
-        self._machine, self._emit, self._clock = machine, emit, roster.clock
-        self._roster, self.replicator = roster, Replicator(roster)
-        self._stall: Stall | None = None  # Why there can be no verdict now.
-        self._read: dict[str, Point] = {}  # By file. Only the task touches this and the climber.
-        self._verdict: tuple[ByCap, Climb] | None = None  # And the points that it is about.
-        self._asking: tuple[JudgeLadder, ByCap] | None = None
-        self._not_before_s = 0.0
-        self._error: Exception | None = None
-
-    def or_successor(self) -> "Judge":
-        """A read may never return. Its task owns our memory, so a new judge begins afresh, more patiently."""
-        if self._asking and self._clock.now_s - self._asked_s > self._patience_s:
-            return Judge(self._policy, self._roster, self._machine, self._emit, 2 * self._patience_s)
-        return self
-
-    def manage(self, controller: RunController, draft: Draft, workers: list[Worker]) -> None:
-        """Go on to another rung, or else let the controller see to this one."""
-        climb = self._latest_verdict(draft.run, draft.saved)
-        if not (climb and _follow(draft, climb)):
-            controller.decide(draft, workers, climb is not None and climb.next_cap is None, self._stall)
-
-    def _latest_verdict(self, run: Run, saved: Saved) -> Climb | None:
-        """None until one is known that still holds."""
-        assert run.spec.ladder is not None
-        points = points_by_cap(run, saved)
-        if run.spec.ladder.tolerance is None:
-            whole = {cap: own[-1].layer for cap, own in points.items() if own and own[-1].final}
-            return climb_given_caps(run.spec.ladder, whole)
-        if self._error:
-            raise self._error
+    def decide(self, draft: JobDraft) -> None:
+        """Further members wait until the first has begun, and take the arithmetic that it was bound to."""
         self.replicator.begin()
-        self._stall = None
-        is_due = saved.is_read or self._clock.now_s >= self._not_before_s
-        if is_due and not self._asking and (self._verdict is None or self._verdict[0] != points):
-            self._ask(run, points)
-        if self._verdict is None:
-            return None
-        judged, climb = self._verdict
-        # More points cannot overturn a decision, but fewer can: every copy of one may have been lost.
-        has_lost_none = all(points.get(cap, ())[: len(own)] == own for cap, own in judged.items())
-        return climb if has_lost_none else None
-
-    def _ask(self, run: Run, points: ByCap) -> None:
-        files = {point.file for own in points.values() for point in own}
-        copies = {file: work_name(run.id, content_of(file)) for file in sorted(files - self._read.keys())}
-        lacking = [copy for copy in copies.values() if not self.replicator.bring(copy, self._machine)]
-        if any(not self._roster.places(copy) for copy in lacking):
-            self._stall = Stall("the next bond cap depends on readings whose machines are out of reach")
-        if not lacking:
-            files_by_cap = {cap: [point.file for point in own] for cap, own in points.items()}
-            task = JudgeLadder(self._climber, files_by_cap, copies, self._read, run=run.id)
-            self._asking, self._asked_s = (task, points), self._clock.now_s
-            self._emit(task)
-
-    def finish(self, task: JudgeLadder, result: Climb | Exception) -> None:
-        if self._asking is None or self._asking[0] is not task:
-            return  # An earlier judge asked.
-        (_, points), self._asking, now_s = self._asking, None, self._clock.now_s
-        if isinstance(result, Exception):
-            self._not_before_s = now_s + RETRY_READ_S
-            if not isinstance(result, OSError | MemoryError):
-                self._error = result
+        if draft.entry.phase != "active" or draft.runs[0].run.arithmetic is None:
+            return
+        saved = {member: each.saved.points for member, each in draft.members.items()}
+        if draft.entry.policy.reads_values:
+            decision = self._decision_from_files(draft, saved)
         else:
-            self._verdict = points, result
-            self._not_before_s = self._asked_s + (now_s - self._asked_s) / JUDGING_TIME_SHARE
+            decision = draft.entry.policy.next({member: _outline(own) for member, own in saved.items()})
+        if decision:
+            _carry_out(draft, decision)
+
+    def finish_read(self, task: Task, result: Consultation) -> None:
+        if self._reading.finish(task, result):
+            self._last, took_s = result, self._clock.now_s - self._asked_s
+            self._rest_until_s = self._asked_s + took_s / POLICY_TIME_SHARE
+
+    def _decision_from_files(self, draft: JobDraft, saved: SavedPoints) -> Decision | None:
+        """The newest that is known, if it still holds. It may be about fewer points than are saved by now."""
+        last, now_s = self._last, self._clock.now_s
+        is_idle = all(each.run.phase != "active" for each in draft.runs)
+        has_news = last is None or last.saved != saved
+        if has_news and self._reading.may_begin and (is_idle or now_s >= self._rest_until_s):
+            is_out_of_reach = not self._ask(draft.entry, saved)
+            _tell_of_pause(draft, OUT_OF_REACH if is_out_of_reach and is_idle else "")
+        if last is None:
+            return None
+        # More points cannot overturn a decision, but fewer can: every copy of one may have been lost.
+        has_lost_none = all(saved[member][: len(own)] == own for member, own in last.saved.items())
+        return last.decision if has_lost_none else None
+
+    def _ask(self, job: Job, saved: SavedPoints) -> bool:
+        """Bring the files that the policy lacks to this machine, and ask it. False if one is out of reach."""
+        roster, last = self._roster, self._last
+        files = {point.file for own in saved.values() for point in own}
+        unread = sorted(files - last.read.keys() if last else files)
+        needed = [work_name(job.id, content_of(file)) for file in unread]
+        needed += [] if last else job.program_and_request
+        lacking = [name for name in needed if not self.replicator.bring(name, roster.own_machine)]
+        if not lacking:
+            self._last, self._asked_s = None, self._clock.now_s
+            self._reading.begin(ConsultPolicy(job, saved, last, run=job.id))
+        machines_have_spoken = self._clock.now_s - roster.led_since_s > SILENT_AFTER_S
+        return all(map(roster.places, lacking)) or not machines_have_spoken
 
 
-def _follow(draft: Draft, climb: Climb) -> bool:
-    """Take note of a verdict, and move to the rung that it asks for. Say whether that is another one."""
-    if climb != draft.run.climb:
-        for rung in climb.rungs:
-            if draft.run.climb is None or rung not in draft.run.climb.rungs:
-                draft.record("rung_ended", **msgspec.to_builtins(rung))
-        draft.update(climb=climb)
-    cap = climb.next_cap or climb.rungs[-1].max_bond  # A ladder ends on the rung that gives its result.
-    if cap == draft.run.max_bond:
-        return False
-    _change_rung(draft, cap)
-    return True
+def _outline(points: tuple[SavedPoint, ...]) -> list[Point]:
+    """The last point without its values, which is enough for a policy that reads none."""
+    return [Point(point.layer, point.final) for point in points[-1:]]
 
 
-def _change_rung(draft: Draft, cap: int) -> None:
-    run, saved, inputs = draft.run, draft.saved, draft.run.spec.inputs
-    rungs = {rung.max_bond: rung for rung in saved.rungs}
-    earlier = rungs.pop(cap, None)
-    if saved.points:
-        rungs[run.max_bond] = _present_rung(run, saved, draft.wall_s)
+def follow_runs(draft: JobDraft) -> None:
+    """Give the job the phase that follows from those of its runs."""
+    job, first = draft.entry, draft.runs[0]
+    failed = [each for each in draft.runs if each.run.phase == "failed"]
+    if job.phase == "staging":
+        if first.run.phase == "active":  # The inputs are safe.
+            draft.reopen()
+            for each in failed:
+                each.reopen()
+    elif job.phase in ("failed", "cancelled"):
+        draft.end_runs(job.phase, job.reason)  # A run that has lost a file reopens itself.
+    elif failed:
+        draft.end("failed", failed[0].run.reason)
+    else:
+        if job.phase == "done" and any(each.run.phase == "active" for each in draft.runs):
+            draft.reopen()
+        fail_without_inputs(draft, first.saved)
 
-    # A run that began alone read no probes, so a rung that does can take nothing over from it.
-    points = tuple(point for point in saved.points if inputs.probes and is_shared(point.same_from_cap, cap))
-    manifests = tuple(
-        each for each in saved.manifests if inputs.probes and is_shared(each.same_from_cap, cap)
-    )
-    probes = earlier.probes if earlier else True
-    if earlier and (len(earlier.points) > len(points) or not probes):
-        points, manifests = earlier.points, manifests if probes else ()
 
-    inputs = replace(inputs, truncation=replace(inputs.truncation, max_bond=cap), probes=probes)
-    draft.update(
-        spec=replace(run.spec, inputs=inputs), plan=None, reason="", failure_history=FailureHistory()
-    )
-    draft.update(started_at=None, gates_done_at=None, computed_s=0.0)
-    if earlier and points and points[-1].final:  # It keeps its times.
-        gates_done_at = draft.wall_s - earlier.readout_s
-        draft.update(started_at=gates_done_at - earlier.gates_s, gates_done_at=gates_done_at)
-    draft.update(earlier_restarts=run.restart_count, earlier_attempts=run.attempt)
-    draft.save(rungs=tuple(rungs[each] for each in sorted(rungs)), points=points, manifests=manifests[:1])
-    draft.record("rung", max_bond=cap, gate_index=manifests[0].gate_index if manifests else 0)
+def _carry_out(draft: JobDraft, decision: Decision) -> None:
+    if decision != draft.entry.decision:
+        _tell_of_ended_rungs(draft, decision)
+        draft.update(decision=decision)
+    for member, each in draft.members.items():
+        if member not in decision.members and each.run.phase == "active":
+            each.end("cancelled")  # It keeps its points, which show the policy why it was given up.
+    for member in decision.members:
+        _start_if_needed(draft, member)
+    if decision.is_final and all(draft.members[member].run.phase == "done" for member in decision.members):
+        draft.end("done")
+
+
+def _start_if_needed(draft: JobDraft, member: int) -> None:
+    """A member that was stopped goes on from its points. One that is done runs again only for its state."""
+    job = draft.entry
+    if member in draft.members:
+        own = draft.members[member]
+        lacks_state = job.spec.keep_state and member == job.decision.main and not own.run.spec.keep_state
+        if lacks_state:
+            own.update(spec=replace(own.run.spec, keep_state=True))
+        if own.run.phase == "active" or (own.run.phase == "done" and not lacks_state):
+            return
+    else:
+        arithmetic = draft.runs[0].run.arithmetic
+        run = Run(f"{job.id}_{member}", member_spec(job, member), job.submitted_at, arithmetic=arithmetic)
+        draft.add(member, run)
+        own = draft.members[member]
+    own.update(phase="active", ended_at=None, held=job.held)
+    own.record("member_started", max_bond=own.run.max_bond)
+
+
+def _tell_of_ended_rungs(draft: JobDraft, decision: Decision) -> None:
+    before = draft.entry.decision.climb
+    for rung in decision.climb.rungs if decision.climb else ():
+        if before is None or rung not in before.rungs:
+            draft.record("rung_ended", **msgspec.to_builtins(rung))
+
+
+def _tell_of_pause(draft: JobDraft, reason: str) -> None:
+    if reason != draft.entry.reason:
+        draft.update(reason=reason)
+        if reason:
+            draft.record("paused", reason=reason)
+        else:
+            draft.record("resumed")

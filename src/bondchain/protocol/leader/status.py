@@ -1,14 +1,17 @@
-"""What people are told about runs and machines."""
+"""What people are told about jobs, their runs, and machines."""
 
 from collections import Counter
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
+from itertools import chain
 
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import rack_warnings
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
-from bondchain.protocol.ledger import Run, Saved
+from bondchain.protocol.files import job_of
+from bondchain.protocol.leader.queue import estimate_claim
+from bondchain.protocol.ledger import Job, Ledger, Run, Saved
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
@@ -24,11 +27,90 @@ from bondchain.schemas.status import (
     Status,
 )
 
+MOST_UNTIMED_WORK = (
+    10  # Times the work that has a pace. Beyond this, a job's time left would be a wild guess.
+)
+
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
     Why.SLOW_DISK: "the disk of {machine} is slow, so new work and copies go elsewhere: {detail}",
     Why.STARVED: "{machine} is starved of CPU time, so new work goes elsewhere: {detail}",
 }
+
+
+def job_status(
+    ledger: Ledger,
+    name: str,
+    roster: Roster,
+    controllers: Mapping[str, RunController],
+    stale: str = "",
+    detail: bool = True,
+) -> Status:
+    """That of its main member's run, with the state, the nodes and the time left of the job as a whole."""
+    job = ledger.job(name)
+    statuses = {
+        run.id: run_status(run, ledger.saved[run.id], roster, controllers.get(run.id), stale, detail)
+        for run in ledger.runs_in(name)
+    }
+    main = statuses[ledger.main_run(name).id]
+    if isinstance(job, Run):
+        return main
+    unfinished = [each for each in statuses.values() if each.ended_at is None]
+    at_work = unfinished[0] if unfinished and main.ended_at is not None else main
+    state, reason = _job_state(job, unfinished, stale)
+    warnings = [each.warnings for each in unfinished]
+    if detail and unfinished:  # The job still needs what its finished runs have saved.
+        warnings += [tuple(rack_warnings(ledger.saved[run], roster)) for run in statuses]
+    return replace(
+        main,
+        run=name,
+        state=state,
+        reason=reason,
+        phase=at_work.phase,
+        phase_done=at_work.phase_done,
+        time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
+        is_slowing=any(each.is_slowing for each in unfinished),
+        unsaved_s=max(each.unsaved_s for each in statuses.values()),
+        unreachable=_union(each.unreachable for each in unfinished),
+        warnings=_union(warnings),
+        nodes=_union(each.nodes for each in (main, *unfinished)),
+        checkpoint_count=sum(each.checkpoint_count for each in statuses.values()),
+        restart_count=sum(each.restart_count for each in statuses.values()),
+        started_at=statuses[name].started_at,
+        ended_at=job.ended_at,
+        ladder=job.spec.ladder,
+        climb=job.decision.climb,
+    )
+
+
+def _job_state(job: Job, unfinished: Sequence[Status], stale: str) -> tuple[State, str]:
+    """A job is paused if any of its runs is, and otherwise running if any is."""
+    if job.phase != "staging" and job.phase != "active":
+        return job.phase, job.reason
+    if unfinished:
+        told = min(unfinished, key=lambda each: ("paused", "running", "queued").index(each.state))
+        return told.state, told.reason
+    reason = stale or job.reason  # It waits for its policy.
+    return "paused" if reason else "running", reason
+
+
+def _time_left_s(ledger: Ledger, unfinished: Sequence[Status]) -> float | None:
+    """That of the slowest run that has a pace, stretched by the work of the runs that have none yet."""
+
+    def work_left_s(status: Status) -> float:
+        whole_s = estimate_claim(ledger.runs[status.run], ledger.saved[status.run]).work_left_s
+        return whole_s * (1 - status.gates_done / max(1, status.gate_count))
+
+    times_s = {each.run: each.time_left_s for each in unfinished if each.time_left_s is not None}
+    timed_work_s = sum(work_left_s(each) for each in unfinished if each.run in times_s)
+    other_work_s = sum(work_left_s(each) for each in unfinished if each.run not in times_s)
+    if not times_s or other_work_s > MOST_UNTIMED_WORK * timed_work_s:
+        return None
+    return max(times_s.values()) * (1 + other_work_s / timed_work_s if other_work_s else 1)
+
+
+def _union(groups: Iterable[tuple[str, ...]]) -> tuple[str, ...]:
+    return tuple(dict.fromkeys(chain.from_iterable(groups)))
 
 
 def run_status(
@@ -41,21 +123,23 @@ def run_status(
 ) -> Status:
     """`stale` says why this is not the leader's word. Without `detail`, the long fields stay empty."""
     plan, newest = run.plan, next(iter(saved.manifests), None)
-    if controller:
-        progress, stall = controller.progress, controller.stall
-        stall = stall or (controller.health.check_silence(plan) if plan else None)
-    else:
-        progress, stall = Progress(run.spec.site_count if plan else 2, 0, (), 0.0), None
-        progress.absorb(reports_on(run, roster))
     silent = tuple(name for name in (plan.participants if plan else ()) if not roster.responsive(name))
-    if not controller and run.phase == "active" and not stale:
-        stall = _why_not_begun(run, roster, silent)
-        if not plan:  # It waits, and the reason in the ledger is from when it last had a controller.
-            run, stall = replace(run, reason=""), why_no_node_can_run(run, roster) or stall
+    if controller:
+        progress, stage = controller.progress, controller.stage(run, saved)
+        stall = controller.stall or (controller.health.check_silence(plan) if plan else None)
+    else:
+        progress, stage = (
+            _progress_from_reports(run, roster),
+            Stage("compiling" if run.phase == "staging" else None),
+        )
+        stall = None
+        if run.phase == "active" and not stale:
+            stall = _why_not_begun(run, roster, silent)
+            if not plan:  # It waits, and the reason in the ledger is from when it last had a controller.
+                run, stall = replace(run, reason=""), why_no_node_can_run(run, roster) or stall
     state, reason = _state(run, roster, stall, stale)
-    stage = (
-        controller.stage(run, saved) if controller else Stage("compiling" if run.phase == "staging" else None)
-    )
+    unreachable_without_a_stall = silent if stale else ()
+    may_warn = detail and run.phase == "active"
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     return Status(
         run=run.id,
@@ -72,11 +156,9 @@ def run_status(
         saved_gate_index=newest.gate_index if newest else None,
         saved_on_machines=min(len(saved.copies[shard.file]) for shard in newest.shards) if newest else 0,
         unsaved_s=controller.unsaved_s(run, saved) if controller else 0.0,
-        unreachable=stall.unreachable if stall else silent if stale else (),
+        unreachable=stall.unreachable if stall else unreachable_without_a_stall,
         processes=node_processes(roster) if detail else (),
-        warnings=(*_warnings(run, roster), *_saving_warnings(run, saved, roster, controller))
-        if detail and run.phase == "active"
-        else (),
+        warnings=_warnings(run, saved, roster, controller) if may_warn else (),
         stale=bool(stale),
         priority=run.spec.tuning.priority,
         site_count=run.spec.site_count,
@@ -95,11 +177,16 @@ def run_status(
         started_at=run.started_at,
         ended_at=run.ended_at,
         restart_count=run.restart_count,
-        ladder=run.spec.ladder,
-        climb=run.climb,
         nodes_reason=controller.balancer.nodes_reason if controller and plan else "",
         swings=tuple(cut.swing for cut in plan.layout.cuts) if plan and detail else (),
     )
+
+
+def _progress_from_reports(run: Run, roster: Roster) -> Progress:
+    """For a run with no controller. With no attempt it has no reports, and the shortest chain will do."""
+    progress = Progress(run.spec.site_count if run.plan else 2, 0, (), 0.0)
+    progress.absorb(reports_on(run, roster))
+    return progress
 
 
 def _state(run: Run, roster: Roster, stall: Stall | None, stale: str) -> tuple[State, str]:
@@ -116,7 +203,7 @@ def _state(run: Run, roster: Roster, stall: Stall | None, stale: str) -> tuple[S
         return "paused", "suspended on request; `bondchain resume` lets it go on"
     if run.failure_history.is_quarantined:
         return "queued", "waiting for nodes of its own"
-    return "queued", "suspended to make room" if run.attempt > run.earlier_attempts else "waiting for nodes"
+    return "queued", "suspended to make room" if run.attempt else "waiting for nodes"
 
 
 def with_last_frame(status: Status, frames: Sequence[Frame]) -> Status:
@@ -161,16 +248,17 @@ def node_processes(roster: Roster) -> tuple[Process, ...]:
     """Only those that answer: the pid of one that does not may be somebody else's by now."""
     nodes = sorted(
         (node.identity for name, node in roster.nodes.items() if roster.responsive(name)),
-        key=lambda who: (len(who.name), who.name),
+        key=lambda who: _in_natural_order(who.name),
     )
     return tuple(Process(who.name, "node", who.pid, who.machine, who.data_dir) for who in nodes)
 
 
 def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> list[MachineStatus]:
-    """If `visible` is given, no other runs are named."""
+    """If `visible` is given, no other jobs are named."""
     nodes: dict[str, list[NodeStatus]] = {name: [] for name in [*roster.machines, *roster.declared]}
-    for name, node in sorted(roster.nodes.items(), key=lambda item: (len(item[0]), item[0])):
+    for name, node in sorted(roster.nodes.items(), key=lambda item: _in_natural_order(item[0])):
         who, responsive = node.identity, roster.responsive(name)
+        jobs = dict.fromkeys(map(job_of, node.runs if responsive else ()))
         nodes[who.machine].append(
             NodeStatus(
                 name,
@@ -178,7 +266,7 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
                 node.memory_bytes,
                 who.arithmetic,
                 responsive,
-                tuple(run for run in node.runs if responsive and (visible is None or run in visible)),
+                tuple(job for job in jobs if visible is None or job in visible),
                 node.report.busy_s,
                 node.report.link,
             )
@@ -194,9 +282,14 @@ def machine_statuses(roster: Roster, visible: Container[str] | None = None) -> l
             roster.is_guest(name),
             rack=roster.rack(name),
         )
-        for name, own in sorted(nodes.items(), key=lambda item: (len(item[0]), item[0]))
+        for name, own in sorted(nodes.items(), key=lambda item: _in_natural_order(item[0]))
         if own or not roster.is_guest(name)
     ]
+
+
+def _in_natural_order(name: str) -> tuple[int, str]:
+    """n9 comes before n10."""
+    return len(name), name
 
 
 def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall | None:
@@ -212,14 +305,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     )
 
 
-def _saving_warnings(run: Run, saved: Saved, roster: Roster, controller: RunController | None) -> list[str]:
-    warnings, bound_s = rack_warnings(saved, roster), run.spec.tuning.max_unsaved_s
-    if controller and controller.unsaved_s(run, saved) > bound_s:
-        warnings.append(f"more than {bound_s:g} s of work is not saved: {controller.why_unsaved(run, saved)}")
-    return warnings
-
-
-def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
+def _warnings(run: Run, saved: Saved, roster: Roster, controller: RunController | None) -> tuple[str, ...]:
     warnings = [
         warning.format(machine=name, detail=detail)
         for why, warning in _WARNINGS_OF_MACHINES.items()
@@ -243,4 +329,8 @@ def _warnings(run: Run, roster: Roster) -> tuple[str, ...]:
         )
     if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:
         warnings.append(f"no checkpoint can be saved until {roster.copy_count} machines are reachable")
+    warnings += rack_warnings(saved, roster)
+    bound_s = run.spec.tuning.max_unsaved_s
+    if controller and controller.unsaved_s(run, saved) > bound_s:
+        warnings.append(f"more than {bound_s:g} s of work is not saved: {controller.why_unsaved(run, saved)}")
     return tuple(warnings)

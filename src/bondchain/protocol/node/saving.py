@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from itertools import groupby
 
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site, same_from_cap
+from bondchain.mps.site import Site
 from bondchain.protocol.files import size_of
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.ledger import PendingCheckpoint, SavedPoint
@@ -175,8 +175,7 @@ class Snapshot:
         if isinstance(result, Exception):
             self.miss()
             return
-        from_cap = same_from_cap(site.same_from_cap for site in write.sites)
-        self.shards.append(Shard(result, tuple(site.index for site in write.sites), from_cap))
+        self.shards.append(Shard(result, tuple(site.index for site in write.sites)))
         self.write_s = max(self.write_s, took_s)
 
     def _write(self) -> None:
@@ -232,6 +231,6 @@ class Points:
             if held:
                 held.write_at_s = now_s + RETRY_WRITE_S
         elif held:
-            self._written[point.layer] = SavedPoint(point.layer, result, point.final, point.same_from_cap)
+            self._written[point.layer] = SavedPoint(point.layer, result, point.final)
             held.write_at_s = now_s + REWRITE_S + size_of(result) / REWRITE_BYTES_PER_S
             self._node.has_news = True

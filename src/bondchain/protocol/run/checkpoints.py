@@ -28,7 +28,8 @@ from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
 from bondchain.protocol.cluster.roster import FileCopy, Roster
-from bondchain.protocol.ledger import AttemptPlan, Draft, Manifest, PendingCheckpoint, Run, Saved
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.ledger import AttemptPlan, Manifest, PendingCheckpoint, Run, Saved
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
@@ -52,12 +53,6 @@ _BEGINNING = Manifest(serial=0, layer=0, gate_index=0, shards=())
 def restart_point(saved: Saved) -> Manifest:
     """The newest checkpoint. If there is none, a stand-in for the first gate, with serial 0."""
     return saved.manifests[0] if saved.manifests else _BEGINNING
-
-
-def _worth_keeping(run: Run, manifests: tuple[Manifest, ...]) -> tuple[Manifest, ...]:
-    """The newest few; and in a ladder, the newest from which the next rung could start."""
-    shared = next((each for each in manifests if run.spec.ladder and each.same_from_cap is not None), None)
-    return tuple(each for at, each in enumerate(manifests) if at < KEPT_MANIFESTS or each is shared)
 
 
 @dataclass
@@ -274,7 +269,7 @@ class Checkpoints:
         manifest = Manifest(pending.serial, pending.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())
-        draft.save(copies, manifests=_worth_keeping(draft.run, (manifest, *draft.saved.manifests)))
+        draft.save(copies, manifests=(manifest, *draft.saved.manifests)[:KEPT_MANIFESTS])
         draft.update(checkpoint_count=draft.run.checkpoint_count + 1, computed_s=computed_s)
         draft.replan(pending_checkpoint=None)
 
@@ -289,7 +284,6 @@ class Checkpoints:
             attempt=draft.run.attempt,
             copy_count=roster.copy_count,
             computed_s=computed_s,
-            **({"shared": True} if draft.run.spec.ladder and manifest.same_from_cap is not None else {}),
             shards=list(map(describe, shards)),
         )
 

@@ -19,8 +19,9 @@ from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import work_name
-from bondchain.protocol.ledger import AttemptPlan, Draft, Manifest, Run, Saved, starting_shards, timeline_key
+from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, starting_shards, timeline_key
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
@@ -68,9 +69,6 @@ class RunController:
         self.stall: Stall | None = None
         self._stalled_since_s = 0.0
         self._restart_reason = "resumed"  # For the history, when the next attempt starts.
-        self._is_last_rung = True
-        # With others, the run needs a new controller.
-        self.inputs, self.ladder = run.spec.inputs, run.spec.ladder
 
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
         self._started_on = self._granted  # The nodes that the attempt could use when it began.
@@ -130,16 +128,9 @@ class RunController:
             unused=frozenset(self._granted).difference(in_use),
         )
 
-    def decide(
-        self,
-        draft: Draft,
-        workers: list[Worker],
-        is_last_rung: bool = True,
-        no_verdict: Stall | None = None,
-    ) -> None:
+    def decide(self, draft: Draft, workers: list[Worker]) -> None:
         """Draft the run's next step, now that the scheduler has granted it these workers."""
         self.replicator.begin()
-        self._is_last_rung = is_last_rung
         self._granted = tuple(worker.name for worker in workers)
         workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
 
@@ -152,14 +143,13 @@ class RunController:
         # A lost attempt may quarantine the run. So the next one waits a tick, for a grant that knows of that.
         was_just_given_up = stall is not None
         if self.state is RunState.WAITING:
-            if draft.run.spec.ladder and draft.saved.is_read and not self._owes_final_state(draft):
-                if is_last_rung:
-                    self._finish(draft)
+            if draft.saved.is_read and not self._owes_final_state(draft):
+                self._finish(draft)
             elif not was_just_given_up:
                 stall = self._try_to_start(draft, workers)
 
         if self.state not in (RunState.DONE, RunState.FAILED):
-            self._tell_of(draft, stall or (no_verdict if draft.saved.is_read else None))
+            self._tell_of(draft, stall)
 
     # What orders and status ask.
 
@@ -275,14 +265,13 @@ class RunController:
         lacks_disks = self._checkpoints.commit_points(draft, reports, progress)
         just_saved = self._checkpoints.commit_if_safe(draft, reports, progress)
         must_save = self._owes_final_state(draft)
-        is_done = draft.saved.is_read and not must_save and self._is_last_rung
+        is_done = draft.saved.is_read and not must_save
         if just_saved or is_done:
             self.health.shorten_patience()
             self.timeline.add(roster.clock.wall_s, progress, plan.layout)
             draft.extra[timeline_key(draft.run.id)] = encode_frames(self.timeline.frames)
         if is_done:
             self._finish(draft)
-        if draft.saved.is_read and not must_save:
             return None
 
         stall = self.health.check(plan, reports, progress, excused=lacks_disks or must_save)
@@ -357,7 +346,7 @@ class RunController:
         """The last point is saved, but the state that was to be kept is not yet."""
         saved, depth = draft.saved, self._program.depth
         is_due = draft.run.spec.keep_state and saved.is_read and saved.read_through == depth
-        return is_due and self._is_last_rung and (not saved.manifests or saved.manifests[0].layer < depth)
+        return is_due and (not saved.manifests or saved.manifests[0].layer < depth)
 
     def _unsaved_readings(self, saved: Saved) -> Sequence[int]:
         return self._readings[bisect_right(self._readings, saved.read_through) :]

@@ -13,7 +13,8 @@ from dataclasses import dataclass
 
 from bondchain.protocol.cluster.replication import name_sites
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import Draft, Manifest, Run, Saved, starting_shards
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.ledger import Manifest, Run, Saved, starting_shards
 from bondchain.schemas.shards import Shard
 
 # However cheap a checkpoint is, it is waited for this many grace periods. Retiring cannot be undone, and the

@@ -25,8 +25,9 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import KnownNode, Roster
+from bondchain.protocol.drafts import Draft
 from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
-from bondchain.protocol.ledger import Draft, Run
+from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.shares import Quarantine
 from bondchain.system.memory import HOW_TO_NEED_LESS
 

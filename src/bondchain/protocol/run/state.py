@@ -11,8 +11,8 @@ The store does not tell the three states of an attempt apart. So to a new leader
 until its nodes have reported. A pause is not a state: a run can stall in any of them (health.py), and then
 goes on where it was.
 
-A run's controller takes each of its steps through this table. Commands, and the loss of a file, change the
-store directly. Tests hold a simulated cluster's commits to the table, and also the picture in
+A run's controller takes each of its steps through this table. Commands, the run's job and the loss of a file
+change the store directly. Tests hold a simulated cluster's commits to the table, and also the picture in
 docs/architecture.md.
 """
 
@@ -45,6 +45,7 @@ class RunEvent(Enum):
     CANNOT_GO_ON = "cannot go on"
     CANCELLED = "cancelled"
     RESUBMITTED = "submitted again"
+    NEEDED_AGAIN = "its job needs it again"
 
 
 IN_ATTEMPT = RunState.LOADING, RunState.RUNNING, RunState.SUSPENDING
@@ -55,6 +56,8 @@ _ENDINGS = {
     RunEvent.CANCELLED: RunState.CANCELLED,
 }
 _ENDINGS_OF_AN_ATTEMPT = {RunEvent.ATTEMPT_LOST: RunState.WAITING, **_ENDINGS}
+# These follow from the run's job, which may be unfinished though the run has ended. A cancelled job stays so.
+_REVIVALS = {RunEvent.RESUBMITTED: RunState.STAGING, RunEvent.NEEDED_AGAIN: RunState.WAITING}
 
 TRANSITIONS = {
     RunState.STAGING: {
@@ -70,9 +73,13 @@ TRANSITIONS = {
         RunEvent.SUSPENDED: RunState.WAITING,
         **_ENDINGS_OF_AN_ATTEMPT,
     },
-    RunState.DONE: {RunEvent.RESULT_LOST: RunState.WAITING, RunEvent.CANNOT_GO_ON: RunState.FAILED},
-    RunState.FAILED: {RunEvent.RESUBMITTED: RunState.STAGING, RunEvent.CANCELLED: RunState.CANCELLED},
-    RunState.CANCELLED: {},
+    RunState.DONE: {
+        RunEvent.RESULT_LOST: RunState.WAITING,
+        RunEvent.CANNOT_GO_ON: RunState.FAILED,
+        **_REVIVALS,
+    },
+    RunState.FAILED: {RunEvent.CANCELLED: RunState.CANCELLED, **_REVIVALS},
+    RunState.CANCELLED: _REVIVALS,
 }
 
 

@@ -5,7 +5,15 @@ from collections.abc import Callable, Collection, Mapping, Set
 from typing import Protocol
 
 from bondchain.config.cluster import Config
-from bondchain.protocol.ledger import Ledger, history_key, history_prefix, run_key, saved_key, timeline_key
+from bondchain.protocol.ledger import (
+    Ledger,
+    history_key,
+    history_prefix,
+    job_key,
+    run_key,
+    saved_key,
+    timeline_key,
+)
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.results.result import Frame
 
@@ -87,14 +95,17 @@ def unseal(key: bytes, sealed: bytes) -> tuple[str, bytes]:
 # Reading about runs straight from the store, for those who have no leader to ask.
 
 
-def read_ledger(read: Read, run: str | None = None) -> Ledger:
-    """All of it, or at least what it says of one run."""
+def read_ledger(read: Read, job: str | None = None) -> Ledger:
+    """All of it, or at least what it says of one job. A job that comes or goes meanwhile is left out."""
     found = Ledger()
-    for prefix in (run_key(run), saved_key(run)) if run else (Ledger.PREFIX,):
-        found.apply(read(prefix))
-    if run not in found.runs and run in found.saved:  # It was submitted between the two reads.
-        del found.saved[run]
-    return found
+    if job is None:
+        found.apply(read(Ledger.PREFIX))
+        return found
+    found.apply(read(job_key(job)))
+    runs = list(found.jobs[job].runs.values()) if job in found.jobs else [job]
+    for run in runs:
+        found.apply(read(run_key(run)) | read(saved_key(run)))
+    return found if all(run in found.runs and run in found.saved for run in runs) else Ledger()
 
 
 def read_history(read: Read, run: str) -> bytes:

@@ -232,15 +232,16 @@ function describe(group) {
     const parts = [checkpoints && count(checkpoints, "checkpoint"), layouts && count(layouts, "new layout")];
     return parts.filter(Boolean).join(" and ");
   }
-  const [{ event, gate_index: gate, max_bond: cap }] = group;
+  const [{ event, gate_index: gate, max_bond: cap, member }] = group;
   const words = {
     checkpoint: `Checkpoint at gate ${number(gate)}`,
     restart: `Restarted from gate ${number(gate)}`,
     retired: `Retired the checkpoint at gate ${number(gate)}`,
-    rung: `Went on to bond cap ${number(cap)}, from gate ${number(gate)}`,
+    member_started: `Began bond cap ${number(cap)}`,
     rung_ended: `Bond cap ${number(cap)} ended`,
     layout: "New layout",
     repaired: "Copies made again",
   };
-  return words[event] ?? sentence(event.replaceAll("_", " "));
+  const whichMember = member && !cap ? ` (bond cap ${number(member)})` : "";
+  return (words[event] ?? sentence(event.replaceAll("_", " "))) + whichMember;
 }

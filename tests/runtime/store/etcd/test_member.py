@@ -19,7 +19,7 @@ from bondchain.runtime.store.etcd import member as etcd_member
 from bondchain.runtime.store.etcd.client import EtcdClient, tls_context
 from bondchain.runtime.store.etcd.member import EtcdMember
 from bondchain.runtime.store.etcd.process import EtcdProcess
-from bondchain.runtime.store.etcd.start_rules import Decision, EtcdPhase, StartStep
+from bondchain.runtime.store.etcd.start_rules import EtcdPhase, StartDecision, StartStep
 from bondchain.runtime.store.etcd.survey import accept_loss, survey
 from bondchain.runtime.store.store import StoreError
 from tests.etcd_cluster import EtcdCluster, etcd_config, eventually, running_cluster
@@ -273,7 +273,7 @@ def test_a_member_that_finds_a_leader_while_it_consults_the_others_keeps_its_vot
     member, statuses = EtcdMember(config, config.coordinators[0].name), iter([{}, later_status])
     member._phase = EtcdPhase.LEADERLESS
     monkeypatch.setattr(member._etcd, "exit_code", lambda: None)
-    monkeypatch.setattr(member, "_consult", lambda: (Decision(StartStep.STOP, "it has no log yet"), []))
+    monkeypatch.setattr(member, "_consult", lambda: (StartDecision(StartStep.STOP, "it has no log yet"), []))
     monkeypatch.setattr(etcd_member, "_status", lambda _: next(statuses))
     member._watch()
     assert member._phase is phase

@@ -20,7 +20,7 @@ from bondchain.runtime.net.stream import StreamListener, Trust
 from bondchain.runtime.store.etcd.client import EtcdClient, peer_url
 from bondchain.runtime.store.etcd.log import read_disk
 from bondchain.runtime.store.etcd.process import EtcdProcess
-from bondchain.runtime.store.etcd.start_rules import Decision, EtcdPhase, EtcdReport, StartStep, decide
+from bondchain.runtime.store.etcd.start_rules import EtcdPhase, EtcdReport, StartDecision, StartStep, decide
 from bondchain.runtime.store.etcd.store import EtcdStore
 from bondchain.runtime.store.etcd.survey import SERVICE, Answer, Question, serve, survey
 from bondchain.runtime.store.store import DamagedValue, StoreError
@@ -126,7 +126,7 @@ class EtcdMember:
                 seats = {self._name_of(member): member["id"] for member in members}
         return EtcdReport(name, phase, disk, time.monotonic() < self._damaged_until, seats)
 
-    def _consult(self, *, aloud: bool = True) -> tuple[Decision, list[EtcdReport]]:
+    def _consult(self, *, aloud: bool = True) -> tuple[StartDecision, list[EtcdReport]]:
         """Ask the other guards, and apply the rules. With `aloud`, the reason becomes our `state`."""
         reports = [self._report(), *survey(self._config, self._others)]
         given_up, until = self._override or (None, 0.0)

@@ -50,14 +50,14 @@ class StartStep(Enum):
     STOP = "stop"
 
 
-class Decision(NamedTuple):
+class StartDecision(NamedTuple):
     step: StartStep
     reason: str
 
 
 def decide(
     me: str, names: Collection[str], reports: Collection[EtcdReport], given_up: Collection[str] | None = None
-) -> Decision:
+) -> StartDecision:
     """The next step of a member that is stopped or has no leader, given the reports that came, with its own.
 
     `given_up` is the operator's override: go on without these members, even if confirmed writes are lost.
@@ -69,7 +69,7 @@ def decide(
             return _wait("catching up with the others")
         if unchecked := [report.name for report in reports if report.phase is EtcdPhase.RESUMING]:
             return _wait(f"keeping its disk until that of {_list(unchecked)} is checked")
-        return Decision(StartStep.JOIN, "joining as a learner")
+        return StartDecision(StartStep.JOIN, "joining as a learner")
 
     absent = set(names) - {report.name for report in reports} - set(given_up or ())
     disks = [report.disk for report in reports if report.disk]
@@ -78,7 +78,7 @@ def decide(
         return _wait(f"has no data, and waits to hear whether {_list(absent)} has any")
     if is_new_store:
         step = StartStep.FOUND if mine.phase is EtcdPhase.STOPPED else StartStep.WAIT
-        return Decision(step, "founding a new store")
+        return StartDecision(step, "founding a new store")
 
     # A member that had lost its vote holds no write that the voters lack, so nobody waits for it.
     voters_ever = {voter for disk in disks for voter in disk.committed_voters | disk.latest_voters}
@@ -89,7 +89,7 @@ def decide(
     return _restart(mine, reports, may_lose=given_up is not None)
 
 
-def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) -> Decision:
+def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) -> StartDecision:
     """Rule 2, once all have reported. A member is *fit* if it has a vote and a disk that etcd can run on."""
     disks = {report.name: report.disk for report in reports if report.disk}
     if not disks:
@@ -106,7 +106,7 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
 
     if strays := running & unfit:  # They may believe in an earlier membership, with other quorums.
         step = StartStep.STOP if mine.name in strays else StartStep.WAIT
-        return Decision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
+        return StartDecision(step, f"no quorum: waiting for {_list(strays)}, without a vote, to stop")
     if len(running) >= quorum:
         return _wait(f"no quorum yet: waiting for {_list(running)} to elect a leader")
 
@@ -122,17 +122,21 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
 
     if waiting := [name for name in fit if name not in running]:
         step = StartStep.RESUME if mine.name == waiting[0] else StartStep.WAIT
-        return Decision(step, f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts")
+        return StartDecision(
+            step, f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts"
+        )
     # All fit members run, and they are too few. So others fill the seats that they had, with blank disks.
     seats = next(report.seats for report in reports if report.name == fit[0])
     if heirs := sorted(name for name in unfit if seats.get(name) in lost_seats):
         step = StartStep.FILL_SEAT if mine.name == heirs[0] else StartStep.WAIT
-        return Decision(step, f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}")
+        return StartDecision(
+            step, f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}"
+        )
     return _wait("no quorum: too few voters are left. Start a lost member with an empty disk")
 
 
-def _wait(reason: str) -> Decision:
-    return Decision(StartStep.WAIT, reason)
+def _wait(reason: str) -> StartDecision:
+    return StartDecision(StartStep.WAIT, reason)
 
 
 def _list(names: Iterable[str]) -> str:

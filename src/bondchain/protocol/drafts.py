@@ -1,0 +1,189 @@
+"""Drafts: changes to the ledger that are not committed yet.
+
+The leader never changes an entry. It drafts a new one, together with the events of the history that tell of
+the change, and `changes` turns all that into keys for one commit. A plain job is drafted as its run, by a
+`Draft`. A job with several members has a `JobDraft`, which holds a `Draft` for each.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, Generic, TypeVar, get_args
+
+import msgspec
+from msgspec.structs import replace
+
+from bondchain.protocol.ledger import (
+    Changes,
+    Job,
+    Ledger,
+    LedgerEntry,
+    Phase,
+    Run,
+    Saved,
+    files_of,
+    history_key,
+    job_key,
+    run_key,
+    saved_key,
+    timeline_key,
+)
+
+HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
+HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
+
+AnyEntry = TypeVar("AnyEntry", bound=LedgerEntry)
+
+
+class _EntryDraft(Generic[AnyEntry]):
+    """Changes to an entry, to be committed together with the history that tells of them."""
+
+    def __init__(self, entry: AnyEntry, wall_s: float) -> None:
+        self.entry, self.wall_s = entry, wall_s
+        self.extra: Changes = {}  # Keys outside the ledger: of the history and the timeline.
+
+    def update(self, **fields: Any) -> None:
+        self.entry = replace(self.entry, **fields)
+
+    def record(self, event: str, **fields: Any) -> None:
+        """Add an event to the history."""
+        serial = self.entry.event + 1
+        self.update(event=serial)
+        line = {"time": self.wall_s, "event": event, **fields}
+        self.extra[history_key(self.entry.id, serial)] = encoded = msgspec.json.encode(line)
+        self._count_history_bytes(len(encoded))
+        self.shorten_history(HISTORY_LENGTH)
+
+    def _count_history_bytes(self, size_bytes: int) -> None:
+        """Events are dropped a block at a time, so that the size of each need not be remembered."""
+        entry = self.entry
+        total_bytes, block_ends = entry.history_bytes + size_bytes, entry.block_ends
+        if total_bytes // HISTORY_BLOCK_BYTES > entry.history_bytes // HISTORY_BLOCK_BYTES:
+            block_ends = (*block_ends, entry.event)
+        if len(block_ends) >= HISTORY_BLOCKS:
+            self.shorten_history(entry.event - block_ends[0])
+            block_ends = block_ends[1:]
+        self.update(history_bytes=total_bytes, block_ends=block_ends)
+
+    def shorten_history(self, length: int) -> None:
+        if serials := range(self.entry.forgotten + 1, self.entry.event - length + 1):
+            self.extra |= dict.fromkeys(history_key(self.entry.id, serial) for serial in serials)
+            self.update(forgotten=serials[-1])
+
+    def end(self, phase: Phase, reason: str = "") -> None:
+        self.update(phase=phase, reason=reason, held=False, ended_at=self.wall_s)
+        self.record(phase, **({"reason": reason} if reason else {}))
+
+    def reopen(self, phase: Phase = "active") -> None:
+        self.update(phase=phase, reason="", ended_at=None)
+
+
+class Draft(_EntryDraft[Run]):
+    """Changes to one run, and to what it has saved."""
+
+    def __init__(self, run: Run, saved: Saved, wall_s: float) -> None:
+        super().__init__(run, wall_s)
+        self.saved = saved
+
+    @property
+    def run(self) -> Run:
+        return self.entry
+
+    @property
+    def runs(self) -> list["Draft"]:
+        """So that it can stand for a plain job."""
+        return [self]
+
+    def replan(self, **fields: Any) -> None:
+        assert self.run.plan is not None
+        version = self.run.version + 1
+        self.update(version=version, plan=replace(self.run.plan, version=version, **fields))
+
+    def save(self, copies: Mapping[str, tuple[str, ...]] | None = None, **fields: Any) -> None:
+        """Change what is saved, and forget the copies of files that are no longer part of it."""
+        saved = replace(self.saved, **fields)
+        known = {**saved.copies, **(copies or {})}
+        names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
+        self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
+
+    def end(self, phase: Phase, reason: str = "") -> None:
+        """A failed run keeps its checkpoints, so that submitting it again resumes it."""
+        super().end(phase, reason)
+        self.update(plan=None)
+        if phase != "failed":
+            keeps_state = phase == "done" and self.run.spec.keep_state
+            self.save(manifests=self.saved.manifests[:1] if keeps_state else ())
+
+    def changes(self, ledger: Ledger) -> Changes:
+        changes = dict(self.extra)
+        if self.run is not ledger.runs.get(self.run.id):
+            changes[run_key(self.run.id)] = msgspec.msgpack.encode(self.run)
+        if self.saved is not ledger.saved.get(self.run.id):
+            changes[saved_key(self.run.id)] = msgspec.msgpack.encode(self.saved)
+        return changes
+
+
+class _MemberDraft(Draft):
+    """A run whose events go into the history of its job."""
+
+    def __init__(self, run: Run, saved: Saved, job: "JobDraft", member: int) -> None:
+        super().__init__(run, saved, job.wall_s)
+        self._job, self._member = job, member
+
+    def record(self, event: str, **fields: Any) -> None:
+        """Only the job is ever plainly "done", "failed" or "cancelled"."""
+        is_an_end = event in get_args(Phase)
+        self._job.record(f"member_{event}" if is_an_end else event, member=self._member, **fields)
+
+
+class JobDraft(_EntryDraft[Job]):
+    """Changes to a job and to the runs of its members."""
+
+    def __init__(self, job: Job, runs: Iterable[tuple[Run, Saved]], wall_s: float) -> None:
+        super().__init__(job, wall_s)
+        self.members: dict[int, Draft] = {
+            member: _MemberDraft(run, saved, self, member)
+            for member, (run, saved) in zip(job.runs, runs, strict=True)
+        }
+
+    @property
+    def runs(self) -> list[Draft]:
+        return list(self.members.values())
+
+    def add(self, member: int, run: Run) -> None:
+        self.update(runs={**self.entry.runs, member: run.id})
+        self.members[member] = _MemberDraft(run, Saved(), self, member)
+
+    def end(self, phase: Phase, reason: str = "") -> None:
+        self.end_runs(phase, reason)
+        super().end(phase, reason)
+
+    def end_runs(self, phase: Phase, reason: str = "") -> None:
+        """End those that could still go on, and drop the checkpoints that nobody can want any more."""
+        for member, draft in self.members.items():
+            if draft.run.phase not in ("done", "cancelled", phase):
+                draft.end(phase, reason)
+            gives_final_state = phase == "done" and member == self.entry.decision.main
+            if draft.saved.manifests and phase != "failed" and not gives_final_state:
+                draft.update(spec=replace(draft.run.spec, keep_state=False))
+                draft.save(manifests=())
+
+    def changes(self, ledger: Ledger) -> Changes:
+        changes = dict(self.extra)
+        for draft in self.members.values():
+            changes |= draft.changes(ledger)
+        if self.entry is not ledger.jobs.get(self.entry.id):
+            changes[job_key(self.entry.id)] = msgspec.msgpack.encode(self.entry)
+        return changes
+
+
+def draft_job(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
+    if name not in ledger.jobs:
+        return Draft(ledger.runs[name], ledger.saved[name], wall_s)
+    return JobDraft(ledger.jobs[name], [(run, ledger.saved[run.id]) for run in ledger.runs_in(name)], wall_s)
+
+
+def erase(job: Job | Run) -> Changes:
+    """The changes that remove every trace of a job from the store."""
+    keys = [history_key(job.id, serial) for serial in range(job.forgotten + 1, job.event + 1)]
+    for run in job.runs.values() if isinstance(job, Job) else [job.id]:
+        keys += [run_key(run), saved_key(run), timeline_key(run)]
+    return dict.fromkeys([*keys, job_key(job.id)])

@@ -1,0 +1,170 @@
+"""The runs that are confirmed and have not ended, and how each gets nodes and a controller.
+
+    waiting ──granted nodes──> opening ──its program is read──> controlled
+       ^                                                            │
+       └──────────────────── a while without nodes ─────────────────┘
+
+A run that waits costs almost nothing (queue.py). One whose attempt an earlier leader began is opened at once,
+whatever it is granted, and its new controller adopts that attempt.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from bondchain.mps.program import Program
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.files import job_of
+from bondchain.protocol.leader.containment import Containment
+from bondchain.protocol.leader.queue import WaitingRuns, estimate_claim
+from bondchain.protocol.leader.reads import BackgroundRead
+from bondchain.protocol.leader.upkeep import Upkeep, copying_s
+from bondchain.protocol.ledger import Ledger, Run, timeline_key
+from bondchain.protocol.placement.scheduler import Scheduler
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.state import RunState
+from bondchain.protocol.run.timeline import decode_frames, encode_frames
+from bondchain.protocol.tasks import OpenProgram, Task
+from bondchain.readout.request import Request, reading_layers
+
+OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's machine.
+CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its controller.
+
+
+@dataclass
+class _Opening:
+    reading: BackgroundRead
+    overdue_s: float  # From then on, no nodes are set aside for the run.
+
+
+class ActiveRuns:
+    def __init__(
+        self,
+        ledger: Ledger,
+        timelines: dict[str, bytes],
+        roster: Roster,
+        upkeep: Upkeep,
+        containment: Containment,
+        emit: Callable[[Task], None],
+    ) -> None:
+        self._ledger, self._roster, self._clock = ledger, roster, roster.clock
+        self._upkeep, self._guard, self._emit = upkeep, containment.guard, emit
+        self._timelines = timelines  # Of the runs that have no controller, by their keys in the store.
+        self._scheduler = Scheduler()
+        self._waiting = WaitingRuns()  # A run stays in it while it is opened.
+        self.opening: dict[str, _Opening] = {}
+        self.controllers: dict[str, RunController] = {}
+        self._had_nodes_s: dict[str, float] = {}  # When each controller last did.
+
+    def note_change(self, name: str, run: Run | None) -> None:
+        """Put a run whose entry has changed, or is new to this leader, where it now belongs."""
+        self._waiting.remove(name)
+        controller = self.controllers.get(name)
+        if controller and controller.state in (RunState.DONE, RunState.FAILED):
+            self.close(name)  # If the run is active all the same, its job has reopened it at once.
+        if run is None or run.phase != "active":
+            for table in (self.opening, self.controllers, self._had_nodes_s):
+                table.pop(name, None)
+            self._timelines.pop(timeline_key(name), None)
+        elif name not in self.controllers:
+            if not run.held:
+                with self._guard(name):
+                    self._waiting.put(estimate_claim(run, self._ledger.saved[name]))
+            if run.plan:
+                self._begin_opening(run)
+
+    def observe(self) -> None:
+        """Let the controllers take in the newest reports."""
+        for name, controller in self.controllers.items():
+            with self._guard(name):
+                controller.observe(self._ledger.runs[name], self._ledger.saved[name])
+
+    def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
+        """Give the run a controller, now that its program has been read."""
+        name, opening = task.run, self.opening.get(task.run)
+        if opening and opening.reading.finish(task, result):
+            del self.opening[name]
+            self._waiting.remove(name)
+            program, request = result
+            run, saved = self._ledger.runs[name], self._ledger.saved[name]
+            frames = decode_frames(self._timelines.pop(timeline_key(name), None))
+            readings = reading_layers(request, program.header)
+            self.controllers[name] = RunController(run, saved, program, readings, frames, self._roster)
+
+    def grant_nodes(self) -> dict[str, list[Worker]]:
+        """Ask the scheduler. Waiting runs that are granted nodes begin to be opened."""
+        roster, runs, workers = self._roster, self._ledger.runs, self._roster.workers()
+        claims = []
+        for name, controller in self.controllers.items():
+            if not runs[name].held:
+                with self._guard(name):
+                    claims.append(controller.claim(runs[name]))
+        if workers:
+            claims += self._waiting.heads(self._could_start)
+        roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
+        arithmetic = {worker.name: roster.nodes[worker.name].identity.arithmetic for worker in workers}
+        grants = self._scheduler.grant(self._clock.now_s, claims, workers, arithmetic)
+        for name in grants:
+            if name not in self.controllers and len(self.opening) < OPENING_AT_ONCE:
+                self._begin_opening(runs[name])
+        return grants
+
+    def decide(self, draft: Draft, workers: list[Worker]) -> None:
+        name = draft.run.id
+        if name in self.controllers:
+            self.controllers[name].decide(draft, workers)
+            self._close_if_idle(draft, has_nodes=bool(workers))
+        elif name in self.opening:
+            self._read_program(draft.run)
+
+    def close(self, name: str) -> None:
+        """Forget all that is in memory about a run, except its timeline."""
+        self.opening.pop(name, None)
+        self._had_nodes_s.pop(name, None)
+        if controller := self.controllers.pop(name, None):
+            self._timelines[timeline_key(name)] = encode_frames(controller.timeline.frames)
+
+    def _could_start(self, name: str) -> bool:
+        """Nodes are not set aside for a run whose program is out of reach."""
+        if opening := self.opening.get(name):
+            return self._clock.now_s < opening.overdue_s
+        return self._can_get_program(self._ledger.runs[name])
+
+    def _can_get_program(self, run: Run) -> bool:
+        roster, copies = self._roster, self._ledger.saved[job_of(run.id)].copies
+
+        def can_get(name: str) -> bool:
+            return any(roster.has(machine, name) for machine in copies.get(name, ())) or bool(
+                roster.places(name)
+            )
+
+        return all(map(can_get, run.program_and_request))
+
+    def _begin_opening(self, run: Run) -> None:
+        if run.id not in self.opening:
+            overdue_s = self._clock.now_s + self._roster.grace_s + copying_s(run.program_and_request)
+            self.opening[run.id] = _Opening(BackgroundRead(self._clock, self._emit), overdue_s)
+            self._upkeep.review_soon(run.id)  # The review brings its program to this machine.
+
+    def _read_program(self, run: Run) -> None:
+        roster, reading = self._roster, self.opening[run.id].reading
+        if not reading.may_begin:
+            return
+        if all(roster.has(roster.own_machine, name) for name in run.program_and_request):
+            reading.begin(OpenProgram(run.program_and_request, run.spec.inputs.probes, run=run.id))
+        elif not run.plan and not self._can_get_program(run):
+            del self.opening[run.id]
+
+    def _close_if_idle(self, draft: Draft, has_nodes: bool) -> None:
+        """Send a run back to wait. It keeps its controller's claim, which is better than an estimate."""
+        run, now_s = draft.run, self._clock.now_s
+        is_changing = run is not self._ledger.runs[run.id]
+        # A quarantined run goes without nodes between its tries, and its controller must see that through.
+        is_between_tries = run.failure_history.is_quarantined and not run.held
+        if has_nodes or run.plan or is_changing or is_between_tries:
+            self._had_nodes_s[run.id] = now_s
+        elif now_s - self._had_nodes_s.setdefault(run.id, now_s) > CLOSE_AFTER_S:
+            if not run.held:
+                self._waiting.put(self.controllers[run.id].claim(run))
+            self.close(run.id)

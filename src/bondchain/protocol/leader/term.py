@@ -1,0 +1,267 @@
+"""One term of leadership: all that a leader knows and does, and forgets when it stops leading.
+
+**A new leader** starts from the ledger alone, since the old one hands nothing over. It sorts the unfinished
+jobs into its tables, just as it does after any commit. Then its first ticks do the rest. It appoints a file
+keeper on each machine, and so learns which files are where. It opens the runs that have an attempt under way,
+and meanwhile orders their nodes to hold on. Their reports then show how far each has got, so nothing is
+rolled back.
+
+**At each tick** the leader
+
+    1. lets each run's controller take in the nodes' reports,
+    2. unless a commit is under way, drafts what should change, for one commit,
+    3. orders each node to match what is already committed.
+
+    Term ── commands                      what people ask for
+        ├── Upkeep ── Replicator          two copies of all that is submitted or saved
+        ├── ActiveRuns ── Scheduler       which nodes each run may use
+        │             └── RunController   one for each run that has nodes
+        ├── JobController                 one for each job with several members that is under way
+        └── Dispatcher                    from the committed ledger to orders
+
+A tick touches only the runs that are being confirmed, opened, controlled or repaired, and a few more.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable
+
+from bondchain.protocol.cluster import replication
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
+from bondchain.protocol.effects import LogBug, Send
+from bondchain.protocol.files import Transfer, job_of
+from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
+from bondchain.protocol.leader.containment import Containment, check_readable
+from bondchain.protocol.leader.handover import Handover
+from bondchain.protocol.leader.jobs import JobController, follow_runs
+from bondchain.protocol.leader.orders import Dispatcher
+from bondchain.protocol.leader.runs import ActiveRuns
+from bondchain.protocol.leader.upkeep import Upkeep
+from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.protocol.tasks import OpenProgram, Task, TaskDone
+from bondchain.schemas.refusals import NotLeader, Refused
+
+COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
+
+
+class Term:
+    def __init__(
+        self,
+        number: int,
+        ledger: Ledger,
+        timelines: dict[str, bytes],
+        address: str,
+        roster: Roster,
+        handover: Handover,
+        emit: Callable[[Task | LogBug], None],
+    ) -> None:
+        self.number, self.ledger = number, ledger
+        self._roster, self._clock, self._handover, self._emit = roster, roster.clock, handover, emit
+        self._containment = Containment(roster.clock, emit)
+        self._dispatcher = Dispatcher(address, roster, self._containment)
+        self._upkeep = Upkeep(roster)
+        self._runs = ActiveRuns(ledger, timelines, roster, self._upkeep, self._containment, emit)
+        self.controllers = self._runs.controllers
+        self._job_controllers: dict[str, JobController] = {}
+        self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
+
+        self.asks: deque[Ask] = deque()
+        self.committing: Changes | None = None  # What is on its way to the store. One commit at a time.
+        self._answers: list[tuple[Ask, str | Exception]] = []  # To be given once that commit is through.
+        self._asks_go_first = False
+        self._last_to_fill_a_commit = ""  # This job now goes last, or it could starve the others.
+
+        roster.begin_term(number)
+        jobs = (name for name in ledger.job_ids() if ledger.job(name).phase in UNFINISHED)
+        self._note_changes(run.id for name in jobs for run in ledger.runs_in(name))
+
+    def end(self) -> None:
+        """Whoever waits for an answer must ask again. A commit under way may or may not have happened."""
+        for ask in [*self.asks, *(ask for ask, _ in self._answers)]:
+            ask.answer(NotLeader())
+        self._roster.begin_term(0)
+
+    def draft_commit(self) -> Changes:
+        """The first two steps of a tick. What it returns, if anything, must be committed."""
+        self._roster.appoint_keepers()
+        self._runs.observe()
+        if self.committing is not None:
+            return {}
+        self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
+        first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
+        changes = first() or second()
+        self.committing = changes or None
+        return changes
+
+    def orders(self) -> list[Send]:
+        """The last step of a tick."""
+        ledger, transfers = self.ledger, self._transfers()
+        for name, machine in self._roster.machines.items():
+            machine.backlog_s = replication.backlog_s(transfers.get(name, ()))
+        names = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
+        runs = [ledger.runs[name] for name in names]
+        return self._dispatcher.orders(ledger, runs, self.controllers, transfers)
+
+    def committed(self) -> None:
+        """Only now do the changes take effect, and do people get their answers."""
+        assert self.committing is not None
+        self.ledger.apply(self.committing)
+        changed = runs_changed_by(self.committing)
+        self._note_changes(changed)
+        for machine in self._roster.machines.values():
+            machine.unswept_runs |= {name: None for name in changed if machine.files.of_run(name)}
+        answers, self._answers, self.committing = self._answers, [], None
+        for ask, value in answers:
+            ask.answer(value)
+
+    def finish_read(self, done: TaskDone) -> None:
+        task = done.task
+        reader = self._runs if isinstance(task, OpenProgram) else self._job_controllers.get(task.run)
+        if reader:
+            with self._containment.guard(task.run):
+                reader.finish_read(task, done.result)
+
+    def _note_changes(self, runs: Iterable[str]) -> None:
+        """Put these runs, and their jobs, into the tables where they now belong."""
+        ledger = self.ledger
+        self._roster.declare(ledger.cluster.machines)
+        for name in runs:
+            self._upkeep.note_change(name, ledger.runs.get(name))
+            self._runs.note_change(name, ledger.runs.get(name))
+            job = job_of(name)
+            if job in ledger.runs and ledger.job(job).phase in UNFINISHED:
+                self.unfinished[job] = None
+                if job in ledger.jobs:
+                    self._job_controller(job)
+            else:
+                self.unfinished.pop(job, None)
+                self._job_controllers.pop(job, None)
+
+    def _obey(self) -> Changes:
+        """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
+        changes: Changes = {}
+        named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
+        ledger = self.ledger.excerpt(filter(None, named))
+        while self.asks and _size(changes) <= COMMIT_BYTES:
+            ask = self.asks.popleft()
+            answer: str | Exception
+            try:
+                own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
+                check_readable(own)
+            except Refused as refusal:
+                own, answer = {}, refusal
+            except Exception as error:
+                own, answer = {}, error  # Whoever asked gets our bug, and logs it.
+            ledger.apply(own)
+            if isinstance(answer, str) and isinstance(ask.command, Submit):
+                self._upkeep.note_upload(ledger.runs[answer], ask.command.folder)
+            changes |= own
+            if changes:
+                self._answers.append((ask, answer))
+            else:
+                ask.answer(answer)
+        return changes
+
+    def _decide(self) -> Changes:
+        """Draft what should change in each job on the agenda, until the commit is full."""
+        if first_things := self._welcome_machines_back() or self._settle_broken_jobs():
+            return first_things
+        grants = self._runs.grant_nodes()
+        changes: Changes = {}
+        size = 0
+        for job, runs in self._agenda().items():
+            with self._containment.guard(job):
+                own = self._decide_about_job(job, runs, grants)
+                check_readable(own)
+                changes |= own
+                size += _size(own)
+            if size > COMMIT_BYTES:
+                self._last_to_fill_a_commit = job
+                break
+        return changes
+
+    def _welcome_machines_back(self) -> Changes:
+        """A machine that was declared gone serves again once it has listed its files."""
+        declared, is_listed = self._roster.declared, self._roster.is_listed
+        still = {name: state for name, state in declared.items() if not (state == "gone" and is_listed(name))}
+        return self.ledger.cluster_with(machines=still) if len(still) < len(declared) else {}
+
+    def _settle_broken_jobs(self) -> Changes:
+        """Forget what is in memory about jobs that raised an exception. The commit queues them again."""
+        for job in self._containment.broken:
+            self._job_controllers.pop(job, None)
+        for name in self._runs_of_broken_jobs():
+            self._runs.close(name)
+        return self._containment.settle(self.ledger)
+
+    def _runs_of_broken_jobs(self) -> list[str]:
+        jobs = [job for job in self._containment.broken if job in self.ledger.runs]
+        return [run.id for job in jobs for run in self.ledger.runs_in(job)]
+
+    def _agenda(self) -> dict[str, set[str]]:
+        """The jobs to look at now, each with those of its runs that are to be looked at."""
+        agenda: dict[str, set[str]] = defaultdict(set)
+        for name in self._upkeep.agenda(self.ledger, [*self._runs.opening, *self.controllers]):
+            agenda[job_of(name)].add(name)
+        jobs = list(dict.fromkeys([*agenda, *self._job_controllers]))
+        first = jobs.index(self._last_to_fill_a_commit) + 1 if self._last_to_fill_a_commit in jobs else 0
+        return {job: agenda[job] for job in jobs[first:] + jobs[:first]}
+
+    def _decide_about_job(self, name: str, runs: set[str], grants: dict[str, list[Worker]]) -> Changes:
+        job = draft_job(self.ledger, name, self._clock.wall_s)
+        for draft in job.runs:
+            if draft.run.id in runs:
+                self._decide_about_run(draft, grants.get(draft.run.id, []))
+        if isinstance(job, JobDraft):
+            follow_runs(job)
+            self._consult_policy(job)
+        if self._upkeep.is_abandoned(job):
+            return erase(job.entry)
+        self._upkeep.shorten_old_history(job)
+        return job.changes(self.ledger)
+
+    def _decide_about_run(self, draft: Draft, workers: list[Worker]) -> None:
+        run = draft.run
+        if run.phase == "staging":
+            self._upkeep.stage(draft)
+            return
+        if self._handover.better_candidate:
+            return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
+        self._upkeep.review(
+            draft, wanted_here=run.program_and_request if run.id in self._runs.opening else ()
+        )
+        if draft.run.phase == "active":
+            self._runs.decide(draft, workers)
+
+    def _consult_policy(self, job: JobDraft) -> None:
+        """While a job's runs only wait for nodes, they read no points, and so its policy is left alone."""
+        active = [draft.run.id for draft in job.runs if draft.run.phase == "active"]
+        only_waits = bool(active) and not any(name in self.controllers for name in active)
+        if job.entry.phase == "active" and not only_waits:
+            self._job_controller(job.entry.id).decide(job)
+        else:
+            self._job_controllers.pop(job.entry.id, None)
+
+    def _job_controller(self, name: str) -> JobController:
+        job = self.ledger.jobs[name]
+        if name not in self._job_controllers or not self._job_controllers[name].is_for(job):
+            self._job_controllers[name] = JobController(job, self._roster, self._emit)
+        return self._job_controllers[name]
+
+    def _transfers(self) -> dict[str, list[Transfer]]:
+        """By machine. What people and attempts wait for comes before repairs."""
+        awaited, reviewed = self._upkeep.staging.keys() | self._runs.opening.keys(), self._upkeep.replicators
+        replicators = [each for run, each in reviewed.items() if run in awaited]
+        replicators += [each.replicator for each in self.controllers.values()]
+        replicators += [each.replicator for each in self._job_controllers.values()]
+        replicators += [each for run, each in reviewed.items() if run not in awaited]
+        transfers = defaultdict(list)
+        for replicator in replicators:
+            for (machine, _), transfer in replicator.transfers.items():
+                transfers[machine].append(transfer)
+        return transfers
+
+
+def _size(changes: Changes) -> int:
+    return sum(len(key) + len(value or b"") for key, value in changes.items())

@@ -1,0 +1,124 @@
+"""Looking after the files of all runs: saving what is submitted, and repairing what is saved.
+
+A run is *staging* from its submission until its inputs are on enough machines. Only then is it confirmed.
+From then on its files are reviewed, often while it is under way, and otherwise when the scrubber comes round.
+"""
+
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from bondchain.protocol.cluster import replication
+from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator
+from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.cluster.scrubbing import Scrubber
+from bondchain.protocol.drafts import Draft, JobDraft
+from bondchain.protocol.files import size_of
+from bondchain.protocol.ledger import Ledger, Run
+from bondchain.schemas.shards import content_of
+
+REVIEW_EVERY_S = 0.5  # Of one run's files, unless some are being copied.
+UPLOAD_LASTS_S = 60.0  # And the time to copy it. By then the service has given up, and deleted it.
+STAGING_LIMIT_S = 1800.0  # An upload that is never confirmed is forgotten after this.
+OLD_AFTER_S = 14 * 24 * 3600.0  # A job that has been over for so long keeps only this many events:
+OLD_HISTORY_LENGTH = 50
+WRONG_DATE_LASTS_S = 24 * 3600.0  # Nothing is dropped for its age until the date has said so for this long.
+
+
+class _StagedUpload(NamedTuple):
+    folder: str  # On the leader's machine. Empty if the run was submitted to an earlier leader.
+    since_s: float
+
+
+class _Review(NamedTuple):
+    at_s: float
+    files_version: int  # The roster's, which changes with any machine's files.
+
+
+class Upkeep:
+    def __init__(self, roster: Roster) -> None:
+        self._roster, self._clock = roster, roster.clock
+        self._scrubber = Scrubber(roster)
+        self.staging: dict[str, _StagedUpload] = {}
+        self.replicators: dict[str, Replicator] = {}  # Only of the runs on the last agenda.
+        self._reviews: dict[str, _Review] = {}  # Likewise.
+        self._old_since_s: dict[str, float] = {}
+
+    def note_upload(self, run: Run, folder: str) -> None:
+        if run.phase == "staging":
+            self.staging[run.id] = _StagedUpload(folder, self._clock.now_s)
+
+    def note_change(self, name: str, run: Run | None) -> None:
+        if run and run.phase == "staging":
+            self.staging.setdefault(name, _StagedUpload("", self._clock.now_s))
+        else:
+            self.staging.pop(name, None)
+        if run is None:
+            self._old_since_s.pop(name, None)
+
+    def agenda(self, ledger: Ledger, under_way: Iterable[str]) -> list[str]:
+        """The runs to look at now: those that are staging or under way, and a few of the others."""
+        agenda = {name: None for name in [*self.staging, *under_way] if name in ledger.runs}
+        copying = (name for name, replicator in self.replicators.items() if replicator.transfers)
+        repairing = [name for name in copying if name in ledger.runs and name not in agenda]
+        agenda |= dict.fromkeys(self._scrubber.next_runs(ledger, repairing))
+        self.replicators = {name: each for name, each in self.replicators.items() if name in agenda}
+        self._reviews = {name: each for name, each in self._reviews.items() if name in agenda}
+        return list(agenda)
+
+    def stage(self, draft: Draft) -> None:
+        """Confirm the run once its inputs are safe."""
+        run, upload = draft.run, self.staging[draft.run.id]
+        # Once the upload is gone, machines that are asked to copy it would be taken for late.
+        may_be_gone = self._clock.waited_s(upload.since_s) > UPLOAD_LASTS_S + copying_s(run.input_names)
+        originals: dict[str, FileCopy | None] = dict.fromkeys(run.input_names)
+        if upload.folder and not may_be_gone:
+            own_machine = self._roster.own_machine
+            originals = {
+                name: FileCopy(own_machine, f"{upload.folder}/{content_of(name)}") for name in originals
+            }
+        replicator = self._replicator(run.id)
+        replicator.begin()
+        if copies := replicator.secure_all(originals, run.number):
+            draft.save(copies)
+            draft.update(phase="active")
+            draft.record("submitted", owner=run.spec.owner, name=run.spec.name)
+
+    def is_abandoned(self, draft: Draft | JobDraft) -> bool:
+        """The job was never confirmed, and its client has long since given up."""
+        job = draft.entry
+        if job.phase != "staging" or job.event:
+            return False
+        return self._clock.waited_s(self.staging[job.id].since_s) >= STAGING_LIMIT_S
+
+    def review(self, draft: Draft, wanted_here: Collection[str]) -> None:
+        """Look after the run's saved files, and bring some to the leader's machine."""
+        name, roster = draft.run.id, self._roster
+        replicator, last = self._replicator(name), self._reviews.get(name)
+        if last and self._clock.now_s - last.at_s < REVIEW_EVERY_S:
+            a_copy_may_have_arrived = replicator.transfers and last.files_version != roster.files_version
+            if not a_copy_may_have_arrived:
+                return
+        self._reviews[name] = _Review(self._clock.now_s, roster.files_version)
+        replication.review(draft, roster, replicator)
+        for file in wanted_here:
+            replicator.bring(file, roster.own_machine)
+
+    def review_soon(self, run: str) -> None:
+        self._reviews.pop(run, None)
+
+    def shorten_old_history(self, draft: Draft | JobDraft) -> None:
+        job, now_s = draft.entry, self._clock.now_s
+        is_old = job.ended_at is not None and draft.wall_s - job.ended_at > OLD_AFTER_S
+        if not is_old or job.event - job.forgotten <= OLD_HISTORY_LENGTH:
+            self._old_since_s.pop(job.id, None)
+        elif now_s - self._old_since_s.setdefault(job.id, now_s) > WRONG_DATE_LASTS_S:
+            draft.shorten_history(OLD_HISTORY_LENGTH)
+
+    def _replicator(self, run: str) -> Replicator:
+        if run not in self.replicators:
+            self.replicators[run] = Replicator(self._roster)
+        return self.replicators[run]
+
+
+def copying_s(names: Iterable[str]) -> float:
+    return sum(map(size_of, names)) / SLOWEST_COPY_BYTES_PER_S

@@ -1,0 +1,146 @@
+"""Policies: which members a job has, and how their results become one.
+
+A *job* is one submission, one place in the queue and one result. A *member* is one run of its program, with
+settings that never change. A member is known by a number, whose meaning is up to the policy: here it is the
+bond cap. A *policy* is two pure functions:
+
+    next(points so far)   ->  the members that the job needs, and whether that is the last word
+    combine(results)      ->  the job's result
+
+The reference (reference/loop.py) runs those members one after another, and a cluster's leader
+(protocol/leader/jobs.py) side by side. Both ask the same policy, so they give the same bits. Further points
+must never overturn a decision, because a leader may ask late, and a new leader asks again from the beginning.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Header
+from bondchain.readout.point import Point
+from bondchain.readout.request import Request
+from bondchain.results.error_bars import ladder_with_error_bars, with_error_bars
+from bondchain.results.ladder import Climb, Ladder
+from bondchain.results.result import Result, Rung
+from bondchain.results.tolerance import CapSearch, why_not_met
+
+PointsByMember = Mapping[int, Sequence[Point]]  # In the order in which each member read them.
+
+
+class Decision(Struct, frozen=True):
+    members: tuple[int, ...]  # Those that the result needs, whether finished or not. Any other may stop.
+    is_final: bool = False  # They have all read their last point, and no more will be needed.
+    climb: Climb | None = None  # What people are told of a ladder.
+
+    @property
+    def main(self) -> int:
+        """The member that stands for the job: it begins first, status shows it, and its state is kept."""
+        return self.members[0]
+
+
+class Policy(ABC):
+    needs_probes = False  # Its members must also read what error bars need.
+    reads_values = False  # If not, `next` looks only at the `layer` and `final` of each last point.
+
+    def __init__(self, truncation: Truncation) -> None:
+        self._truncation = truncation
+
+    def truncation_of(self, member: int) -> Truncation:
+        return replace(self._truncation, max_bond=member)
+
+    def study(self, header: Header, request: Request) -> None:  # noqa: B027
+        """A policy that reads values is told what they are about, before it is given any points."""
+
+    @abstractmethod
+    def next(self, points: PointsByMember) -> Decision: ...
+
+    @abstractmethod
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        """The job's result, or the best so far. `results` are those of the decision's members, so far."""
+
+
+def policy_for(ladder: Ladder | None, truncation: Truncation) -> Policy:
+    if ladder is None:
+        return PlainRun(truncation)
+    return GivenCaps(ladder, truncation) if ladder.tolerance is None else Tolerance(ladder, truncation)
+
+
+class PlainRun(Policy):
+    def next(self, points: PointsByMember) -> Decision:
+        cap = self._truncation.max_bond
+        return Decision((cap,), is_final=_is_finished(points, cap))
+
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        return results[decision.main]
+
+
+class _LadderPolicy(Policy):
+    needs_probes = True
+
+    def __init__(self, ladder: Ladder, truncation: Truncation) -> None:
+        super().__init__(truncation)
+        self._ladder = ladder
+
+    def _join(self, climb: Climb, rungs: Sequence[Result]) -> Result:
+        """The largest cap's result, with all of them in its `ladder`. They ascend by cap."""
+        warnings = [why_not_met(self._ladder, climb)] if climb.tolerance_met is False else []
+        return replace(
+            rungs[-1],
+            ladder=tuple(rungs) if len(rungs) > 1 else (),
+            rungs=climb.rungs,
+            tolerance=self._ladder.tolerance,
+            tolerance_met=climb.tolerance_met,
+            warnings=rungs[-1].warnings + warnings,
+        )
+
+
+class GivenCaps(_LadderPolicy):
+    """All the caps at once. The largest takes longest, so it is the first to begin."""
+
+    def next(self, points: PointsByMember) -> Decision:
+        caps = self._ladder.caps
+        ended = tuple(Rung(cap, points[cap][-1].layer) for cap in caps if _is_finished(points, cap))
+        unfinished = [cap for cap in caps if not _is_finished(points, cap)]
+        return Decision(caps[::-1], not unfinished, Climb(ended, max(unfinished, default=None)))
+
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        with_values = [result for result in results.values() if result.observables]
+        rungs = ladder_with_error_bars(with_values or list(results.values())[:1])
+        return self._join(decision.climb or Climb(), rungs)
+
+
+class Tolerance(_LadderPolicy):
+    """One cap after another, each chosen from the results of those before it."""
+
+    reads_values = True
+
+    def study(self, header: Header, request: Request) -> None:
+        self._search = CapSearch(self._ladder, header, self._truncation, request)
+
+    def next(self, points: PointsByMember) -> Decision:
+        climb = self._search.climb(points) if points else Climb(next_cap=self._ladder.first_cap)
+        under_way = [climb.next_cap] if climb.next_cap else []
+        return Decision((*under_way, *reversed(climb.whole_caps)), not under_way, climb)
+
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        """The best so far is the last whole rung, since that has bars."""
+        climb = decision.climb or Climb()
+        whole = [rung for rung in climb.rungs if not rung.given_up]
+        # A rung whose points were lost is being run again, and has no digest until it has finished.
+        if not whole or not all(results[rung.max_bond].state_digest for rung in whole):
+            return self._join(Climb(), [replace(results[decision.main], probes=[])])
+        rungs = []
+        for rung in whole:
+            result = results[rung.max_bond]
+            if rung.compared_with:
+                result = with_error_bars(results[rung.compared_with], result)
+            rungs.append(replace(result, probes=[]))
+        return self._join(climb, rungs)
+
+
+def _is_finished(points: PointsByMember, member: int) -> bool:
+    own = points.get(member)
+    return own[-1].final if own else False

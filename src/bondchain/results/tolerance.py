@@ -1,0 +1,202 @@
+"""How a tolerance chooses its bond caps.
+
+The search always walks up from the first cap, and goes through each rung's points in order. So asking it
+late, when a rung has read points that were not needed, changes nothing.
+
+Most of the time goes into the last rung, so the cap doubles until a smaller step looks enough. To tell, the
+logarithm of the weight discarded near the observables is extrapolated along the square root of the cap, and
+the error bars as a power of that weight. journal/readout/tolerance.md has the measurements.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from bondchain.mps.gate import Truncation
+from bondchain.mps.program import Header
+from bondchain.readout.point import Point
+from bondchain.readout.request import Request
+from bondchain.results.error_bars import FAR_ENOUGH, Exposure, with_error_bars
+from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
+from bondchain.results.result import Bar, Result, Rung, assemble
+
+NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
+WEIGHT_EXPONENT = 0.8  # A bar shrinks about as this power of the discarded weight.
+AIM = 0.8  # Of the tolerance. Missing it narrowly costs another rung, which is dearer than a little slack.
+HOPELESS = 30.0  # Twice the cap seldom makes up for a bar that is so many times the tolerance.
+COST_EXPONENT = 2.5  # A rung's time grows about as this power of its cap, between caps of 64 and 1,024.
+LONGEST_NAME = 80  # Of an observable, in a status.
+
+PointsByCap = Mapping[int, Sequence[Point]]
+
+
+class _EndedRung(Struct, frozen=True):
+    rung: Rung
+    weight: float  # The most that was discarded near an observable, times the size of its coefficients.
+    cut_nothing: bool = False  # The cap never mattered, so a larger one would give the same.
+
+
+class CapSearch:
+    """The search for one circuit. It remembers what it has worked out, which changes only its speed."""
+
+    def __init__(self, ladder: Ladder, header: Header, truncation: Truncation, request: Request) -> None:
+        assert ladder.tolerance is not None
+        self._ladder, self._tolerance = ladder, ladder.tolerance
+        self._header, self._truncation, self._request = header, truncation, request
+        self._exposure = Exposure(request, header.qubit_count)
+        self._ended: dict[int, _EndedRung] = {}
+        self._passed: dict[int, int] = {}  # For each cap, how many points gave no reason to give it up.
+
+    def climb(self, points: PointsByCap) -> Climb:
+        """`points` has, for each cap, those that its rung has read so far, in order."""
+        ended: list[_EndedRung] = []
+        cap = self._ladder.first_cap
+        while last := self._end_of(cap, points, ended):
+            ended.append(last)
+            is_met = _width(last.rung.largest_bar) < self._tolerance
+            if is_met or last.cut_nothing:
+                return Climb(_rungs(ended), tolerance_met=is_met)
+            if cap == self._ladder.max_bond:
+                return replace(_outlook(ended, self._tolerance), tolerance_met=False)
+            cap = min(_next_cap(ended, self._tolerance), self._ladder.max_bond)
+        return replace(_outlook(ended, self._tolerance), next_cap=cap)
+
+    def _end_of(self, cap: int, points: PointsByCap, below: Sequence[_EndedRung]) -> _EndedRung | None:
+        """How the rung ended. None if it has to go on, or if its points have been lost since."""
+        if not (own := points.get(cap)):
+            return None
+        ended = self._ended.get(cap) or self._give_up(cap, own, below)
+        if ended is None and own[-1].final:
+            ended = self._assess(cap, points, below)
+        if ended is None or own[-1].layer < ended.rung.layer:
+            return None
+        self._ended[cap] = ended
+        return ended
+
+    def _give_up(self, cap: int, points: Sequence[Point], below: Sequence[_EndedRung]) -> _EndedRung | None:
+        """A rung that misses the tolerance is needed for the next one's bars, unless that will miss too."""
+        if cap > NEAR_ENOUGH * self._ladder.max_bond:
+            return None  # The largest cap gives the best answer there is, and needs one below it.
+        for point in points[self._passed.get(cap, 0) :]:
+            if point.final:
+                break
+            weight, can_get_no_bar = self._exposure.of(point.discarded_weights)
+            is_hopeless = (_likely_bar(below, weight) or 0.0) > HOPELESS * self._tolerance
+            if can_get_no_bar or point.wiped_out or is_hopeless:
+                return _EndedRung(Rung(cap, point.layer, given_up=True), weight)
+            self._passed[cap] = self._passed.get(cap, 0) + 1
+        return None
+
+    def _assess(self, cap: int, points: PointsByCap, below: Sequence[_EndedRung]) -> _EndedRung:
+        """Give a whole rung its bars, from the nearest suitable cap below it."""
+        last = points[cap][-1]
+        weight, _ = self._exposure.of(last.discarded_weights)
+        smaller_caps = Climb(_rungs(below)).whole_caps
+        smaller_error = points[smaller_caps[-1]][-1].truncation_error if smaller_caps else None
+        cut_nothing = _cut_nothing(cap, self._truncation.cutoff, points[cap], smaller_error)
+        suitable = [each for each in smaller_caps if NEAR_ENOUGH * cap <= each <= FAR_ENOUGH * cap]
+        partner = cap if cut_nothing else max(suitable, default=None)
+        if partner is None:
+            return _EndedRung(Rung(cap, last.layer), weight)
+        result = with_error_bars(self._result(partner, points), self._result(cap, points))
+        name = max(result.error_bars, key=lambda name: _width(result.error_bars[name]))
+        worst = name[:LONGEST_NAME], result.observables[name], result.error_bars[name]
+        rung = Rung(cap, last.layer, compared_with=partner, largest_bar=largest_bar(result), worst=worst)
+        return _EndedRung(rung, weight, cut_nothing)
+
+    def _result(self, cap: int, points: PointsByCap) -> Result:
+        return assemble(self._header, replace(self._truncation, max_bond=cap), self._request, points[cap], "")
+
+
+def _cut_nothing(
+    cap: int, cutoff: float, points: Sequence[Point], smaller_error: float | None = None
+) -> bool:
+    """Was it only ever the cutoff that truncated?
+
+    A gate can give a bond at most twice the dimension of its narrower neighbour. So the cap is idle while
+    that stays within it, which each point shows. Bonds may also swell and shrink again between two points.
+    Then the discarded weight tells, since the cutoff alone takes no more than its value at each gate. A
+    start state may have brought more along, but then a smaller cap has ended with the same, `smaller_error`.
+    """
+    for point in points:
+        bonds = [1, *point.bond_dimensions, 1]
+        if any(2 * min(left, right) > cap for left, right in zip(bonds, bonds[2:], strict=False)):
+            return False
+    error, most_by_cutoff = points[-1].truncation_error, points[-1].gate_index * cutoff
+    return error <= most_by_cutoff or (
+        smaller_error is not None and abs(error - smaller_error) <= most_by_cutoff
+    )
+
+
+def largest_bar(result: Result) -> Bar:
+    """Of all observables and tables, at all points in time. None if any value has not converged."""
+    rows = [list(result.error_bars.values())]
+    tables = list(result.plain_correlation_error_bars.values())
+    if series := result.plain_series:
+        rows += series.plain_error_bars.values()
+        tables += [table for over_time in series.plain_correlation_error_bars.values() for table in over_time]
+    rows += [row for table in tables for row in table]
+    return max((bar for row in rows for bar in row), key=_width)
+
+
+def why_not_met(ladder: Ladder, climb: Climb) -> str:
+    last = climb.rungs[-1]
+    bar = "some values have not converged" if last.largest_bar is None else f"a bar is {last.largest_bar:.1e}"
+    if last.compared_with == last.max_bond:
+        advice = (
+            "That cap cut nothing, so a larger one would not help. Lower the cutoff, or if the run began "
+        )
+        advice += "from a saved state, make that with a larger cap."
+    else:
+        advice = describe_outlook(climb) or "Raise the bond cap."
+    return f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}. {advice}"
+
+
+def _width(bar: Bar) -> float:
+    return math.inf if bar is None else bar
+
+
+def _rungs(ended: Sequence[_EndedRung]) -> tuple[Rung, ...]:
+    return tuple(each.rung for each in ended)
+
+
+def _likely_bar(ended: Sequence[_EndedRung], weight: float) -> float | None:
+    """The largest bar of a rung that discards this much, going by the last rung that had bars."""
+    for each in reversed(ended):
+        if each.rung.largest_bar is not None and each.weight > 0:
+            return float(each.rung.largest_bar * (weight / each.weight) ** WEIGHT_EXPONENT)
+    return None
+
+
+def _likely_cap(ended: Sequence[_EndedRung], tolerance: float) -> float | None:
+    """The cap that would meet the tolerance, going by the last two whole rungs."""
+    whole = [each for each in ended if not each.rung.given_up]
+    if len(whole) < 2 or not 0 < whole[-1].weight < whole[-2].weight:
+        return None
+    before, last = whole[-2:]
+    if (bar := _likely_bar(ended, last.weight)) is None:
+        return None
+    root, root_before = math.sqrt(last.rung.max_bond), math.sqrt(before.rung.max_bond)
+    slope = WEIGHT_EXPONENT * math.log(before.weight / last.weight) / (root - root_before)
+    further = math.log(bar / (AIM * tolerance)) / slope if bar and slope else 0.0
+    return min(max(0.0, root + further), 2.0**15) ** 2
+
+
+def _next_cap(ended: Sequence[_EndedRung], tolerance: float) -> int:
+    """Steps are of a third at least, or they would say little, and of a doubling at most."""
+    cap, likely = ended[-1].rung.max_bond, _likely_cap(ended, tolerance)
+    if likely is None or ended[-1].rung.given_up:
+        return 2 * cap
+    return min(rounded_cap(max(likely, cap / FAR_ENOUGH)), 2 * cap)
+
+
+def _outlook(ended: Sequence[_EndedRung], tolerance: float) -> Climb:
+    """The rungs so far, with a guess at the cap that would be enough and at its cost."""
+    climb = Climb(_rungs(ended))
+    if (likely := _likely_cap(ended, tolerance)) is None:
+        return climb
+    cap = rounded_cap(max(likely, ended[-1].rung.max_bond / FAR_ENOUGH))
+    cost = (cap / climb.whole_caps[-1]) ** COST_EXPONENT
+    return replace(climb, likely_cap=cap, likely_cost=float(f"{cost:.2g}"))
