@@ -122,9 +122,6 @@ class Program:
             and header.wiring.fits(header.qubit_count)
         )
 
-    def close(self) -> None:
-        self._file.close()
-
     def page(self, site: int, clock: int) -> Page:
         """The page with this step. After a site's last step, a page that ends just before `clock`."""
         page = self._pages.get(site)

@@ -7,7 +7,6 @@ chain (`ChainCheck`), and whether that chain is near enough to canonical form (`
 
 import math
 import os
-import shutil
 import tempfile
 import tokenize
 import zipfile
@@ -61,9 +60,9 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
     check_destination(folder)
     folder = folder.resolve()
     folder.parent.mkdir(parents=True, exist_ok=True)
-    scratch = Path(tempfile.mkdtemp(prefix=f".{folder.name}-", dir=folder.parent))
-    try:
-        (partial := scratch / "state").mkdir()  # Unlike the scratch folder, it has the usual permissions.
+    with tempfile.TemporaryDirectory(prefix=f".{folder.name}-", dir=folder.parent) as scratch:
+        partial = Path(scratch, "state")
+        partial.mkdir()  # Unlike the scratch folder, it has the usual permissions.
         for shard in _in_shards(sites):
             path = partial / f"sites-{shard[0].index:06d}.npz"
             with path.open("wb") as file:
@@ -72,8 +71,6 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
         sync(partial)
         partial.rename(folder)
         sync(folder.parent)
-    finally:
-        shutil.rmtree(scratch)
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:
