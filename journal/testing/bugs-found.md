@@ -170,6 +170,17 @@ the attempt should have been given up once nobody had computed for a while. But 
 busy, and each such report began the wait afresh. The seed forced a move every second. A real run would need over 1,024 sites on a node, and a balancer that
 keeps moving them. Being busy now only holds the wait; it begins afresh when a task has ended. `test_stalls.py` scripts it.
 
+## A new participant that paid for another wait
+
+Seed 10¹⁸ + 4,583 rolled a run back although no fault called for it. A new leader was taking in 700 kept runs, five files to a page, and a finished reading
+had long waited for its copy, for which the limit is six times the patience. Then a move brought in a node. While it loaded, the same idle time was held
+against the limit for a load, which is twice the patience, so the attempt was given up a moment after the node had joined. Each kind of wait now leaves out
+the time that went on the others. `test_stalls.py` scripts it with a drain, and real limits.
+
+The seed then failed on the wait for the copy itself. The reading was on the disk, but a new leader gets the newest runs' files first, and this run was the
+oldest. Ordered to fetch a file that it had, the file keeper did nothing, so the leader waited for the last page. With real limits that needs a long run and
+over half a million newer files. Such an order now brings the run's page forward (`test_file_keeper.py`).
+
 ## Still open
 
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did

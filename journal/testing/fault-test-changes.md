@@ -85,6 +85,7 @@ as strict as before. New faults and new tests need no entry.
 | Planted bugs "leaves before it has handed on" and "older manifest"; `test_saving.py`'s stale layer; `overlapping_moves` | The same bugs and substitutes, planted in the functions that now hold those lines: `RunController._steer` and `_try_to_start`, `RunAhead.nearer_layer`, `has_settled` | The controller was rewritten, with the same stories for the same seeds | Not yet checked |
 | `test_limits.py`, the census | For `REPAIRS_AT_ONCE` it tries three seeds first, and then the same 300 as before | The search took 108 s | Not yet checked |
 | The traps for fsyncs and for the hold; `test_recovery.py`, "waits for both holders" | Conditions are named. The test finds its two holders with the helper of `test_saving.py`, which chooses the same pair | To be readable | Not yet checked |
+| `test_seeds.py` | Seeds 10¹⁸ + 393 and 10¹⁸ + 4,583 are added to those that once failed | They failed | Not yet checked |
 
 ## The lost rack, reviewed
 

@@ -23,6 +23,7 @@ ONCE_FAILED = [
     132096, 206790, 213990,
 ]  # fmt: skip
 FAILED_SINCE_FIRST_RELEASE = [1995, 650175, 2004670, 7100472, 10**15 + 1286, 10**15 + 2203, 10**18 + 393]
+FAILED_SINCE_FIRST_RELEASE += [10**18 + 4583]
 
 
 @pytest.mark.parametrize("seed", [*range(300), *ONCE_FAILED])

@@ -4,13 +4,13 @@ from unittest.mock import patch
 
 import pytest
 
-from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.leader.commands import Declare, Retune
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
-from tests.simulation.harness.processes import NodeProcess
+from tests.simulation.harness.processes import NodeProcess, Process
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.workloads import Workload, brickwork
 
@@ -97,6 +97,25 @@ def test_a_reading_that_nobody_can_fetch_is_named_and_in_the_end_made_elsewhere(
         assert cluster.status().reason == f"a reading on {machine} waits for another machine to fetch a copy"
         cluster.until(lambda: cluster.run.phase == "done", within_s=30)
         assert cluster.run.restart_count == 1
+
+
+def test_a_node_that_joins_is_not_charged_with_the_wait_for_a_copy():
+    def fetch_no_points(process, address, name):
+        if "/points/" in name and is_blocked:
+            raise ConnectionRefusedError
+        yield from fetch(process, address, name)
+
+    fetch, is_blocked = Process._fetch, True
+    with patch.object(Process, "_fetch", fetch_no_points), scene(machine_count=4, grace_s=GRACE_S) as cluster:
+        cluster.submit(qubit_count=2, depth=4, checkpoint_every_s=1000)
+        [name] = cluster.until(lambda: cluster.run and cluster.run.plan).participants
+        cluster.world.run_for(3 * GRACE_S)  # Longer than a load is waited for, and shorter than a copy.
+        cluster.world.spawn(insist(cluster, Declare(cluster.machine_of[name].name, "draining")))
+        cluster.until(lambda: cluster.run.epoch > 1)
+        cluster.world.run_for(2)
+        is_blocked = False
+        cluster.until(lambda: cluster.run.phase == "done")
+        assert cluster.run.restart_count == 0
 
 
 def test_a_reading_that_waits_for_a_disk_says_so():

@@ -9,7 +9,7 @@ from bondchain.protocol.effects import Tick
 from bondchain.protocol.files import FetchError, Transfer
 from bondchain.protocol.messages import FileOrders, Identity, Orders
 from bondchain.protocol.node.context import NodeContext
-from bondchain.protocol.node.file_keeper import SCRUB_EVERY_S, FileKeeper
+from bondchain.protocol.node.file_keeper import PAGE_FILES, SCRUB_EVERY_S, FileKeeper
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import FetchFile, Task, TaskDone
 from bondchain.runtime.tasks import perform
@@ -111,3 +111,17 @@ def test_a_source_that_timed_out_is_not_asked_again_before_another(timeout_s: fl
             else:
                 keeper.finish(task, result)
     assert asked[:2] == ["cut off", "sound"]
+
+
+def test_a_file_that_is_ordered_and_already_here_is_on_the_next_page() -> None:
+    node, disk = NodeContext("n0", 1), Shelf(5 * PAGE_FILES, 700)
+    keeper = FileKeeper(node, FileOrders((1, 1), 0))
+    keeper.work()
+    keeper.finish(scan := node.effects.pop(), perform(scan, disk))
+    of_an_old_run = f"r1/points/{1:032x}-700.point"
+    first_page = keeper.inventory()
+    assert of_an_old_run not in first_page.added
+    for now_s in 0.0, TICK_S:
+        node.clock.advance(Tick(now_s))
+    keeper.follow(FileOrders((1, 1), first_page.serial, (Transfer(of_an_old_run, of_an_old_run, None),)))
+    assert of_an_old_run in keeper.inventory().added

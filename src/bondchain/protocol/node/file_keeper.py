@@ -64,7 +64,7 @@ class FileKeeper:
         # What the leader has been told.
         self._serial = 0  # Of the newest inventory.
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
-        self._runs_to_list: list[str] = []  # The newest is last, and is listed first.
+        self._runs_to_list: list[str] = []  # The last is listed first. That is usually the newest.
         # What may start next.
         self._under_way: dict[Task, _UnderWay] = {}
         self._not_before_s: dict[str, float] = {}  # By key. "page" and the sources that failed have one too.
@@ -79,6 +79,7 @@ class FileKeeper:
         else:
             seen = file_orders.inventory_seen
             self._unheard = {name: serial for name, serial in self._unheard.items() if serial > seen}
+        self._list_needed_runs_next()
         self.work()
 
     def inventory(self) -> Inventory | None:
@@ -174,6 +175,12 @@ class FileKeeper:
         # Ids are r1, r2 and so on, so a longer one is newer.
         self._runs_to_list = sorted(self._files.runs(), key=lambda run: (len(run), run))
         self._list_next_page()
+
+    def _list_needed_runs_next(self) -> None:
+        """An order to fetch a file that is already here shows that somebody waits for that run's page."""
+        here = (transfer.name for transfer in self._orders.transfers if transfer.name in self._files)
+        if needed := set(map(run_of, here)):
+            self._runs_to_list.sort(key=needed.__contains__)
 
     def _list_next_page(self) -> None:
         while self._runs_to_list and len(self._unheard) < PAGE_FILES:

@@ -10,7 +10,7 @@ Giving up is always safe, since attempts are fenced off from each other. A wrong
 Patience doubles after each time-out, so that a run which is only far slower than we think still gets through.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -49,6 +49,7 @@ class HealthCheck:
         self._signs_of_life: object = None  # Anything that changes when the attempt gets on.
         self._alive_s = self._checked_s = 0.0  # When they last changed, and when they were last looked at.
         self._busy_s = 0.0  # How much of the time since the last sign of life some node was busy.
+        self._awaited_s: defaultdict[str, float] = defaultdict(float)  # And how much on each kind of wait.
 
     @property
     def patience_s(self) -> float:
@@ -74,12 +75,13 @@ class HealthCheck:
         step_s, self._checked_s = now_s - self._checked_s, now_s
         if stall or may_be_idle or has_got_on:
             self._alive_s, self._busy_s = now_s, 0.0
+            self._awaited_s.clear()
             return stall
         if any(report.busy for report in reports.values()):
             # This is not idle time, but nor does it undo any: a node is also busy when it merely moves sites.
             self._busy_s += step_s
             return None
-        return self._check_idleness(plan, reports, progress, loading)
+        return self._check_idleness(plan, reports, progress, loading, step_s)
 
     def check_loading(
         self, plan: AttemptPlan, reports: Reports, progress: Progress, workers: list[Worker]
@@ -204,7 +206,7 @@ class HealthCheck:
         return self._signs_of_life != before
 
     def _check_idleness(
-        self, plan: AttemptPlan, reports: Reports, progress: Progress, loading: tuple[str, ...]
+        self, plan: AttemptPlan, reports: Reports, progress: Progress, loading: tuple[str, ...], step_s: float
     ) -> Stall | None:
         """No node computes. People soon hear what is awaited, however long it is then waited for."""
         idle_s = self._roster.clock.waited_s(self._alive_s) - self._busy_s
@@ -213,21 +215,33 @@ class HealthCheck:
         node_count = len(plan.participants)
         moving_s = progress.state_bytes / SLOWEST_LOAD_BYTES_PER_S / node_count  # For one node's sites.
         if suspects := loading:
+            idle_s -= self._await("a load", step_s)
             idle_s -= moving_s + len(progress.clocks) / SLOWEST_LOAD_SITES_PER_S / node_count
             if idle_s <= max(TELL_OF_IDLENESS_S, self._roster.grace_s / 2):
                 return None
             reason, extra_s = f"{name_some(loading)} cannot load the run's files", 0.0
         elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
+            idle_s -= self._await("a disk", step_s)
             reason, extra_s = f"a reading waits for the disk of {self._name_machines(suspects)}", moving_s
         elif suspects := tuple(name for name, report in reports.items() if report.points):
+            idle_s -= self._await("a copy", step_s)
             reason = f"a reading on {self._name_machines(suspects)} waits for another machine to fetch a copy"
             size_bytes = max(size_of(point.file) for name in suspects for point in reports[name].points)
             extra_s = COPY_PATIENCES * (self.patience_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
         else:
+            idle_s -= self._await("anything else", step_s)
             reason, extra_s = _why_all_wait(plan, reports), moving_s
         if idle_s > 2 * self.patience_s + extra_s:
             return self._time_out(reason, suspects)
         return Stall(reason, loading)
+
+    def _await(self, kind: str, step_s: float) -> float:
+        """Count this time for one kind of wait, and return the time that has gone on the others.
+
+        Each kind has its own limit. A node that has just joined must not pay for a long wait for a copy.
+        """
+        self._awaited_s[kind] += step_s
+        return sum(spent_s for other, spent_s in self._awaited_s.items() if other != kind)
 
     def _name_machines(self, nodes: tuple[str, ...]) -> str:
         return name_some(sorted(set(map(self._roster.machine_of, nodes))))
