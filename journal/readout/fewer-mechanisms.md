@@ -24,6 +24,7 @@ stretches, a series, an early stop and two start states. The bytes of the progra
 | Two joins, one of which took the entries of a density matrix that were wanted | One, which finds all four. No reading became slower |
 | Two ways to make a tensor dense: by a cached mask, or block by block | A mask, spread anew from a cached table of blocks. That adds 2 µs for each site of a small state, or 4% to its entropies |
 | Two builders of the table of a tensor with one left sector, and two tests of whether a site is ready for a piece | One of each |
+| The reference's loop was a class with a generator, which two functions drove | One function, which a job calls for each member |
 
 ## What looked doubled, and stays
 

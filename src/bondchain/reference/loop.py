@@ -4,8 +4,8 @@ Every run on a cluster must end with the bits that this gives.
 """
 
 import time
-from collections.abc import Callable, Iterator, Sequence
-from functools import cache
+from collections.abc import Callable, Sequence
+from functools import cache, partial
 from itertools import islice
 
 import numpy as np
@@ -46,6 +46,7 @@ def run_reference(
     on_gate: OnGate | None = None,
     on_reading: OnReading | None = None,
     on_point: Callable[[Point], None] | None = None,
+    goes_on: Callable[[list[Point], Callable[[], Result]], bool] | None = None,
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
@@ -53,13 +54,54 @@ def run_reference(
     only if the user's circuit passes through that state. Its digest, bonds and errors are always there.
     `on_gate` gets the number of gates done and the sites, still in their bases, after every gate.
     `on_reading` gets how many readings are left, fractions too, after every step of one.
+    `goes_on` is asked after every point. It gets those so far, and a way to the result that they make.
     """
-    request = request or Request()
-    loop = _Loop(program, truncation, request, start, until)
-    for point in loop.read_points(on_gate, on_reading):
+    began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
+    check_truncation(truncation)
+    reader, points = Reader(program, request), list[Point]()
+    stops = _stops(program, reader, until)
+    sites = list(start or (zero_site(index, request.start_bits) for index in range(program.site_count)))
+    assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
+    memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
+    gates, gates_done, readings_left = program.stored_gates(), 0, float(len(stops))
+
+    def on_step(share: float) -> None:
+        nonlocal readings_left
+        readings_left -= share
+        if on_reading:
+            on_reading(readings_left)
+
+    def result_so_far() -> Result:
+        wall_s = time.perf_counter() - began_s
+        timing = Timing(wall_s=wall_s, readout_s=readout_s, gates_s=wall_s - readout_s)
+        return assemble(program.header, truncation, request, points, own_arithmetic(), timing)
+
+    for reading, whole_layers, gate_index in stops:
+        with single_threaded():
+            for layer, bond, matrix in islice(gates, gate_index - gates_done):
+                left, right = sites[bond], sites[bond + 1]
+                memory.before_gate(left, right)
+                sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
+                gates_done += 1
+                if on_gate:
+                    on_gate(gates_done, sites)
+
+            reading_began_s = time.perf_counter()
+            point = read(reader, reading, sites, on_step=on_step)
+            readout_s += time.perf_counter() - reading_began_s
+        point = replace(point, layer=whole_layers, gate_index=gate_index)
+        if gate_index == until and not is_users_state(program, gate_index):
+            point = point.without_values()
+        points.append(point)
         if on_point:
             on_point(point)
-    return loop.result(), loop.final_sites()
+        if (goes_on and not goes_on(points, result_so_far)) or point.final:
+            break
+
+    result = result_so_far()
+    for site in sites:  # In place, so that the state is not in memory twice.
+        sites[site.index] = in_users_basis(site, program.axis(site.index, site.clock))
+    return result, sites
 
 
 def run_job(
@@ -83,91 +125,23 @@ def run_job(
     points: dict[int, list[Point]] = {}
     results: dict[int, Result] = {}
     decision = policy.next(points)
+    run = partial(run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading)
+
+    def is_still_wanted(own_points: list[Point], result_so_far: Callable[[], Result]) -> bool:
+        nonlocal decision
+        points[member] = own_points
+        decision = policy.next(points)
+        if on_point:
+            on_point(member, decision, result_so_far)
+        return member in decision.members
+
     while not decision.is_final:
         member = next(each for each in decision.members if each not in results)
-        loop = _Loop(program, policy.truncation_of(member), request, start, until)
-        points[member] = loop.points
-        for _ in loop.read_points(on_gate, on_reading):
-            decision = policy.next(points)
-            if on_point:
-                on_point(member, decision, loop.result)
-            if member not in decision.members:
-                break
-        results[member] = loop.result()
+        results[member], sites = run(program, policy.truncation_of(member), request, goes_on=is_still_wanted)
         if member == decision.main:
-            sites = loop.final_sites()
-    return policy.combine(decision, results), sites
-
-
-def _first_sites(program: Program, request: Request, start: Sequence[Site] | None) -> list[Site]:
-    sites = list(start or (zero_site(index, request.start_bits) for index in range(program.site_count)))
-    assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
-    return sites
-
-
-class _Loop:
-    """One run. `sites` and `points` are as far as it has got."""
-
-    def __init__(
-        self,
-        program: Program,
-        truncation: Truncation,
-        request: Request,
-        start: Sequence[Site] | None,
-        until: int | None,
-    ) -> None:
-        self._began_s, self._readout_s, gate_count = time.perf_counter(), 0.0, program.header.gate_count
-        check_truncation(truncation)
-        self._program, self._truncation, self._reader = program, truncation, Reader(program, request)
-        self._until = gate_count if until is None else until
-        if not 0 <= self._until <= gate_count:
-            raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
-        self.sites, self.points = _first_sites(program, request, start), list[Point]()
-        self._has_values = is_users_state(program, self._until)
-
-    def read_points(self, on_gate: OnGate | None, on_reading: OnReading | None) -> Iterator[Point]:
-        sites, points, reader, truncation = self.sites, self.points, self._reader, self._truncation
-        gates, gates_done = self._program.stored_gates(), 0
-        memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
-        stops = _stops(self._program, reader, self._until)
-        readings_left = float(len(stops))
-
-        def on_step(share: float) -> None:
-            nonlocal readings_left
-            readings_left -= share
-            if on_reading:
-                on_reading(readings_left)
-
-        for reading, whole_layers, gate_index in stops:
-            if points and points[-1].final:
-                return
-            with single_threaded():
-                for layer, bond, matrix in islice(gates, gate_index - gates_done):
-                    left, right = sites[bond], sites[bond + 1]
-                    memory.before_gate(left, right)
-                    sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
-                    gates_done += 1
-                    if on_gate:
-                        on_gate(gates_done, sites)
-
-                reading_began_s = time.perf_counter()
-                point = read(reader, reading, sites, on_step=on_step)
-                point = replace(point, layer=whole_layers, gate_index=gate_index)
-                is_withheld = gate_index == self._until and not self._has_values
-                points.append(point.without_values() if is_withheld else point)
-                self._readout_s += time.perf_counter() - reading_began_s
-            yield points[-1]
-
-    def result(self) -> Result:
-        wall_s = time.perf_counter() - self._began_s
-        timing = Timing(wall_s=wall_s, readout_s=self._readout_s, gates_s=wall_s - self._readout_s)
-        header, request = self._program.header, self._reader.request
-        return assemble(header, self._truncation, request, self.points, own_arithmetic(), timing)
-
-    def final_sites(self) -> list[Site]:
-        for site in self.sites:
-            self.sites[site.index] = in_users_basis(site, self._program.axis(site.index, site.clock))
-        return self.sites
+            main_sites = sites
+        del sites  # Another member's would only take up memory during the next run.
+    return policy.combine(decision, results), main_sites
 
 
 def is_users_state(program: Program, gate_index: int) -> bool:
@@ -177,9 +151,12 @@ def is_users_state(program: Program, gate_index: int) -> bool:
     return program.header.has_users_state(layer) and (is_whole_layer or not program.header.is_compiled)
 
 
-def _stops(program: Program, reader: Reader, until: int) -> list[tuple[int, int, int]]:
+def _stops(program: Program, reader: Reader, until: int | None) -> list[tuple[int, int, int]]:
     """Where the loop stops to read: the layer whose reading it makes, the layers done and the gates done."""
-    starts = program.layer_starts.tolist()
+    starts, gate_count = program.layer_starts.tolist(), program.header.gate_count
+    until = gate_count if until is None else until
+    if not 0 <= until <= gate_count:
+        raise BadInput(f"there is no gate index {until}.", f"choose one from 0 to {gate_count}.")
     last = int(np.searchsorted(starts, until, "right")) - 1
     stops = [
         (layer, layer, starts[layer]) for layer in reader.layers if (layer, starts[layer]) < (last, until)
