@@ -2,11 +2,13 @@
 
 A node says what happened and where. It does not say whose fault that was, since one failure seldom tells:
 the leader decides from the pattern of several (quarantine.py).
+
+A field that is given a `name` is stored under that one, so that older stores can still be read.
 """
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from bondchain.errors import BadInput, OutOfMemory
 
@@ -55,14 +57,13 @@ class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
         return f"the {self.work} of sites {self.first_site}-{self.last_site} at layer {self.first_layer}"
 
 
-# `rename` keeps the names under which fields are stored.
-class Failure(Struct, frozen=True, rename={"places": "spots"}):
+class Failure(Struct, frozen=True):
     """Why one node had to give up its share of one run."""
 
     kind: Kind
     text: str
     # What the node was doing for the run. Several, if it has several threads.
-    places: tuple[ProgramPlace, ...] = ()
+    places: tuple[ProgramPlace, ...] = field(default=(), name="spots")
     held_bytes: int = 0  # For lack of memory: what the run had on the node,
     needed_bytes: int = 0  # and what one task needed beyond that.
 
@@ -110,25 +111,16 @@ class FailureRecord(Struct, frozen=True):
     machine: str
 
 
-# `rename` keeps the names under which fields are stored.
-class FailureHistory(
-    Struct,
-    frozen=True,
-    omit_defaults=True,
-    rename={
-        "is_quarantined": "is_isolated",
-        "quarantine_count": "isolation_count",
-        "failed_layer": "trouble_layer",
-        "failures": "strikes",
-    },
-):
+class FailureHistory(Struct, frozen=True, omit_defaults=True):
     """What the store remembers about a run's failures, so that a new leader need not learn it again."""
 
-    is_quarantined: bool = False  # It shares no node with another run.
-    quarantine_count: int = 0  # In its whole life. The other fields are about its present trouble only.
+    is_quarantined: bool = field(default=False, name="is_isolated")  # It shares no node with another run.
+    # This is of its whole life. The other fields are about its present trouble only.
+    quarantine_count: int = field(default=0, name="isolation_count")
     lost_attempts: int = 0
-    failed_layer: int = 0  # The furthest layer that it was working on when an attempt was lost.
+    # The furthest layer that it was working on when an attempt was lost.
+    failed_layer: int = field(default=0, name="trouble_layer")
     passed_layer: int = 0  # All work below this layer has been done once without harm.
-    failures: tuple[FailureRecord, ...] = ()  # The last few, oldest first.
+    failures: tuple[FailureRecord, ...] = field(default=(), name="strikes")  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.

@@ -9,16 +9,16 @@
     timeline/r7/frames  a run's bonds and cuts over time
 
 Every coordinator holds the keys under ledger/ in memory, as a `Ledger`. drafts.py makes changes to them.
+A field that is given a `name` is stored under that one, so that older stores can still be read.
 """
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
 from itertools import chain
 from typing import Literal
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
@@ -99,8 +99,7 @@ class PendingCheckpoint(Struct, frozen=True):
     from_retained: bool = False  # Sites that are past the layer give the values that were retained there.
 
 
-# `rename` keeps the names under which fields are stored.
-class AttemptPlan(Struct, frozen=True, rename={"participants": "members", "pending_checkpoint": "mark"}):
+class AttemptPlan(Struct, frozen=True):
     """An attempt, as it stands."""
 
     attempt: int
@@ -110,8 +109,8 @@ class AttemptPlan(Struct, frozen=True, rename={"participants": "members", "pendi
     read_after: int  # Points up to this layer were saved before it began.
     epoch: int
     layout: Layout
-    participants: dict[str, Participant]
-    pending_checkpoint: PendingCheckpoint | None = None
+    participants: dict[str, Participant] = field(name="members")
+    pending_checkpoint: PendingCheckpoint | None = field(default=None, name="mark")
     # Start and stop. Gates there run one at a time; see quarantine.py.
     suspect_layers: tuple[int, int] = (0, 0)
 
@@ -158,19 +157,18 @@ class LedgerEntry(Struct, frozen=True):
         return policy_for(self.spec.ladder, self.spec.inputs.truncation)
 
 
-# `rename` keeps the names under which fields are stored.
-class Run(LedgerEntry, frozen=True, rename={"failure_history": "suspicion", "checkpoint_serial": "mark"}):
+class Run(LedgerEntry, frozen=True):
     arithmetic: str | None = None  # It is bound to one from its first attempt on.
     plan: AttemptPlan | None = None
     started_at: float | None = None
     gates_done_at: float | None = None
     computed_s: float = 0.0  # A recent reading of its work clock, for the next leader.
-    failure_history: FailureHistory = FailureHistory()
+    failure_history: FailureHistory = field(default=FailureHistory(), name="suspicion")
     # Each of these is the last number given out.
     attempt: int = 0
     version: int = 0
     epoch: int = 0
-    checkpoint_serial: int = 0
+    checkpoint_serial: int = field(default=0, name="mark")
     checkpoint_count: int = 0
 
     @property
@@ -276,18 +274,17 @@ def history_key(job: str, serial: int) -> str:
     return f"{history_prefix(job)}{serial:012}"
 
 
-@dataclass
-class Ledger:
+class Ledger(Struct):
     """The committed state, as the leader holds it in memory."""
 
     PREFIX = "ledger/"
 
-    cluster: Cluster = field(default_factory=Cluster)
-    runs: dict[str, Run] = field(default_factory=dict)
-    saved: dict[str, Saved] = field(default_factory=dict)
-    jobs: dict[str, Job] = field(default_factory=dict)  # Plain ones are not among them: ask `job`.
-    notes: dict[str, bytes] = field(default_factory=dict)  # Kept for the service, which alone reads them.
-    ids: dict[str, dict[str, str]] = field(default_factory=dict)  # Of the jobs, by owner and then by key.
+    cluster: Cluster = Cluster()
+    runs: dict[str, Run] = {}
+    saved: dict[str, Saved] = {}
+    jobs: dict[str, Job] = {}  # Plain ones are not among them: ask `job`.
+    notes: dict[str, bytes] = {}  # Kept for the service, which alone reads them.
+    ids: dict[str, dict[str, str]] = {}  # Of the jobs, by owner and then by key.
     copy_counts: Counter[str] = field(default_factory=Counter)  # Of saved files, by machine.
 
     def job(self, name: str) -> Job | Run:

@@ -29,7 +29,9 @@ def pairs(roster: Roster, turn: int) -> list[tuple[str, str]]:
 
 @pytest.fixture
 def roster() -> Roster:
-    return Roster(Clock(), 10.0, 2, machines={name: KnownMachine("/data", is_listed=True) for name in NAMES})
+    roster = Roster(Clock(), 10.0, 2)
+    roster.machines = {name: KnownMachine("/data", is_listed=True) for name in NAMES}
+    return roster
 
 
 def test_with_no_racks_named_no_stretch_of_neighbours_holds_both_copies(roster: Roster) -> None:

@@ -7,8 +7,9 @@ that it has a file, nor that it lacks one: silence is never taken for loss.
 """
 
 from collections.abc import Collection, Iterable, Iterator
-from dataclasses import dataclass, field
 from typing import NamedTuple
+
+from msgspec import Struct, field
 
 from bondchain.protocol.cluster.backoff import Backoff, Why
 from bondchain.protocol.cluster.broken_links import BrokenLinks
@@ -30,8 +31,7 @@ class FileCopy(NamedTuple):
     name: str  # Of the file there. Two runs have different names for the same bytes.
 
 
-@dataclass(slots=True)
-class KnownNode:
+class KnownNode(Struct):
     report: Report
     runs: dict[str, RunReport]
     answered_s: float  # When it last showed that it hears us, as well as we hear it.
@@ -52,8 +52,7 @@ class KnownNode:
         return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings, report.link)
 
 
-@dataclass(slots=True)
-class KnownMachine:
+class KnownMachine(Struct):
     data_dir: str
     keeper: Identity | None = None
     keeper_epoch: SequenceNumber = (0, 0)
@@ -62,36 +61,32 @@ class KnownMachine:
     is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
-    unswept_runs: dict[str, None] = field(default_factory=dict)  # Their folders here may have died.
-    dead_folders: dict[str, tuple[str, ...]] = field(default_factory=dict)  # By run.
+    unswept_runs: dict[str, None] = {}  # Their folders here may have died.
+    dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     guest: bool = False
     rack: str = ""
 
 
-@dataclass
 class Roster:
-    clock: Clock
-    grace_s: float
-    copy_count: int  # 2, unless the cluster is a single machine.
-    own_machine: str = ""  # This coordinator's.
-    term: int = 0  # 0 on a follower.
-    led_since_s: float = 0.0  # When the term last changed.
-    has_candidates: bool = False  # There are other coordinators, which could lead.
-    declared: dict[str, MachineState] = field(default_factory=dict)  # By the operator: draining, and so on.
-    closing: bool = False  # The whole cluster is about to be stopped, so no node gets work.
-    nodes: dict[str, KnownNode] = field(default_factory=dict)
-    machines: dict[str, KnownMachine] = field(default_factory=dict)
-    files_version: int = 0  # Rises whenever what is known about files changes.
-    highest_term: int = 0  # That any node has had orders from.
-    quarantined: frozenset[str] = frozenset()  # The runs that may share no node with another.
-    runs_that_lost_files: dict[str, None] = field(default_factory=dict)  # Until the scrubber takes them.
-    _arithmetics: tuple[float, set[str]] = field(default_factory=lambda: (-1.0, set()))
-    _serial: int = 0
-
-    def __post_init__(self) -> None:
-        self.backoff = Backoff(self.clock)
-        self.links = BrokenLinks(self.backoff, self.grace_s)
+    def __init__(self, clock: Clock, grace_s: float, copy_count: int, own_machine: str = "") -> None:
+        """`copy_count` is 2, unless the cluster is a single machine. `own_machine` is this coordinator's."""
+        self.clock, self.grace_s, self.copy_count, self.own_machine = clock, grace_s, copy_count, own_machine
+        self.term = 0  # 0 on a follower.
+        self.led_since_s = 0.0  # When the term last changed.
+        self.highest_term = 0  # That any node has had orders from.
+        self.has_candidates = False  # There are other coordinators, which could lead.
+        self.closing = False  # The whole cluster is about to be stopped, so no node gets work.
+        self.nodes: dict[str, KnownNode] = {}
+        self.machines: dict[str, KnownMachine] = {}
+        self.declared: dict[str, MachineState] = {}  # By the operator: draining, and so on.
+        self.backoff = Backoff(clock)
+        self.links = BrokenLinks(self.backoff, grace_s)
+        self.quarantined: frozenset[str] = frozenset()  # The runs that may share no node with another.
+        self.files_version = 0  # Rises whenever what is known about files changes.
+        self.runs_that_lost_files: dict[str, None] = {}  # Until the scrubber takes them.
+        self._arithmetics: tuple[float, set[str]] = -1.0, set()  # With the time at which they were found.
+        self._serial = 0
 
     def next_sequence_number(self) -> SequenceNumber:
         """Serials never start again: a leader that lost touch with the store may get the same term back."""

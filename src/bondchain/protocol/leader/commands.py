@@ -1,8 +1,8 @@
 """What people ask of the leader. A command is answered once its effect is committed, and may be repeated."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
@@ -17,24 +17,20 @@ from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
 
-@dataclass(frozen=True)
-class Submit:
+class Submit(Struct, frozen=True):
     spec: Spec
     folder: str  # On the leader's machine; it holds the inputs until the job is confirmed.
 
 
-@dataclass(frozen=True)
-class Cancel:
+class Cancel(Struct, frozen=True):
     job: str
 
 
-@dataclass(frozen=True)
-class Delete:
+class Delete(Struct, frozen=True):
     job: str
 
 
-@dataclass(frozen=True)
-class Retune:
+class Retune(Struct, frozen=True):
     """None leaves a setting as it is."""
 
     job: str
@@ -42,14 +38,12 @@ class Retune:
     held: bool | None = None
 
 
-@dataclass(frozen=True)
-class Declare:
+class Declare(Struct, frozen=True):
     machine: str
     state: MachineState
 
 
-@dataclass(frozen=True)
-class Put:
+class Put(Struct, frozen=True):
     """Set or delete one of the ledger's notes, such as a token."""
 
     key: str
@@ -59,8 +53,7 @@ class Put:
 Command = Submit | Cancel | Delete | Retune | Declare | Put
 
 
-@dataclass
-class Ask:
+class Ask(Struct):
     command: Command
     answer: Callable[[str | Exception], None]  # With the job's id, or "" if there is none.
 

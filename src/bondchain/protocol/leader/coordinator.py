@@ -8,7 +8,7 @@ If a commit fails, nobody can say whether it happened. The leader resigns, and w
 store afresh, under a term that shuts the old commit out.
 """
 
-from dataclasses import dataclass, field
+from msgspec import Struct
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.effects import Clock, LogBug, Send, Tick
@@ -21,28 +21,24 @@ from bondchain.protocol.tasks import Task, TaskDone
 from bondchain.schemas.refusals import NotLeader
 
 
-@dataclass
-class Elected:
+class Elected(Struct):
     term: int
     ledger: Ledger  # As the store had it after the term began. The leader applies its commits to it.
-    timelines: dict[str, bytes] = field(default_factory=dict)  # Of unfinished runs, by key in the store.
+    timelines: dict[str, bytes] = {}  # Of unfinished runs, by key in the store.
 
 
-@dataclass
-class Deposed:
-    pass
+class Deposed(Struct):
+    """The term is over, if there was one."""
 
 
-@dataclass
-class Commit:
+class Commit(Struct):
     """Commit to the store, and answer with `Committed`; on any error, resign and answer with `Deposed`."""
 
     term: int
     changes: Changes
 
 
-@dataclass
-class Committed:
+class Committed(Struct):
     term: int
 
 

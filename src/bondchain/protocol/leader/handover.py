@@ -17,7 +17,6 @@ as having no room.
 
 import math
 from collections import Counter
-from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -48,8 +47,7 @@ class Reachability(Struct, frozen=True):
     free_bytes: int = 0
 
 
-@dataclass
-class PostedReachability:
+class PostedReachability(Struct):
     """What the other coordinators last posted, by their names."""
 
     posted: dict[str, Reachability]

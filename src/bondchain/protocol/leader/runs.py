@@ -9,7 +9,8 @@ whatever it is granted, and its new controller adopts that attempt.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.roster import Roster
@@ -32,8 +33,7 @@ OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's ma
 CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its controller.
 
 
-@dataclass
-class _Opening:
+class _Opening(Struct):
     reading: BackgroundRead
     overdue_s: float  # From then on, no nodes are set aside for the run.
 

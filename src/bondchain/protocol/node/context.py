@@ -1,17 +1,16 @@
 """What the parts of a node share. They never call upward: they add effects here, and set `has_news`."""
 
-from dataclasses import dataclass, field
+from msgspec import Struct, field
 
 from bondchain.protocol.effects import Clock, NodeEffect
 from bondchain.protocol.ledger import AttemptPlan, Inputs
 
 
-@dataclass(slots=True)
-class NodeContext:
+class NodeContext(Struct):
     name: str
     threads: int
     clock: Clock = field(default_factory=Clock)
-    effects: list[NodeEffect] = field(default_factory=list)  # Of the event that is being handled.
+    effects: list[NodeEffect] = []  # Of the event that is being handled.
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.
     disk_errors: int = 0
     disk_error: str = ""  # The last one.
@@ -24,8 +23,7 @@ class NodeContext:
         return True
 
 
-@dataclass(slots=True)
-class AttemptContext:
+class AttemptContext(Struct):
     """One attempt at one run, as this node knows it."""
 
     node: NodeContext

@@ -9,7 +9,8 @@ A link needs no bound of its own: a site is in at most one link, and only once.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from bondchain.protocol.effects import Send
 from bondchain.protocol.messages import Envelope, OldValues, Packet, Payload, PieceMessage
@@ -19,8 +20,7 @@ ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small pac
 SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called silent.
 
 
-@dataclass(slots=True)
-class _Unacknowledged:
+class _Unacknowledged(Struct):
     payload: Payload
     transmission: int = 0  # The last that carried it.
 

@@ -9,8 +9,9 @@ checkpoint, and says so. The leader commits it only when the shards hold each si
 import math
 from collections import deque
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
 from itertools import groupby
+
+from msgspec import Struct
 
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
@@ -186,8 +187,7 @@ class Snapshot:
         self._node.effects.append(write)
 
 
-@dataclass
-class _HeldPoint:
+class _HeldPoint(Struct):
     point: Point
     write_at_s: float  # Infinite while a write is under way.
 

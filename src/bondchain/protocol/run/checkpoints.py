@@ -21,8 +21,9 @@ A crash at any step therefore leaves the last manifest as it was, and some files
 import math
 from collections import deque
 from collections.abc import Collection, Sequence
-from dataclasses import dataclass
 from statistics import median
+
+from msgspec import Struct
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
@@ -55,8 +56,7 @@ def restart_point(saved: Saved) -> Manifest:
     return saved.manifests[0] if saved.manifests else _BEGINNING
 
 
-@dataclass
-class _Headway:
+class _Headway(Struct):
     """How the pending checkpoint is getting on."""
 
     passed_s: float | None = None  # When the slowest site got to its layer,

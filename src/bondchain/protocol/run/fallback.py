@@ -9,7 +9,8 @@ their owner, so neither is ever given up for being out of reach.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from bondchain.protocol.cluster.replication import name_sites
 from bondchain.protocol.cluster.roster import Roster
@@ -22,8 +23,7 @@ from bondchain.schemas.shards import Shard
 LEAST_WAIT_GRACE_PERIODS = 3
 
 
-@dataclass(frozen=True)
-class Fallback:
+class Fallback(Struct, frozen=True):
     """The newest state that can be reached, when newer checkpoints cannot."""
 
     gate_index: int

@@ -11,8 +11,9 @@ Patience doubles after each time-out, so that a run which is only far slower tha
 """
 
 from collections import Counter, defaultdict
-from dataclasses import replace
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S

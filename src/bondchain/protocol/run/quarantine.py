@@ -19,8 +19,8 @@ So those kills, like machines that fall silent or lose power, can quarantine a r
 """
 
 from collections import Counter
-from dataclasses import dataclass
 
+from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
@@ -47,16 +47,14 @@ LARGER_BY = 1.1  # A node must have this much more memory than another to be wor
 _WHAT_IS_KEPT = "Its checkpoints are kept: submitting it again resumes it."
 
 
-@dataclass(frozen=True)
-class Loss:
+class Loss(Struct, frozen=True):
     """A node was lost to an attempt, or gave up its share."""
 
     node: str
     failure: Failure | None = None  # None if nothing is known about what the node was doing.
 
 
-@dataclass(frozen=True)
-class LayersReached:
+class LayersReached(Struct, frozen=True):
     """How far an attempt has got."""
 
     passed_layer: int  # All gates and readings below it are done.

@@ -4,7 +4,8 @@ The stalls of an attempt that is under way are found in health.py. docs/operatin
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+
+from msgspec import Struct
 
 from bondchain.protocol.cluster.replication import name_sites
 from bondchain.protocol.cluster.roster import Roster
@@ -14,8 +15,7 @@ from bondchain.protocol.run.quarantine import Loss
 from bondchain.schemas.shards import Shard
 
 
-@dataclass(frozen=True)
-class Stall:
+class Stall(Struct, frozen=True):
     """Why a run makes no progress. Status calls such a run paused."""
 
     reason: str
