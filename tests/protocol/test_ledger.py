@@ -4,8 +4,8 @@ import msgspec
 
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.drafts import HISTORY_LENGTH, Draft, erase
-from bondchain.protocol.effects import Tick
-from bondchain.protocol.leader.coordinator import Commit, Coordinator, Elected
+from bondchain.protocol.effects import Commit, Elected, Tick
+from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.upkeep import OLD_AFTER_S, OLD_HISTORY_LENGTH, WRONG_DATE_LASTS_S
 from bondchain.protocol.ledger import Inputs, Ledger, Run, Saved, Spec
 from bondchain.runtime.store.store import open_store

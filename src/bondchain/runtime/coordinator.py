@@ -29,7 +29,7 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
-from bondchain.protocol.effects import LogBug, Send, Tick
+from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
@@ -233,7 +233,7 @@ class CoordinatorProcess:
                         if isinstance(message, Orders):
                             message = replace(message, term_proof=self._proof(message.sequence_number[0]))
                         to_flush.append(self._peers.post(address, message))
-                    case core.Commit():
+                    case Commit():
                         self._store_thread.submit(crash_on_error(self._commit), effect)
                     case LogBug(run, error):
                         log.error("cannot manage %s", run, exc_info=error)
@@ -270,7 +270,7 @@ class CoordinatorProcess:
             if term != held_term:
                 held_term = term
                 log.info(f"leading, in term {term}" if term else "no longer leading")
-                self._feed(core.Deposed())  # Whatever term we had is over.
+                self._feed(Deposed())  # Whatever term we had is over.
                 self._renewed_s = asked_s
                 self._store_thread.submit(crash_on_error(self._begin_term), term)
             time.sleep(RENEW_EVERY_S)
@@ -297,7 +297,7 @@ class CoordinatorProcess:
 
         Our term already shuts them out of the store, so nothing can be committed after this reading.
         """
-        self._feed(core.Deposed())  # An earlier term may have begun on this thread after it was lost.
+        self._feed(Deposed())  # An earlier term may have begun on this thread after it was lost.
         if term is None:
             return
         try:
@@ -310,7 +310,7 @@ class CoordinatorProcess:
         except StoreError as error:
             self._resign(error)
         else:
-            self._feed(core.Elected(term, ledger, timelines))
+            self._feed(Elected(term, ledger, timelines))
 
     def _keep_cache_current(self) -> None:
         def catch_up() -> None:
@@ -322,13 +322,13 @@ class CoordinatorProcess:
             self._store_thread.submit(crash_on_error(catch_up)).result()
             time.sleep(CATCH_UP_EVERY_S)
 
-    def _commit(self, commit: core.Commit) -> None:
+    def _commit(self, commit: Commit) -> None:
         try:
             revision = self.store.commit(commit.term, commit.changes)
         except StoreError as error:
             self._resign(error)
         else:
-            self._feed(core.Committed(commit.term))
+            self._feed(Committed(commit.term))
             if self._core.term is not None:  # A core that was deposed may not have applied the changes.
                 self._cache.note_applied(revision, commit.changes)
             else:
@@ -347,5 +347,5 @@ class CoordinatorProcess:
 
     def _resign(self, why: object) -> None:
         log.warning("resigning: %s", why)
-        self._feed(core.Deposed())
+        self._feed(Deposed())
         self.store.resign()

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from bondchain.mps.gate import Truncation
-from bondchain.protocol.effects import Tick
+from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Tick
 from bondchain.protocol.leader.commands import Cancel, Delete, Put, Submit, carry_out
-from bondchain.protocol.leader.coordinator import Ask, Commit, Committed, Coordinator, Deposed, Elected
+from bondchain.protocol.leader.coordinator import Ask, Coordinator
 from bondchain.protocol.ledger import Inputs, Ledger, Spec
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import NotLeader, Refused

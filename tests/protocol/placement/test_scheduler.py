@@ -16,8 +16,9 @@ class Lab:
     """Calls a scheduler as a coordinator does."""
 
     def __init__(self, node_count: int, threads: int = 1) -> None:
-        self.workers = [Worker(f"n{k}", f"m{k}", threads, 10 * GIB) for k in range(node_count)]
-        self.arithmetic = {worker.name: "a" for worker in self.workers}
+        self.workers = [
+            Worker(f"n{k}", f"m{k}", threads, 10 * GIB, arithmetic="a") for k in range(node_count)
+        ]
         self.scheduler, self.now_s = Scheduler(), 0.0
         self.claims: dict[str, Claim] = {}
 
@@ -27,7 +28,7 @@ class Lab:
 
     def tick(self, after_s: float = 0.1) -> dict[str, set[str]]:
         self.now_s += after_s
-        grants = self.scheduler.grant(self.now_s, list(self.claims.values()), self.workers, self.arithmetic)
+        grants = self.scheduler.grant(self.now_s, list(self.claims.values()), self.workers)
         names = {run: tuple(worker.name for worker in workers) for run, workers in grants.items()}
         assert all(nodes and len(set(nodes)) == len(nodes) for nodes in names.values())
         self.claims = {run: replace(claim, nodes=names.get(run, ())) for run, claim in self.claims.items()}
@@ -141,7 +142,7 @@ def test_small_runs_fill_the_threads_of_one_node() -> None:
 
 def test_a_run_stays_within_one_arithmetic() -> None:
     lab = Lab(5)
-    lab.arithmetic |= {"n0": "b", "n1": "b"}
+    lab.workers[:2] = [replace(worker, arithmetic="b") for worker in lab.workers[:2]]
     lab.submit("free", "ann", 9)
     lab.submit("bound", "ann", 9, arithmetic="b")
     lab.submit("orphan", "ann", 9, arithmetic="c")

@@ -7,9 +7,9 @@ from functools import partial
 from itertools import count
 from random import Random
 
-from bondchain.protocol.effects import LogBug, Send, Tick
+from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.failures import Death
-from bondchain.protocol.leader.coordinator import Commit, Committed, Coordinator, Deposed, Elected
+from bondchain.protocol.leader.coordinator import Coordinator
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability
 from bondchain.protocol.ledger import Ledger
 from bondchain.protocol.messages import Identity

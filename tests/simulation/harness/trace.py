@@ -1,8 +1,8 @@
 """One step of a state machine, in words."""
 
-from bondchain.protocol.effects import Quit, Send
+from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, Quit, Send
 from bondchain.protocol.leader.commands import Submit
-from bondchain.protocol.leader.coordinator import Ask, Commit, Committed, Deposed, Elected
+from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.messages import Envelope, OldValues, Orders, Ping, Report, sites_in
 from bondchain.protocol.tasks import Task, TaskDone
 

@@ -8,7 +8,7 @@ from collections import defaultdict
 
 import msgspec
 
-from bondchain.protocol.leader.coordinator import Commit
+from bondchain.protocol.effects import Commit
 from tests.simulation.harness.world import require
 
 LEAST_WAIT_GRACE_PERIODS = 3

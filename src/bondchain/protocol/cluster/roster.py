@@ -48,8 +48,8 @@ class KnownNode(Struct):
         return self.identity.memory_bytes if measured is None else measured
 
     def as_worker(self) -> Worker:
-        who, report = self.identity, self.report
-        return Worker(who.name, who.machine, who.threads, self.memory_bytes, report.timings, report.link)
+        who, timings, link = self.identity, self.report.timings, self.report.link
+        return Worker(who.name, who.machine, who.threads, self.memory_bytes, timings, link, who.arithmetic)
 
 
 class KnownMachine(Struct):
@@ -196,8 +196,7 @@ class Roster:
             and not (node.report.is_low_on_memory or self.is_excluded(node.identity.machine))
         ]
         quick = [node for node in trusted if or_slow or not self.is_slow(node.identity.machine)]
-        in_line = sorted(quick or trusted or able, key=lambda node: _place_in_line(node.identity))
-        return [node.as_worker() for node in in_line]
+        return sorted((node.as_worker() for node in quick or trusted or able), key=Worker.place_in_line)
 
     def may_join(self, run: str, node: str) -> bool:
         """A quarantined run and the others each wait until the other side has left the node."""
@@ -207,8 +206,7 @@ class Roster:
     def arithmetics(self) -> set[str]:
         """The fingerprints of the workers. It is asked for each waiting run, so it is kept for a tick."""
         if self._arithmetics[0] != self.clock.now_s:
-            kinds = {self.nodes[worker.name].identity.arithmetic for worker in self.workers()}
-            self._arithmetics = self.clock.now_s, kinds
+            self._arithmetics = self.clock.now_s, {worker.arithmetic for worker in self.workers()}
         return self._arithmetics[1]
 
     def is_excluded(self, machine: str) -> bool:
@@ -329,8 +327,3 @@ class Roster:
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
         machine.files, machine.unswept_runs, machine.dead_folders = Listing(), {}, {}
         self.files_version += 1
-
-
-def _place_in_line(node: Identity) -> tuple[int, str, int, str]:
-    """Nodes of one machine side by side, and n2 before n10."""
-    return len(node.machine), node.machine, len(node.name), node.name

@@ -6,11 +6,11 @@ about that run's job: it gives up the attempts, which is always safe, and takes 
 store. A job that keeps raising is failed, and keeps its checkpoints.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job
-from bondchain.protocol.effects import Clock, LogBug
+from bondchain.protocol.effects import Clock, Emit, LogBug
 from bondchain.protocol.failures import describe
 from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger
@@ -20,7 +20,7 @@ FORGET_AFTER_S = 600.0  # Errors that are further apart than this do not stop a 
 
 
 class Containment:
-    def __init__(self, clock: Clock, emit: Callable[[LogBug], None]) -> None:
+    def __init__(self, clock: Clock, emit: Emit) -> None:
         self._clock, self._emit = clock, emit
         self.broken: dict[str, str] = {}  # The error of each job that has raised one and awaits `settle`.
         # For each job: how many errors it has raised in a row, and when it raised the last.

@@ -8,52 +8,25 @@ If a commit fails, nobody can say whether it happened. The leader resigns, and w
 store afresh, under a term that shuts the old commit out.
 """
 
-from msgspec import Struct
-
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Clock, LogBug, Send, Tick
+from bondchain.protocol.effects import Clock, Committed, Deposed, Elected, LeaderEffect, Tick
 from bondchain.protocol.leader.commands import Ask
 from bondchain.protocol.leader.handover import Handover, PostedReachability
 from bondchain.protocol.leader.term import Term
-from bondchain.protocol.ledger import Changes, Ledger
 from bondchain.protocol.messages import Message, Report
-from bondchain.protocol.tasks import Task, TaskDone
+from bondchain.protocol.tasks import TaskDone
 from bondchain.schemas.refusals import NotLeader
 
-
-class Elected(Struct):
-    term: int
-    ledger: Ledger  # As the store had it after the term began. The leader applies its commits to it.
-    timelines: dict[str, bytes] = {}  # Of unfinished runs, by key in the store.
-
-
-class Deposed(Struct):
-    """The term is over, if there was one."""
-
-
-class Commit(Struct):
-    """Commit to the store, and answer with `Committed`; on any error, resign and answer with `Deposed`."""
-
-    term: int
-    changes: Changes
-
-
-class Committed(Struct):
-    term: int
-
-
 Event = Message | Tick | TaskDone | Elected | Deposed | Committed | Ask | PostedReachability
-Effect = Send | Task | Commit | LogBug
 
 
 class Coordinator:
     def __init__(self, address: str, machine: str, grace_s: float, copy_count: int) -> None:
-        self._address = address
         self.clock = Clock()
         self.roster = Roster(self.clock, grace_s, copy_count, machine)
-        self.handover = Handover(address, machine, self.roster)
+        self.handover = Handover(address, self.roster)
         self.term: Term | None = None
-        self._effects: list[Effect] = []
+        self._effects: list[LeaderEffect] = []
 
     @property
     def is_behind(self) -> bool:
@@ -80,7 +53,7 @@ class Coordinator:
             return False
         return not any(run.plan for job in term.unfinished for run in term.ledger.runs_in(job))
 
-    def handle(self, event: Event) -> list[Effect]:
+    def handle(self, event: Event) -> list[LeaderEffect]:
         term = self.term
         match event:
             case Report():
@@ -92,14 +65,12 @@ class Coordinator:
                 self.clock.advance(event)
                 self._effects += self.handover.tick()
                 if term and not self.is_behind:
-                    self._lead(term)
+                    term.tick()
             case TaskDone() if term:
                 term.finish_read(event)
-            case Elected(number, ledger, timelines):
+            case Elected():
                 self._step_down()
-                self.term = Term(
-                    number, ledger, timelines, self._address, self.roster, self.handover, self._emit
-                )
+                self.term = Term(event, self.roster, self.handover, self._effects.append)
             case Deposed():
                 self._step_down()
             case Committed() if term and term.number == event.term:
@@ -108,19 +79,11 @@ class Coordinator:
                 term.asks.append(event)
             case Ask():
                 event.answer(NotLeader())
-        effects, self._effects = self._effects, []
+        effects = self._effects.copy()
+        self._effects.clear()
         return effects
-
-    def _lead(self, term: Term) -> None:
-        if changes := term.draft_commit():
-            self._emit(Commit(term.number, changes))
-        for order in term.orders():
-            self._emit(order)
 
     def _step_down(self) -> None:
         if self.term:
             self.term.end()
             self.term = None
-
-    def _emit(self, effect: Effect) -> None:
-        self._effects.append(effect)

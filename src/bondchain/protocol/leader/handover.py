@@ -64,8 +64,9 @@ class _Echo(NamedTuple):
 
 
 class Handover:
-    def __init__(self, address: str, machine: str, roster: Roster) -> None:
-        self._address, self._machine, self._roster, self._clock = address, machine, roster, roster.clock
+    def __init__(self, address: str, roster: Roster) -> None:
+        self.address = address  # This coordinator's.
+        self._roster, self._machine, self._clock = roster, roster.own_machine, roster.clock
         self._candidates: dict[str, _Candidate] = {}
         self._echoes: dict[str, _Echo] = {}  # By node.
         self._post_serial = self._ping_serial = 0
@@ -101,7 +102,7 @@ class Handover:
                 self._better_posts[name] += self._is_better(post, self._count_nodes(SILENT_AFTER_S))
 
     def hear(self, report: Report) -> None:
-        name, echo = report.identity.name, report.pings.get(self._address)
+        name, echo = report.identity.name, report.pings.get(self.address)
         if echo is not None and (name not in self._echoes or echo != self._echoes[name].serial):
             self._echoes[name] = _Echo(echo, self._clock.now_s)
 
@@ -157,4 +158,4 @@ class Handover:
         self._pinged_s, self._ping_serial = now_s, self._ping_serial + 1
         heard = [name for name in nodes if self._roster.responsive(name)]
         self._echoes = {name: echo for name, echo in self._echoes.items() if name in nodes}
-        return [Send(nodes[name].identity.address, Ping(self._address, self._ping_serial)) for name in heard]
+        return [Send(nodes[name].identity.address, Ping(self.address, self._ping_serial)) for name in heard]

@@ -11,14 +11,13 @@ The policy sees only points that are saved, so a new leader comes to the same de
 none of this, since it ends with its only run.
 """
 
-from collections.abc import Callable
-
 import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.replication import Replicator, fail_without_inputs
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
 from bondchain.protocol.drafts import JobDraft
+from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import work_name
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.ledger import Job, Run, SavedPoint, Spec
@@ -43,7 +42,7 @@ def member_spec(job: Job, member: int) -> Spec:
 class JobController:
     """One for each such job, while a run of it has a controller or the job waits for its policy."""
 
-    def __init__(self, job: Job, roster: Roster, emit: Callable[[Task], None]) -> None:
+    def __init__(self, job: Job, roster: Roster, emit: Emit) -> None:
         self._ladder, self._roster, self._clock = job.spec.ladder, roster, roster.clock
         self.replicator = Replicator(roster)
         self._reading = BackgroundRead(roster.clock, emit)

@@ -10,14 +10,13 @@ from itertools import chain, islice, zip_longest
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.replication import dead_folders
-from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.cluster.replication import backlog_s, dead_folders
+from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Transfer
-from bondchain.protocol.leader.containment import Containment
+from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run, starting_shards
 from bondchain.protocol.messages import Assignment, FileOrders, Identity, Orders
-from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.participants import reports_on, shards_for
 
 HEARTBEAT_S = 0.4
@@ -54,30 +53,27 @@ def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
 
 
 class Dispatcher:
-    def __init__(self, address: str, roster: Roster, containment: Containment) -> None:
-        self._address, self._roster, self._containment = address, roster, containment
+    def __init__(self, address: str, ledger: Ledger, roster: Roster, runs: ActiveRuns) -> None:
+        self._address, self._ledger, self._roster, self._runs = address, ledger, roster, runs
         self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
-    def orders(
-        self,
-        ledger: Ledger,
-        runs: Iterable[Run],
-        controllers: Mapping[str, RunController],
-        transfers: Mapping[str, list[Transfer]],
-    ) -> list[Send]:
+    def orders(self, runs: Iterable[str], transfers: Mapping[str, list[Transfer]]) -> list[Send]:
+        """For the runs that are under way, and the transfers that each machine should make."""
         roster, now_s = self._roster, self._roster.clock.now_s
         assignments: defaultdict[str, list[Assignment]] = defaultdict(list)
         for run in runs:
-            for name, assignment in self._assignments(ledger, run, controllers.get(run.id)):
+            for name, assignment in self._assignments(self._ledger.runs[run]):
                 assignments[name].append(assignment)
-        self._find_dead_folders(ledger)
+        for machine_name, machine in roster.machines.items():
+            machine.backlog_s = backlog_s(transfers.get(machine_name, ()))
+            self._find_dead_folders(machine)
 
-        sequence_number, revoked = roster.next_sequence_number(), ledger.cluster.revoked
+        sequence_number, revoked = roster.next_sequence_number(), self._ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
         sends, partners = [], _link_partners(roster)
         for name, node in roster.nodes.items():
             identity, own = node.identity, tuple(assignments.get(name, ()))
-            file_orders = self._file_orders(identity, ledger, transfers.get(identity.machine, ()))
+            file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
             content = identity.incarnation, own, file_orders, revoked
             sent_s, sent_content = self._sent.get(name, (0.0, None))
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
@@ -96,48 +92,41 @@ class Dispatcher:
             sends.append(Send(identity.address, orders))
         return sends
 
-    def _file_orders(
-        self, node: Identity, ledger: Ledger, transfers: Sequence[Transfer]
-    ) -> FileOrders | None:
+    def _file_orders(self, node: Identity, transfers: Sequence[Transfer]) -> FileOrders | None:
         """None unless the node is its machine's file keeper."""
         machine = self._roster.machines[node.machine]
         if machine.keeper is None or machine.keeper.name != node.name:
             return None
         to_fetch = transfers_to_send(transfers, self._roster.clock.now_s)
         to_delete = tuple(islice(chain.from_iterable(machine.dead_folders.values()), TRANSFERS_PER_ORDER))
-        scan_s = ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
+        scan_s = self._ledger.copy_counts[node.machine] // SLOWEST_SCAN_FILES_PER_S
         return FileOrders(machine.keeper_epoch, machine.inventory_serial, to_fetch, to_delete, scan_s)
 
-    def _find_dead_folders(self, ledger: Ledger) -> None:
+    def _find_dead_folders(self, machine: KnownMachine) -> None:
         """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
-        for machine in self._roster.machines.values():
-            while machine.unswept_runs:
-                run, _ = machine.unswept_runs.popitem()
-                if dead := dead_folders(ledger, machine.files.of_run(run)):
-                    machine.dead_folders[run] = dead
-                else:
-                    machine.dead_folders.pop(run, None)
+        while machine.unswept_runs:
+            run, _ = machine.unswept_runs.popitem()
+            if dead := dead_folders(self._ledger, machine.files.of_run(run)):
+                machine.dead_folders[run] = dead
+            else:
+                machine.dead_folders.pop(run, None)
 
-    def _assignments(
-        self, ledger: Ledger, run: Run, controller: RunController | None
-    ) -> list[tuple[str, Assignment]]:
-        with self._containment.guard(run.id):
-            return list(self._assign(ledger, run, controller))
+    def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
+        with self._runs.guard(run.id):
+            return list(self._assign(run))
         # Participants that were told nothing would drop their sites, while the attempt still counts on them.
         stand_still = Assignment(run.id, horizon=0, read_through=-1, patience_s=self._roster.grace_s)
         return [(name, stand_still) for name in (run.plan.participants if run.plan else ())]
 
-    def _assign(
-        self, ledger: Ledger, run: Run, controller: RunController | None
-    ) -> Iterable[tuple[str, Assignment]]:
+    def _assign(self, run: Run) -> Iterable[tuple[str, Assignment]]:
         """Each participant is sent the plan, and the shards to load, until it reports that it has them."""
         if (plan := run.plan) is None:
             return
-        saved, reports = ledger.saved[run.id], reports_on(run, self._roster)
-        horizon = controller.horizon(plan) if controller else 0
-        patience_s = controller.health.patience_s if controller else self._roster.grace_s
-        retention = controller.run_ahead.retention if controller else None
-        brief = Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
+        saved, reports = self._ledger.saved[run.id], reports_on(run, self._roster)
+        if controller := self._runs.controllers.get(run.id):
+            brief = controller.assignment(run, saved)
+        else:
+            brief = Assignment(run.id, 0, saved.read_through, self._roster.grace_s)
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
         for name, participant in plan.participants.items():
             if name in reports and reports[name].version == plan.version:

@@ -1,8 +1,6 @@
 """The leader reads files on another thread, so that a slow disk cannot hold up its ticks."""
 
-from collections.abc import Callable
-
-from bondchain.protocol.effects import Clock
+from bondchain.protocol.effects import Clock, Emit
 from bondchain.protocol.tasks import Task
 
 RETRY_READ_S = 0.5
@@ -16,7 +14,7 @@ class BackgroundRead:
     not pile up.
     """
 
-    def __init__(self, clock: Clock, emit: Callable[[Task], None]) -> None:
+    def __init__(self, clock: Clock, emit: Emit) -> None:
         self._clock, self._emit = clock, emit
         self._task: Task | None = None
         self._next_try_s, self._patience_s = 0.0, FIRST_PATIENCE_S

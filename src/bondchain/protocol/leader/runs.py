@@ -8,26 +8,25 @@ A run that waits costs almost nothing (queue.py). One whose attempt an earlier l
 whatever it is granted, and its new controller adopts that attempt.
 """
 
-from collections.abc import Callable
-
 from msgspec import Struct
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
+from bondchain.protocol.effects import Elected, Emit
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.queue import WaitingRuns, estimate_claim
 from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.leader.upkeep import Upkeep, copying_s
-from bondchain.protocol.ledger import Ledger, Run, timeline_key
+from bondchain.protocol.ledger import Run, timeline_key
 from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.state import RunState
-from bondchain.protocol.run.timeline import decode_frames, encode_frames
+from bondchain.protocol.run.timeline import Timeline
 from bondchain.protocol.tasks import OpenProgram, Task
-from bondchain.readout.request import Request, reading_layers
+from bondchain.readout.request import Request
 
 OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's machine.
 CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its controller.
@@ -40,17 +39,11 @@ class _Opening(Struct):
 
 class ActiveRuns:
     def __init__(
-        self,
-        ledger: Ledger,
-        timelines: dict[str, bytes],
-        roster: Roster,
-        upkeep: Upkeep,
-        containment: Containment,
-        emit: Callable[[Task], None],
+        self, elected: Elected, roster: Roster, upkeep: Upkeep, containment: Containment, emit: Emit
     ) -> None:
-        self._ledger, self._roster, self._clock = ledger, roster, roster.clock
-        self._upkeep, self._guard, self._emit = upkeep, containment.guard, emit
-        self._timelines = timelines  # Of the runs that have no controller, by their keys in the store.
+        self._ledger, self._roster, self._clock = elected.ledger, roster, roster.clock
+        self._upkeep, self.guard, self._emit = upkeep, containment.guard, emit
+        self._timelines = elected.timelines  # Of the runs that have no controller, by key in the store.
         self._scheduler = Scheduler()
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
         self.opening: dict[str, _Opening] = {}
@@ -64,12 +57,11 @@ class ActiveRuns:
         if controller and controller.state in (RunState.DONE, RunState.FAILED):
             self.close(name)  # If the run is active all the same, its job has reopened it at once.
         if run is None or run.phase != "active":
-            for table in (self.opening, self.controllers, self._had_nodes_s):
-                table.pop(name, None)
+            self.close(name)
             self._timelines.pop(timeline_key(name), None)
         elif name not in self.controllers:
             if not run.held:
-                with self._guard(name):
+                with self.guard(name):
                     self._waiting.put(estimate_claim(run, self._ledger.saved[name]))
             if run.plan:
                 self._begin_opening(run)
@@ -77,7 +69,7 @@ class ActiveRuns:
     def observe(self) -> None:
         """Let the controllers take in the newest reports."""
         for name, controller in self.controllers.items():
-            with self._guard(name):
+            with self.guard(name):
                 controller.observe(self._ledger.runs[name], self._ledger.saved[name])
 
     def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
@@ -88,9 +80,8 @@ class ActiveRuns:
             self._waiting.remove(name)
             program, request = result
             run, saved = self._ledger.runs[name], self._ledger.saved[name]
-            frames = decode_frames(self._timelines.pop(timeline_key(name), None))
-            readings = reading_layers(request, program.header)
-            self.controllers[name] = RunController(run, saved, program, readings, frames, self._roster)
+            timeline = Timeline(self._timelines.pop(timeline_key(name), None))
+            self.controllers[name] = RunController(run, saved, program, request, timeline, self._roster)
 
     def grant_nodes(self) -> dict[str, list[Worker]]:
         """Ask the scheduler. Waiting runs that are granted nodes begin to be opened."""
@@ -98,13 +89,12 @@ class ActiveRuns:
         claims = []
         for name, controller in self.controllers.items():
             if not runs[name].held:
-                with self._guard(name):
+                with self.guard(name):
                     claims.append(controller.claim(runs[name]))
         if workers:
             claims += self._waiting.heads(self._could_start)
         roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
-        arithmetic = {worker.name: roster.nodes[worker.name].identity.arithmetic for worker in workers}
-        grants = self._scheduler.grant(self._clock.now_s, claims, workers, arithmetic)
+        grants = self._scheduler.grant(self._clock.now_s, claims, workers)
         for name in grants:
             if name not in self.controllers and len(self.opening) < OPENING_AT_ONCE:
                 self._begin_opening(runs[name])
@@ -123,7 +113,7 @@ class ActiveRuns:
         self.opening.pop(name, None)
         self._had_nodes_s.pop(name, None)
         if controller := self.controllers.pop(name, None):
-            self._timelines[timeline_key(name)] = encode_frames(controller.timeline.frames)
+            self._timelines[timeline_key(name)] = controller.timeline.encode()
 
     def _could_start(self, name: str) -> bool:
         """Nodes are not set aside for a run whose program is out of reach."""
@@ -133,13 +123,11 @@ class ActiveRuns:
 
     def _can_get_program(self, run: Run) -> bool:
         roster, copies = self._roster, self._ledger.saved[job_of(run.id)].copies
-
-        def can_get(name: str) -> bool:
-            return any(roster.has(machine, name) for machine in copies.get(name, ())) or bool(
-                roster.places(name)
-            )
-
-        return all(map(can_get, run.program_and_request))
+        for name in run.program_and_request:  # Asking the machines that the ledger names is far quicker.
+            is_where_it_was_saved = any(roster.has(machine, name) for machine in copies.get(name, ()))
+            if not is_where_it_was_saved and not roster.places(name):
+                return False
+        return True
 
     def _begin_opening(self, run: Run) -> None:
         if run.id not in self.opening:

@@ -23,12 +23,11 @@ A tick touches only the runs that are being confirmed, opened, controlled or rep
 """
 
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
-from bondchain.protocol.cluster import replication
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
-from bondchain.protocol.effects import LogBug, Send
+from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
 from bondchain.protocol.leader.containment import Containment, check_readable
@@ -37,32 +36,23 @@ from bondchain.protocol.leader.jobs import JobController, follow_runs
 from bondchain.protocol.leader.orders import Dispatcher
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.leader.upkeep import Upkeep
-from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger, runs_changed_by
+from bondchain.protocol.ledger import UNFINISHED, Changes, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.tasks import OpenProgram, Task, TaskDone
+from bondchain.protocol.tasks import OpenProgram, TaskDone
 from bondchain.schemas.refusals import NotLeader, Refused
 
 COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
 
 
 class Term:
-    def __init__(
-        self,
-        number: int,
-        ledger: Ledger,
-        timelines: dict[str, bytes],
-        address: str,
-        roster: Roster,
-        handover: Handover,
-        emit: Callable[[Task | LogBug], None],
-    ) -> None:
-        self.number, self.ledger = number, ledger
+    def __init__(self, elected: Elected, roster: Roster, handover: Handover, emit: Emit) -> None:
+        self.number, self.ledger = elected.term, elected.ledger
         self._roster, self._clock, self._handover, self._emit = roster, roster.clock, handover, emit
         self._containment = Containment(roster.clock, emit)
-        self._dispatcher = Dispatcher(address, roster, self._containment)
         self._upkeep = Upkeep(roster)
-        self._runs = ActiveRuns(ledger, timelines, roster, self._upkeep, self._containment, emit)
+        self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
+        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs)
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 
@@ -72,9 +62,9 @@ class Term:
         self._asks_go_first = False
         self._last_to_fill_a_commit = ""  # This job now goes last, or it could starve the others.
 
-        roster.begin_term(number)
-        jobs = (name for name in ledger.job_ids() if ledger.job(name).phase in UNFINISHED)
-        self._note_changes(run.id for name in jobs for run in ledger.runs_in(name))
+        roster.begin_term(self.number)
+        jobs = (name for name in self.ledger.job_ids() if self.ledger.job(name).phase in UNFINISHED)
+        self._note_changes(run.id for name in jobs for run in self.ledger.runs_in(name))
 
     def end(self) -> None:
         """Whoever waits for an answer must ask again. A commit under way may or may not have happened."""
@@ -82,26 +72,15 @@ class Term:
             ask.answer(NotLeader())
         self._roster.begin_term(0)
 
-    def draft_commit(self) -> Changes:
-        """The first two steps of a tick. What it returns, if anything, must be committed."""
+    def tick(self) -> None:
         self._roster.appoint_keepers()
         self._runs.observe()
-        if self.committing is not None:
-            return {}
-        self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
-        first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
-        changes = first() or second()
-        self.committing = changes or None
-        return changes
-
-    def orders(self) -> list[Send]:
-        """The last step of a tick."""
-        ledger, transfers = self.ledger, self._transfers()
-        for name, machine in self._roster.machines.items():
-            machine.backlog_s = replication.backlog_s(transfers.get(name, ()))
-        names = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
-        runs = [ledger.runs[name] for name in names]
-        return self._dispatcher.orders(ledger, runs, self.controllers, transfers)
+        if self.committing is None and (changes := self._draft_commit()):
+            self.committing = changes
+            self._emit(Commit(self.number, changes))
+        under_way = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
+        for order in self._dispatcher.orders(under_way, self._transfers()):
+            self._emit(order)
 
     def committed(self) -> None:
         """Only now do the changes take effect, and do people get their answers."""
@@ -137,6 +116,11 @@ class Term:
             else:
                 self.unfinished.pop(job, None)
                 self._job_controllers.pop(job, None)
+
+    def _draft_commit(self) -> Changes:
+        self._asks_go_first = not self._asks_go_first  # In turn, so that neither people nor runs starve.
+        first, second = (self._obey, self._decide) if self._asks_go_first else (self._decide, self._obey)
+        return first() or second()
 
     def _obey(self) -> Changes:
         """Carry out the waiting commands in one commit. Each sees the effects of those before it."""
@@ -228,9 +212,7 @@ class Term:
             return
         if self._handover.better_candidate:
             return  # The nodes that we miss may be well, and the next leader can adopt their attempts.
-        self._upkeep.review(
-            draft, wanted_here=run.program_and_request if run.id in self._runs.opening else ()
-        )
+        self._upkeep.review(draft, is_opening=run.id in self._runs.opening)
         if draft.run.phase == "active":
             self._runs.decide(draft, workers)
 

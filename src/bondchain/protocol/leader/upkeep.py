@@ -4,7 +4,7 @@ A run is *staging* from its submission until its inputs are on enough machines. 
 From then on its files are reviewed, often while it is under way, and otherwise when the scrubber comes round.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from bondchain.protocol.cluster import replication
@@ -90,8 +90,8 @@ class Upkeep:
             return False
         return self._clock.waited_s(self.staging[job.id].since_s) >= STAGING_LIMIT_S
 
-    def review(self, draft: Draft, wanted_here: Collection[str]) -> None:
-        """Look after the run's saved files, and bring some to the leader's machine."""
+    def review(self, draft: Draft, is_opening: bool) -> None:
+        """Look after the run's saved files. If it is being opened, bring its program to this machine too."""
         name, roster = draft.run.id, self._roster
         replicator, last = self._replicator(name), self._reviews.get(name)
         if last and self._clock.now_s - last.at_s < REVIEW_EVERY_S:
@@ -100,8 +100,9 @@ class Upkeep:
                 return
         self._reviews[name] = _Review(self._clock.now_s, roster.files_version)
         replication.review(draft, roster, replicator)
-        for file in wanted_here:
-            replicator.bring(file, roster.own_machine)
+        if is_opening:
+            for file in draft.run.program_and_request:
+                replicator.bring(file, roster.own_machine)
 
     def review_soon(self, run: str) -> None:
         self._reviews.pop(run, None)

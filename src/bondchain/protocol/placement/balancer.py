@@ -101,8 +101,7 @@ class Balancer:
         elapsed_s = min(now_s - self._last_plan_s, CALM_PAUSES * _pause_s(workers))
         self._first_plan_s = min(self._first_plan_s, now_s)
         self._last_plan_s, self._last_size = now_s, _size(chain, workers)
-        # A first layout has this order, so that neighbours share machines. n9 comes before n10.
-        workers = sorted(workers, key=lambda w: (len(w.machine), w.machine, len(w.name), w.name))
+        workers = sorted(workers, key=Worker.place_in_line)  # A first layout has this order.
         if self._balance:
             return self._plan(elapsed_s, chain, workers, current, forced_by)
         return self._even_cuts(workers, current, forced_by)

@@ -40,20 +40,19 @@ class Scheduler:
         self._picking_orders: dict[str, PickingOrder] = defaultdict(PickingOrder)
         self._steadiness: dict[str, Steadiness] = defaultdict(Steadiness)
 
-    def grant(
-        self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker], arithmetic: dict[str, str]
-    ) -> Grants:
-        """The nodes for each run, all of one fingerprint (`arithmetic` maps node names to theirs).
+    def grant(self, now_s: float, claims: Sequence[Claim], workers: Sequence[Worker]) -> Grants:
+        """The nodes for each run, all of one fingerprint.
 
         A run that is left out waits; if it was running, it is suspended to a checkpoint.
         """
         self._update_past_use(now_s)
         groups: dict[str, list[Worker]] = defaultdict(list)
         for worker in workers:
-            groups[arithmetic[worker.name]].append(worker)
+            groups[worker.arithmetic].append(worker)
         # A run that is not yet bound to an arithmetic stays with its nodes, or goes to the largest group.
         largest = max(sorted(groups), key=lambda group: total_threads(groups[group]), default="")
         queues: dict[str, list[Claim]] = defaultdict(list)
+        arithmetic = {worker.name: worker.arithmetic for worker in workers}
         for claim in claims:
             of_its_nodes = (arithmetic[name] for name in claim.nodes if name in arithmetic)
             queues[claim.arithmetic or next(of_its_nodes, largest)].append(claim)

@@ -38,6 +38,11 @@ class Worker(Struct, frozen=True):
     memory_bytes: int  # The node's share of its machine.
     timings: Timings = NO_TIMINGS
     link: LinkSpeed | None = None  # As it has measured it.
+    arithmetic: str = ""  # Its fingerprint.
+
+    def place_in_line(self) -> tuple[int, str, int, str]:
+        """To sort by: the nodes of one machine side by side, and n9 before n10."""
+        return len(self.machine), self.machine, len(self.name), self.name
 
 
 def total_threads(workers: Sequence[Worker]) -> int:

@@ -22,6 +22,7 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import work_name
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, starting_shards, timeline_key
+from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.balancer import Balancer, Move
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
@@ -36,8 +37,8 @@ from bondchain.protocol.run.quarantine import FailureTracker, LayersReached, sus
 from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run, why_not_loadable, why_nothing_is_saved
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
-from bondchain.protocol.run.timeline import Timeline, encode_frames
-from bondchain.results.result import Frame
+from bondchain.protocol.run.timeline import Timeline
+from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
@@ -47,22 +48,15 @@ COMMIT_WORK_CLOCK_EVERY_S = 30.0  # A new leader takes the clock up from the sto
 
 class RunController:
     def __init__(
-        self,
-        run: Run,
-        saved: Saved,
-        program: Program,
-        readings: Sequence[int],
-        frames: list[Frame],
-        roster: Roster,
+        self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
     ) -> None:
-        """`readings` are the layers at which the state is read, and `frames` the timeline so far."""
-        self._program, self._readings, self._roster = program, readings, roster
+        self._program, self.timeline, self._roster = program, timeline, roster
+        self._readings = readings = reading_layers(request, program.header)
         self.replicator = Replicator(roster)
         self.health = HealthCheck(run.id, roster)
-        self.timeline = Timeline(frames)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
-        self.run_ahead = RunAhead(run.spec, roster)
-        self._checkpoints = Checkpoints(program, readings, roster, self.replicator, self.run_ahead)
+        self._run_ahead = RunAhead(run.spec, roster)
+        self._checkpoints = Checkpoints(program, readings, roster, self.replicator, self._run_ahead)
         self._failure_tracker = FailureTracker(roster)
 
         self.state = stored_state(run)
@@ -96,13 +90,13 @@ class RunController:
             self._time_left.observe()
 
         owners = self._roster.identities(plan.layout.by_node)
-        self.run_ahead.revise(plan, owners, progress, saved.newest_layer)
+        self._run_ahead.revise(plan, owners, progress, saved.newest_layer)
         if self.state is not RunState.SUSPENDING:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
                 unsaved_readings=self._unsaved_readings(saved) or [self._program.depth],
                 core_count=sum(node.threads for node in owners),
-                most_layers=self.run_ahead.most_lead_layers,
+                most_layers=self._run_ahead.most_lead_layers,
             )
         if self.timeline.is_due(clock.wall_s):
             self.timeline.add(clock.wall_s, progress, plan.layout)
@@ -153,8 +147,11 @@ class RunController:
 
     # What orders and status ask.
 
-    def horizon(self, plan: AttemptPlan) -> int:
-        return self.progress.horizon if plan.attempt == self._tracked_attempt else 0
+    def assignment(self, run: Run, saved: Saved) -> Assignment:
+        """What each participant is told again and again."""
+        horizon = self.progress.horizon if run.attempt == self._tracked_attempt else 0
+        patience_s, retention = self.health.patience_s, self._run_ahead.retention
+        return Assignment(run.id, horizon, saved.read_through, patience_s, retention=retention)
 
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
@@ -202,7 +199,7 @@ class RunController:
         run, roster = draft.run, self._roster
         if start.serial:
             start.assert_whole(self._program.site_count)
-        arithmetic = roster.nodes[workers[0].name].identity.arithmetic
+        arithmetic = workers[0].arithmetic
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
@@ -210,7 +207,7 @@ class RunController:
         self._track(attempt, start.layer, shards, start.computed_s)
         self._started_on = tuple(worker.name for worker in workers)
         self._failure_tracker.see_start()
-        self.run_ahead.retention = None  # It was about the layers of the last attempt.
+        self._run_ahead.retention = None  # It was about the layers of the last attempt.
 
         move = self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, None)
         assert move is not None
@@ -269,7 +266,7 @@ class RunController:
         if just_saved or is_done:
             self.health.shorten_patience()
             self.timeline.add(roster.clock.wall_s, progress, plan.layout)
-            draft.extra[timeline_key(draft.run.id)] = encode_frames(self.timeline.frames)
+            draft.extra[timeline_key(draft.run.id)] = self.timeline.encode()
         if is_done:
             self._finish(draft)
             return None

@@ -24,17 +24,16 @@ def cuts_of(layout: Layout) -> tuple[int, ...]:
     return tuple(each.start for each in layout.ranges[1:])
 
 
-def encode_frames(frames: list[Frame]) -> bytes:
-    return msgpack.encode(frames)
-
-
 def decode_frames(raw: bytes | None) -> list[Frame]:
     return msgpack.decode(raw, type=list[Frame]) if raw else []
 
 
 class Timeline:
-    def __init__(self, frames: list[Frame]) -> None:
-        self.frames = frames
+    def __init__(self, stored: bytes | None) -> None:
+        self.frames = decode_frames(stored)
+
+    def encode(self) -> bytes:
+        return msgpack.encode(self.frames)
 
     def is_due(self, wall_s: float) -> bool:
         if not self.frames:
