@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.ledger import (
+    AttemptPlan,
     Changes,
     Job,
     Ledger,
@@ -75,6 +76,15 @@ class _EntryDraft(Generic[AnyEntry]):
     def reopen(self, phase: Phase = "active") -> None:
         self.update(phase=phase, reason="", ended_at=None)
 
+    def tell_of_pause(self, reason: str) -> None:
+        """With an empty reason, the pause is over. Only a change goes into the history."""
+        if reason != self.entry.reason:
+            self.update(reason=reason)
+            if reason:
+                self.record("paused", reason=reason)
+            else:
+                self.record("resumed")
+
 
 class Draft(_EntryDraft[Run]):
     """Changes to one run, and to what it has saved."""
@@ -92,10 +102,15 @@ class Draft(_EntryDraft[Run]):
         """So that it can stand for a plain job."""
         return [self]
 
-    def replan(self, **fields: Any) -> None:
+    @property
+    def plan(self) -> AttemptPlan:
+        """Ask only while an attempt is under way."""
         assert self.run.plan is not None
+        return self.run.plan
+
+    def replan(self, **fields: Any) -> None:
         version = self.run.version + 1
-        self.update(version=version, plan=replace(self.run.plan, version=version, **fields))
+        self.update(version=version, plan=replace(self.plan, version=version, **fields))
 
     def save(self, copies: Mapping[str, tuple[str, ...]] | None = None, **fields: Any) -> None:
         """Change what is saved, and forget the copies of files that are no longer part of it."""

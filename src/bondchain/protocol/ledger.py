@@ -32,6 +32,7 @@ from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
 
 Changes = dict[str, bytes | None]  # Keys to set in the store, or with None to delete.
+Copies = dict[str, tuple[str, ...]]  # The machines that hold each file.
 
 
 class Manifest(Struct, frozen=True):
@@ -201,7 +202,7 @@ class Saved(Struct, frozen=True):
 
     manifests: tuple[Manifest, ...] = ()  # Newest first.
     points: tuple[SavedPoint, ...] = ()  # In order, with no gap.
-    copies: dict[str, tuple[str, ...]] = {}  # The machines that hold each of their files, and each input.
+    copies: Copies = {}  # Of their files, and of the inputs.
 
     @property
     def point_files(self) -> list[str]:

@@ -3,7 +3,7 @@
     roster.py        what is known of each node and machine
     replication.py   two copies of all that is saved
     racks.py         which machines should hold those copies
-    scrubbing.py     looking over the files of runs that are not running
+    scrubbing.py     looking over the files of runs that are not running, and finding dead folders
     backoff.py       whom to avoid, why, and until when
     broken_links.py  noticing that nodes cannot reach each other
     slowness.py      noticing a starved machine or a slow disk

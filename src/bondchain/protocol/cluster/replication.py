@@ -1,4 +1,4 @@
-"""The leader's care of a run's files: two copies of each, repairs, losses, and what may be deleted.
+"""The leader's care of a run's files: two copies of each, repairs, and losses.
 
 The leader copies nothing itself. It orders a *transfer*: one machine's file keeper is to fetch a file from
 another. It learns of success only when that machine's inventory lists the file. Transfers are worked out
@@ -17,15 +17,8 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import SILENT_AFTER_S, FileCopy, Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import (
-    PARALLEL_TRANSFERS,
-    Transfer,
-    checkpoint_folder,
-    folder_of,
-    job_of,
-    size_of,
-)
-from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved, files_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, job_of, size_of
+from bondchain.protocol.ledger import Copies, Manifest, Saved
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
 SLOWEST_COPY_S = 0.2  # However small the file: it takes a connection and several fsyncs.
@@ -117,9 +110,7 @@ class Replicator:
                 self._back_off(machine, is_own_file=self.transfers[machine, name].address is None)
         return tuple(chosen) if len(chosen) >= roster.copy_count and all(arrived) else None
 
-    def secure_all(
-        self, originals: Mapping[str, FileCopy | None], turn: int
-    ) -> dict[str, tuple[str, ...]] | None:
+    def secure_all(self, originals: Mapping[str, FileCopy | None], turn: int) -> Copies | None:
         """The same for several files. None until all of them are safe."""
         copies = {name: self.secure(name, turn, original) for name, original in originals.items()}
         secured = {name: machines for name, machines in copies.items() if machines}
@@ -309,35 +300,6 @@ def fail_without_inputs(draft: Draft | JobDraft, saved: Saved) -> None:
     needed = {"active": entry.input_names, "done": entry.program_and_request}.get(entry.phase, [])
     if not saved.copies.keys() >= set(needed):
         draft.end("failed", "every copy of the submitted circuit is gone; submit it again to resume")
-
-
-def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
-    """Folders that no later state of the store can need, since serials are never given out twice."""
-    dead = set()
-    for folder in {folder_of(name) for name in files}:
-        run_id, _, kind = folder.partition("/")
-        run = ledger.runs.get(run_id)
-        if run is None:
-            job = job_of(run_id)
-            was_given_out = job[:1] == "r" and job[1:].isdecimal() and int(job[1:]) <= ledger.cluster.last_run
-            if was_given_out and job not in ledger.runs:
-                dead.add(run_id)
-        elif kind == "work" and ledger.job(run_id).phase in ("done", "cancelled"):
-            dead.add(folder)
-        elif (serial := kind.removeprefix("checkpoint-")).isdecimal():
-            manifests = ledger.saved[run_id].manifests
-            if _is_dead_checkpoint(run, manifests, int(serial)):
-                dead.add(folder)
-    return tuple(sorted(dead))
-
-
-def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) -> bool:
-    """Was this serial given out, and is its checkpoint now neither pending nor kept?"""
-    pending = run.plan and run.plan.pending_checkpoint
-    is_live = (pending and pending.serial == serial) or any(each.serial == serial for each in manifests)
-    if is_live or serial > run.checkpoint_serial:
-        return False  # Every machine asks this, so the usual case must not go through every shard.
-    return checkpoint_folder(run.id, serial) not in map(folder_of, files_of(manifests))
 
 
 def name_sites(sites: Iterable[int]) -> str:

@@ -1,16 +1,17 @@
-"""Which of the runs that have ended, or that wait, get their files looked at next.
+"""Tidying up: which runs get their files looked at next, and which folders may be deleted.
 
-The leader may keep tens of thousands of such runs, and a tick must cost the same however many there are. So
-it goes round them a few at a time, and looks at once only at those that a machine has just lost a file of.
-When a whole machine is lost, most runs need a repair. The round then moves only as fast as repairs finish,
-which leaves the disks free for submissions and checkpoints.
+The leader may keep tens of thousands of runs that wait or have ended, and a tick must cost the same however
+many there are. So it goes round them a few at a time, and looks at once only at those that a machine has just
+lost a file of. When a whole machine is lost, most runs need a repair. The round then moves only as fast as
+repairs finish, which leaves the disks free for submissions and checkpoints.
 """
 
 from collections import deque
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.ledger import Ledger
+from bondchain.protocol.files import checkpoint_folder, folder_of, job_of
+from bondchain.protocol.ledger import Ledger, Manifest, Run, files_of
 
 ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
 FILES_PER_TICK = 200  # About a millisecond's work.
@@ -42,3 +43,32 @@ class Scrubber:
                 runs.append(run)
                 file_count += len(ledger.saved[run].copies)
         return runs
+
+
+def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
+    """Folders that no later state of the store can need, since serials are never given out twice."""
+    dead = set()
+    for folder in {folder_of(name) for name in files}:
+        run_id, _, kind = folder.partition("/")
+        run = ledger.runs.get(run_id)
+        if run is None:
+            job = job_of(run_id)
+            was_given_out = job[:1] == "r" and job[1:].isdecimal() and int(job[1:]) <= ledger.cluster.last_run
+            if was_given_out and job not in ledger.runs:
+                dead.add(run_id)
+        elif kind == "work" and ledger.job(run_id).phase in ("done", "cancelled"):
+            dead.add(folder)
+        elif (serial := kind.removeprefix("checkpoint-")).isdecimal():
+            manifests = ledger.saved[run_id].manifests
+            if _is_dead_checkpoint(run, manifests, int(serial)):
+                dead.add(folder)
+    return tuple(sorted(dead))
+
+
+def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) -> bool:
+    """Was this serial given out, and is its checkpoint now neither pending nor kept?"""
+    pending = run.plan and run.plan.pending_checkpoint
+    is_live = (pending and pending.serial == serial) or any(each.serial == serial for each in manifests)
+    if is_live or serial > run.checkpoint_serial:
+        return False  # Every machine asks this, so the usual case must not go through every shard.
+    return checkpoint_folder(run.id, serial) not in map(folder_of, files_of(manifests))

@@ -78,7 +78,7 @@ class JobController:
         has_news = last is None or last.saved != saved
         if has_news and self._reading.may_begin and (is_idle or now_s >= self._rest_until_s):
             is_out_of_reach = not self._ask(draft.entry, saved)
-            _tell_of_pause(draft, OUT_OF_REACH if is_out_of_reach and is_idle else "")
+            draft.tell_of_pause(OUT_OF_REACH if is_out_of_reach and is_idle else "")
         if last is None:
             return None
         # More points cannot overturn a decision, but fewer can: every copy of one may have been lost.
@@ -161,12 +161,3 @@ def _tell_of_ended_rungs(draft: JobDraft, decision: Decision) -> None:
     for rung in decision.climb.rungs if decision.climb else ():
         if before is None or rung not in before.rungs:
             draft.record("rung_ended", **msgspec.to_builtins(rung))
-
-
-def _tell_of_pause(draft: JobDraft, reason: str) -> None:
-    if reason != draft.entry.reason:
-        draft.update(reason=reason)
-        if reason:
-            draft.record("paused", reason=reason)
-        else:
-            draft.record("resumed")

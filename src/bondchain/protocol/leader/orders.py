@@ -10,8 +10,9 @@ from itertools import chain, islice, zip_longest
 
 from msgspec.structs import replace
 
-from bondchain.protocol.cluster.replication import backlog_s, dead_folders
+from bondchain.protocol.cluster.replication import backlog_s
 from bondchain.protocol.cluster.roster import KnownMachine, Roster
+from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Transfer
 from bondchain.protocol.leader.runs import ActiveRuns

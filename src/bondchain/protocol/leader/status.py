@@ -19,17 +19,10 @@ from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.result import Frame
-from bondchain.schemas.status import (
-    MachineStatus,
-    NodeStatus,
-    Process,
-    State,
-    Status,
-)
+from bondchain.schemas.status import MachineStatus, NodeStatus, Process, State, Status
 
-MOST_UNTIMED_WORK = (
-    10  # Times the work that has a pace. Beyond this, a job's time left would be a wild guess.
-)
+# Times the work that has a pace. Beyond this, a job's time left would be a wild guess.
+MOST_UNTIMED_WORK = 10
 
 _WARNINGS_OF_MACHINES = {
     Why.DISK_FAILED: "the disk of {machine} is failing, so nothing is saved there: {detail}",
@@ -128,11 +121,8 @@ def run_status(
         progress, stage = controller.progress, controller.stage(run, saved)
         stall = controller.stall or (controller.health.check_silence(plan) if plan else None)
     else:
-        progress, stage = (
-            _progress_from_reports(run, roster),
-            Stage("compiling" if run.phase == "staging" else None),
-        )
-        stall = None
+        progress, stall = _progress_from_reports(run, roster), None
+        stage = Stage("compiling" if run.phase == "staging" else None)
         if run.phase == "active" and not stale:
             stall = _why_not_begun(run, roster, silent)
             if not plan:  # It waits, and the reason in the ledger is from when it last had a controller.

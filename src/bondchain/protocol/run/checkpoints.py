@@ -19,6 +19,7 @@ A crash at any step therefore leaves the last manifest as it was, and some files
 """
 
 import math
+from bisect import bisect_right
 from collections import deque
 from collections.abc import Collection, Sequence
 from statistics import median
@@ -30,10 +31,11 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.ledger import AttemptPlan, Manifest, PendingCheckpoint, Run, Saved
+from bondchain.protocol.ledger import AttemptPlan, Copies, Manifest, PendingCheckpoint, Run, Saved
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 from bondchain.protocol.run.run_ahead import RunAhead
+from bondchain.readout.request import Request, reading_layers
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.submission import Tuning
 
@@ -67,14 +69,9 @@ class _Headway(Struct):
 
 class Checkpoints:
     def __init__(
-        self,
-        program: Program,
-        readings: Sequence[int],
-        roster: Roster,
-        replicator: Replicator,
-        run_ahead: RunAhead,
+        self, program: Program, request: Request, roster: Roster, replicator: Replicator, run_ahead: RunAhead
     ) -> None:
-        self._program, self._readings, self._roster = program, readings, roster
+        self._program, self._readings, self._roster = program, reading_layers(request, program.header), roster
         self._replicator, self._run_ahead = replicator, run_ahead
         self._named_s = roster.clock.now_s  # When the last checkpoint was named.
         self._headway = _Headway()
@@ -92,8 +89,7 @@ class Checkpoints:
         distance after a miss. If the slowest site is too far behind, or falls so far behind later, a layer at
         which old values were retained is taken instead.
         """
-        assert draft.run.plan is not None
-        pending, saved_layer = draft.run.plan.pending_checkpoint, draft.saved.newest_layer
+        pending, saved_layer = draft.plan.pending_checkpoint, draft.saved.newest_layer
         if pending:
             retained_layer = self._run_ahead.nearer_layer(pending.layer, progress, reports, saved_layer)
             if retained_layer and not pending.from_retained:
@@ -107,8 +103,7 @@ class Checkpoints:
 
     def commit_if_safe(self, draft: Draft, reports: Reports, progress: Progress) -> bool:
         """Commit the pending checkpoint if it is whole and safe, and say so. Drop it if it never will be."""
-        plan, headway = draft.run.plan, self._headway
-        assert plan is not None
+        plan, headway = draft.plan, self._headway
         self._tell_of_late_failures(draft, plan, reports)
         if (pending := plan.pending_checkpoint) is None:
             return False
@@ -153,7 +148,7 @@ class Checkpoints:
             if machines := self._replicator.secure(point.file, layer, FileCopy(machine, point.file)):
                 safe_points[layer], copies[point.file] = point, machines
         points = list(saved.points)
-        for layer in (layer for layer in self._readings if layer > saved.read_through):
+        for layer in self.unsaved_readings(saved):
             if layer not in safe_points or (points and points[-1].final):
                 break
             points.append(safe_points[layer])
@@ -162,6 +157,10 @@ class Checkpoints:
             return False
         working_disks = [machine for machine in roster.storage_machines() if not roster.is_excluded(machine)]
         return len(working_disks) < roster.copy_count
+
+    def unsaved_readings(self, saved: Saved) -> Sequence[int]:
+        """The layers at which the state has yet to be read, or whose points are not yet safe."""
+        return self._readings[bisect_right(self._readings, saved.read_through) :]
 
     def written_share(self, plan: AttemptPlan, reports: Reports) -> float:
         """Of the sites, for the pending checkpoint."""
@@ -206,13 +205,12 @@ class Checkpoints:
         self._run_ahead.see_named(pending)
 
     def _has_unsaved_reading(self, saved: Saved, below_layer: int) -> bool:
-        return any(saved.read_through < layer < below_layer for layer in self._readings)
+        return any(layer < below_layer for layer in self.unsaved_readings(saved)[:1])
 
     def _drop_if_hopeless(
         self, draft: Draft, pending: PendingCheckpoint, reports: Reports, progress: Progress
     ) -> bool:
-        plan, roster = draft.run.plan, self._roster
-        assert plan is not None
+        plan, roster = draft.plan, self._roster
         if pending.layer <= draft.saved.newest_layer:
             self._drop(draft)  # Saved work must never go backwards.
         elif missed_on := {roster.machine_of(name) for name, report in reports.items() if report.missed}:
@@ -226,7 +224,7 @@ class Checkpoints:
             return False
         return True
 
-    def _copy_shards(self, reports: Reports, turn: int) -> dict[str, tuple[str, ...]] | None:
+    def _copy_shards(self, reports: Reports, turn: int) -> Copies | None:
         """See that the shards that are written so far get to two machines, and name those once all have."""
         if writes_s := [report.write_s for report in reports.values() if report.shards]:
             self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
@@ -255,17 +253,11 @@ class Checkpoints:
         return bool(idle_s > limit_s * 2**self._timeouts)
 
     def _commit(
-        self,
-        draft: Draft,
-        pending: PendingCheckpoint,
-        shards: list[Shard],
-        copies: dict[str, tuple[str, ...]],
-        computed_s: float,
+        self, draft: Draft, pending: PendingCheckpoint, shards: list[Shard], copies: Copies, computed_s: float
     ) -> None:
-        assert draft.run.plan is not None
         roster, gate_index = self._roster, int(self._program.layer_starts[pending.layer])
         shards = sorted(shards, key=lambda shard: shard.sites)
-        threads = sum(node.threads for node in roster.identities(draft.run.plan.layout.by_node))
+        threads = sum(node.threads for node in roster.identities(draft.plan.layout.by_node))
         manifest = Manifest(pending.serial, pending.layer, gate_index, tuple(shards), computed_s, threads)
         manifest.assert_whole(self._program.site_count)
         assert all(len(set(machines)) >= roster.copy_count for machines in copies.values())

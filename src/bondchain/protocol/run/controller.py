@@ -10,7 +10,6 @@ Every decision goes into a draft of the store. Nodes hear of it only after the s
 the controller holds in memory may be lost at any time: a new one begins from the store and the reports.
 """
 
-from bisect import bisect_right
 from collections.abc import Sequence
 
 import numpy as np
@@ -38,7 +37,7 @@ from bondchain.protocol.run.run_ahead import RunAhead
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run, why_not_loadable, why_nothing_is_saved
 from bondchain.protocol.run.state import IN_ATTEMPT, TRANSITIONS, RunEvent, RunState, stored_state
 from bondchain.protocol.run.timeline import Timeline
-from bondchain.readout.request import Request, reading_layers
+from bondchain.readout.request import Request
 from bondchain.schemas.shards import Shard
 
 TELL_OF_PAUSE_AFTER_S = 0.5  # Shorter waits, as while machines first list their files, are not history.
@@ -51,12 +50,11 @@ class RunController:
         self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
     ) -> None:
         self._program, self.timeline, self._roster = program, timeline, roster
-        self._readings = readings = reading_layers(request, program.header)
         self.replicator = Replicator(roster)
         self.health = HealthCheck(run.id, roster)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
         self._run_ahead = RunAhead(run.spec, roster)
-        self._checkpoints = Checkpoints(program, readings, roster, self.replicator, self._run_ahead)
+        self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._failure_tracker = FailureTracker(roster)
 
         self.state = stored_state(run)
@@ -94,7 +92,7 @@ class RunController:
         if self.state is not RunState.SUSPENDING:
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
-                unsaved_readings=self._unsaved_readings(saved) or [self._program.depth],
+                unsaved_readings=self._checkpoints.unsaved_readings(saved) or [self._program.depth],
                 core_count=sum(node.threads for node in owners),
                 most_layers=self._run_ahead.most_lead_layers,
             )
@@ -107,16 +105,16 @@ class RunController:
             self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
         in_use = run.plan.layout.by_node if run.plan else self._granted
         return Claim(
-            run.id,
-            run.spec.owner,
-            run.spec.tuning.priority,
-            run.submitted_at,
-            run.arithmetic,
-            self._useful_threads,
-            self.progress.state_bytes,
-            self._state_bytes_bound,
-            self._granted,
-            self._failure_tracker.quarantine(run),
+            run=run.id,
+            owner=run.spec.owner,
+            priority=run.spec.tuning.priority,
+            submitted_s=run.submitted_at,
+            arithmetic=run.arithmetic,
+            useful_threads=self._useful_threads,
+            state_bytes=self.progress.state_bytes,
+            state_bytes_bound=self._state_bytes_bound,
+            nodes=self._granted,
+            quarantine=self._failure_tracker.quarantine(run),
             is_reading=run.plan is not None and self.balancer.is_reading(self.progress.chain()),
             work_left_s=self.balancer.work_left_s,
             unused=frozenset(self._granted).difference(in_use),
@@ -322,12 +320,10 @@ class RunController:
         if may_keep_its_nodes and not participants.has_settled(plan, reports):
             return
         move = self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, plan.layout)
-        if move:
-            run = draft.run
-            assert run.plan is not None  # Unlike `plan`, it lacks the participants that have just gone.
-            joined = participants.after_move(run.plan, move.layout, run.version + 1, self._roster)
-            draft.update(epoch=run.epoch + 1)
-            draft.replan(epoch=run.epoch + 1, layout=move.layout, participants=joined)
+        if move:  # Unlike `plan`, the draft's lacks the participants that have just gone.
+            joined = participants.after_move(draft.plan, move.layout, draft.run.version + 1, self._roster)
+            draft.update(epoch=draft.run.epoch + 1)
+            draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)
             _record_layout(draft, move)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
@@ -343,13 +339,10 @@ class RunController:
         """The last point is saved, but the state that was to be kept is not yet."""
         saved, depth = draft.saved, self._program.depth
         is_due = draft.run.spec.keep_state and saved.is_read and saved.read_through == depth
-        return is_due and (not saved.manifests or saved.manifests[0].layer < depth)
-
-    def _unsaved_readings(self, saved: Saved) -> Sequence[int]:
-        return self._readings[bisect_right(self._readings, saved.read_through) :]
+        return is_due and saved.newest_layer < depth
 
     def _layers_reached(self, saved: Saved) -> LayersReached:
-        next_reading = self._unsaved_readings(saved)[:1]
+        next_reading = self._checkpoints.unsaved_readings(saved)[:1]
         return LayersReached(min([self.progress.slowest, *next_reading]), self.progress.front)
 
     # Ending an attempt.
@@ -371,9 +364,8 @@ class RunController:
                 self._step(RunEvent.CANNOT_GO_ON)
 
     def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
-        assert draft.run.plan is not None
         self._step(event)
-        self._restart_reason, self.balancer.previous_layout = restart_reason, draft.run.plan.layout
+        self._restart_reason, self.balancer.previous_layout = restart_reason, draft.plan.layout
         draft.update(plan=None)
 
     def _step(self, event: RunEvent) -> None:
@@ -385,13 +377,10 @@ class RunController:
         if stall and not self.stall:
             self._stalled_since_s = now_s
         self.stall = stall
-        has_lasted = now_s - self._stalled_since_s >= TELL_OF_PAUSE_AFTER_S
-        if stall is None and draft.run.reason:
-            draft.update(reason="")
-            draft.record("resumed")
-        elif stall and has_lasted and stall.reason != draft.run.reason:
-            draft.update(reason=stall.reason)
-            draft.record("paused", reason=stall.reason)
+        if stall is None:
+            draft.tell_of_pause("")
+        elif now_s - self._stalled_since_s >= TELL_OF_PAUSE_AFTER_S:
+            draft.tell_of_pause(stall.reason)
 
 
 def _record_layout(draft: Draft, move: Move) -> None:

@@ -28,7 +28,7 @@ def usable_workers(run: Run, granted: list[Worker], state_bytes: int, roster: Ro
 def can_begin_quarantined(run: Run, workers: list[Worker], state_bytes: int) -> bool:
     """Is their memory enough? The rest of the nodes that it was granted can join as they become free."""
     has_threads = sum(worker.threads for worker in workers) >= run.failure_history.least_threads
-    return has_threads and _have_room(workers, state_bytes)
+    return has_threads and room_for_state_bytes(workers) >= state_bytes
 
 
 def _slow_owners(run: Run, workers: list[Worker], roster: Roster) -> list[Worker]:
@@ -54,8 +54,4 @@ def _of_one_machine(workers: list[Worker], state_bytes: int) -> list[Worker]:
         threads[worker.machine] += worker.threads
     [(machine, _)] = threads.most_common(1)
     own = [worker for worker in workers if worker.machine == machine]
-    return own if _have_room(own, state_bytes) else workers
-
-
-def _have_room(workers: list[Worker], state_bytes: int) -> bool:
-    return room_for_state_bytes(workers) >= state_bytes
+    return own if room_for_state_bytes(own) >= state_bytes else workers
