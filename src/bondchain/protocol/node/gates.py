@@ -68,13 +68,6 @@ class GateQueue:
 
     # Sites come in.
 
-    def next_stop(self, layer: int) -> int:
-        """The next layer above this one at which the suspect layers begin or end."""
-        suspect = self._suspect_layers
-        if not suspect or layer >= suspect.stop:
-            return NEVER
-        return suspect.start if layer < suspect.start else suspect.stop
-
     def add(self, tracked_sites: list[TrackedSite], stops: dict[int, int]) -> None:
         """Take sites whose next gates run here. `stops` maps the layer of each to its next stop."""
         entering = {tracked.site.index: tracked for tracked in tracked_sites}

@@ -4,12 +4,10 @@ A piece goes to the owner of its site. The step queue decides all the rest, as i
 """
 
 import math
-from bisect import bisect_right
 from collections.abc import Iterable
 
 from bondchain.mps.program import Program
 from bondchain.protocol.failures import ProgramPlace
-from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
@@ -26,7 +24,7 @@ READINGS_SHARE = 0.25
 class Readings:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._links, self._program, self._reader = attempt, links, program, reader
-        self._layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
+        self.layers = [layer for layer in reader.layers if layer > attempt.plan.read_after]  # To be read.
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._running_tasks = 0
@@ -38,11 +36,6 @@ class Readings:
         share = math.ceil(READINGS_SHARE * self._attempt.node.threads)
         return min(self.queue.ready_count, max(0, share - self._running_tasks))
 
-    def next_stop(self, layer: int) -> int:
-        """The next layer above this one that is read."""
-        at = bisect_right(self._layers, layer)
-        return self._layers[at] if at < len(self._layers) else NEVER
-
     def adopt_plan(self) -> None:
         self.queue.adopt(self._attempt.owned_sites)
         self._send_off()
@@ -50,8 +43,8 @@ class Readings:
     def offer(self, tracked: TrackedSite, horizon: int) -> None:
         """Give the site's present value to each reading that it stands at, whichever node owns the site."""
         site = tracked.site
-        while tracked.read_count < len(self._layers):
-            layer = self._layers[tracked.read_count]
+        while tracked.read_count < len(self.layers):
+            layer = self.layers[tracked.read_count]
             if layer > tracked.layer or layer > horizon:
                 break
             tracked.read_count += 1

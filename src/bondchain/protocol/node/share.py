@@ -5,13 +5,13 @@ loading ──> computing ──> closed, when the orders no longer name this at
 """
 
 import math
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Iterable
 
 import numpy as np
 
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
+from bondchain.mps.site import Array
 from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
@@ -95,8 +95,8 @@ class RunShare:
 
     def report(self) -> RunReport:
         sites, plan = self.sites, self.attempt.plan
-        columns = self._site_table.columns(sites, self._node.clock.now_s) if sites else describe([])
-        report = RunReport(self.attempt.run, plan.attempt, plan.version, failure=self.failure, **columns)
+        tables = self._site_table.page(sites, self._node.clock.now_s) if sites else describe([])
+        report = RunReport(self.attempt.run, plan.attempt, plan.version, *tables, failure=self.failure)
         report.traffic, report.unanswered_s = self.links.traffic(), self.links.unanswered_s()
         report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
         if sites is None:
@@ -123,20 +123,14 @@ class RunShare:
         self._node.effects.append(load)
 
 
-def describe(tracked_sites: Sequence[TrackedSite]) -> dict[str, Any]:
-    """The fields of a RunReport that have an entry for each site."""
-    sites = [tracked.site for tracked in tracked_sites]
-    rows = [
-        (site.index, site.clock, site.layer, tracked.layer, site.tensor.shape[0])
-        for site, tracked in zip(sites, tracked_sites, strict=True)
-    ]
-    return {
-        "sites": np.array(rows, np.int64).reshape(-1, 5),
-        "discarded": np.array([site.discarded for site in sites]),
-        "pessimistic_logs": np.array([pessimistic_log_of(site) for site in sites]),
-        "fills": np.array([site.tensor.fill for site in sites]),
-        "precision_costs": np.array([precision_cost(site.tensor) for site in sites]),
-    }
+def describe(tracked_sites: Iterable[TrackedSite]) -> tuple[Array, Array]:
+    """The `sites` and the `measures` of a RunReport."""
+    rows, measures = [], []
+    for tracked in tracked_sites:
+        site, tensor = tracked.site, tracked.site.tensor
+        rows.append((site.index, site.clock, site.layer, tracked.layer, tensor.shape[0]))
+        measures.append((site.discarded, pessimistic_log_of(site), tensor.fill, precision_cost(tensor)))
+    return np.array(rows, np.int64).reshape(-1, 5), np.array(measures, float).reshape(-1, 4)
 
 
 class SiteTable:
@@ -152,10 +146,10 @@ class SiteTable:
         self._undescribed: list[TrackedSite] = []  # The rest of this round of pages.
         self._due_s, self._finished_tasks = -math.inf, 0
 
-    def columns(self, sites: NodeSites, now_s: float) -> dict[str, Any]:
+    def page(self, sites: NodeSites, now_s: float) -> tuple[Array, Array]:
         if sites.count <= NARROW_SITES:
             self._undescribed = []
-            return describe(list(sites.tracked_sites()))
+            return describe(sites.tracked_sites())
         # The node may have run into the horizon, which the leader will not raise before it knows.
         has_just_stopped = not sites.gates and sites.finished_tasks != self._finished_tasks
         if now_s >= self._due_s or has_just_stopped:

@@ -19,6 +19,7 @@ While the node handles an event it answers nobody. So an event that concerns ver
 or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
 """
 
+from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Iterator, Sequence
 from copy import copy
@@ -28,6 +29,7 @@ from typing import Any
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.protocol import tasks
+from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import Assignment, OldValues, Payload, PieceMessage, SiteBatch, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.gates import SITES_AT_ONCE, GateQueue
@@ -51,6 +53,8 @@ class NodeSites:
         self.readings = Readings(attempt, links, program, reader)
         self.saver = Saver(attempt, links, program)
         self.points = Points(attempt)
+        # All through the attempt, sites stop to be read, and where the suspect layers begin and end.
+        self._fixed_stops = sorted([*self.readings.layers, *attempt.plan.suspect_layers, NEVER])
         self.adopt_plan()
 
     # Where sites go.
@@ -95,8 +99,8 @@ class NodeSites:
 
     def _next_stop(self, layer: int) -> int:
         """The next layer above this one at which every site must be placed again, whichever its bond."""
-        stops = self.readings.next_stop(layer), self.saver.next_stop(layer), self.gates.next_stop(layer)
-        return min(self.horizon, *stops)
+        fixed_stop = self._fixed_stops[bisect_right(self._fixed_stops, layer)]
+        return min(self.horizon, fixed_stop, self.saver.next_stop(layer))
 
     # What makes them move.
 

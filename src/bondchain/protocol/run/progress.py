@@ -54,10 +54,8 @@ class Progress:
         self.layers = np.full(site_count, start_layer)  # Of each site's next gate.
         self.is_reported = np.full(site_count, True)  # In the newest report of some node.
         self.bonds = np.ones(site_count + 1, np.int64)
-        self.fills = np.ones(site_count)
-        self.precision_costs = np.ones(site_count)
-        self.discarded = np.zeros(site_count)
-        self._pessimistic_logs = np.zeros(site_count)
+        self._measures = np.repeat([[0.0], [0.0], [1.0], [1.0]], site_count, axis=1)
+        self.discarded, self._pessimistic_logs, self.fills, self.precision_costs = self._measures  # Views.
         for shard in shards:  # A guess from the sizes of the files, until the nodes report.
             bond_squared = size_of(shard.file) / len(shard.sites) / 32  # Two matrices of 16-byte entries.
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
@@ -147,10 +145,7 @@ class Progress:
         at = sites[rows]
         self.clocks[at], self.reached[at] = clocks[rows], reached[rows]
         self.layers[at], self.bonds[at] = layers[rows], bonds[rows]
-        self.fills[at] = np.concatenate([report.fills for report in fresh])[rows]
-        self.precision_costs[at] = np.concatenate([report.precision_costs for report in fresh])[rows]
-        self.discarded[at] = np.concatenate([report.discarded for report in fresh])[rows]
-        self._pessimistic_logs[at] = np.concatenate([report.pessimistic_logs for report in fresh])[rows]
+        self._measures[:, at] = np.concatenate([report.measures for report in fresh])[rows].T
 
     def advance_horizon(
         self, run_ahead_layers: int | None, unsaved_readings: Sequence[int], core_count: int, most_layers: int
