@@ -25,6 +25,13 @@ nodes, and two asked Linux to end a child with its parent. The etcd store parsed
 - **Several coordinators on SQLite** have no guard and no keys for the store. The same survey then goes to the nodes' port, with the machines' certificates.
 - **The compiler's output and a machine's files** are not written by `write_whole`. They are streamed, the first needs no sync, and the second must also run on the simulator's disk.
 
+## The same search in `protocol/`
+
+It found less, and no seed's story changed. Dataclasses became structs like most other records, a term carries out its own ticks,
+a pause is told in one place, a node's fixed stops are one list, and a report has two tables of its sites instead of five arrays.
+We had expected dead branches. But of the lines that 1,480 seeds never reached, each was a defence, a refusal, a part of status or a
+feature that the simulator does not draw.
+
 ## Wrong guesses
 
 - **That merging would shorten the code.** The first round of it left the package 6 lines longer: the duplicates were short, and each new function needed its imports and a signature.

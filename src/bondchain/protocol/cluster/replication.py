@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
-from bondchain.protocol.cluster.roster import SILENT_AFTER_S, FileCopy, Roster
+from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft, JobDraft
 from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, job_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest, Saved
@@ -208,8 +208,7 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
     """Make lost copies again, and give up the files of which no copy is left."""
     replicator.begin()
     repaired, lost = {}, set()
-    is_new_leader = roster.clock.now_s - roster.led_since_s <= SILENT_AFTER_S
-    everyone_has_spoken = not is_new_leader and not any(map(roster.is_listing, roster.machines))
+    everyone_has_spoken = not roster.is_term_young and not any(map(roster.is_listing, roster.machines))
     for name, machines in draft.saved.copies.items():
         if len(replicator.transfers) >= REPAIRS_PER_RUN:
             break

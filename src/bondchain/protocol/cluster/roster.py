@@ -102,6 +102,11 @@ class Roster:
             machine.listed_s = self.clock.now_s
             self._dismiss_keeper(machine)
 
+    @property
+    def is_term_young(self) -> bool:
+        """Then a node that has not been heard from may only have had no time to answer."""
+        return self.clock.now_s - self.led_since_s <= SILENT_AFTER_S
+
     def declare(self, states: dict[str, MachineState]) -> None:
         """Take in what the operator has declared. A revoked machine's nodes count as silent at once."""
         if states != self.declared:

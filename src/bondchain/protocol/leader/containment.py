@@ -31,9 +31,9 @@ class Containment:
         try:
             yield
         except Exception as error:
-            self.note(run, error)
+            self._note(run, error)
 
-    def note(self, run: str, error: Exception) -> None:
+    def _note(self, run: str, error: Exception) -> None:
         if (job := job_of(run)) in self.broken:
             return
         now_s = self._clock.now_s

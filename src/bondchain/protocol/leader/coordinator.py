@@ -48,8 +48,8 @@ class Coordinator:
 
     def close(self) -> bool:
         """Suspend every run, as the whole cluster is about to be stopped. Say whether all are saved."""
-        self.roster.closing, term = True, self.term
-        if term is None or term.committing is not None:
+        self.roster.closing = True
+        if (term := self.term) is None or term.committing is not None:
             return False
         return not any(run.plan for job in term.unfinished for run in term.ledger.runs_in(job))
 

@@ -15,7 +15,7 @@ import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.replication import Replicator, fail_without_inputs
-from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.effects import Emit
 from bondchain.protocol.files import work_name
@@ -96,8 +96,7 @@ class JobController:
         if not lacking:
             self._last, self._asked_s = None, self._clock.now_s
             self._reading.begin(ConsultPolicy(job, saved, last, run=job.id))
-        machines_have_spoken = self._clock.now_s - roster.led_since_s > SILENT_AFTER_S
-        return all(map(roster.places, lacking)) or not machines_have_spoken
+        return all(map(roster.places, lacking)) or roster.is_term_young
 
 
 def _outline(points: tuple[SavedPoint, ...]) -> list[Point]:

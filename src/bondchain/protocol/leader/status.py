@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import rack_warnings
-from bondchain.protocol.cluster.roster import SILENT_AFTER_S, Roster
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
@@ -126,7 +126,8 @@ def run_status(
         if run.phase == "active" and not stale:
             stall = _why_not_begun(run, roster, silent)
             if not plan:  # It waits, and the reason in the ledger is from when it last had a controller.
-                run, stall = replace(run, reason=""), why_no_node_can_run(run, roster) or stall
+                run = replace(run, reason="")
+                stall = why_no_node_can_run(run, roster) or stall
     state, reason = _state(run, roster, stall, stale)
     unreachable_without_a_stall = silent if stale else ()
     may_warn = detail and run.phase == "active"
@@ -286,7 +287,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     """The leader manages a run only once it has the program. Usually that takes no time worth telling of."""
     is_at_hand = all(roster.places(name) for name in run.program_and_request)
     may_be_at_hand = is_at_hand or any(map(roster.is_listing, roster.machines))
-    if (may_be_at_hand and not silent) or roster.clock.now_s - roster.led_since_s < SILENT_AFTER_S:
+    if (may_be_at_hand and not silent) or roster.is_term_young:
         return None
     return Stall(
         "the leader cannot get at the run's circuit. Bring back the machines that are down, or declare "

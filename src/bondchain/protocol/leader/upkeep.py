@@ -94,10 +94,10 @@ class Upkeep:
         """Look after the run's saved files. If it is being opened, bring its program to this machine too."""
         name, roster = draft.run.id, self._roster
         replicator, last = self._replicator(name), self._reviews.get(name)
-        if last and self._clock.now_s - last.at_s < REVIEW_EVERY_S:
-            a_copy_may_have_arrived = replicator.transfers and last.files_version != roster.files_version
-            if not a_copy_may_have_arrived:
-                return
+        is_due = last is None or self._clock.now_s - last.at_s >= REVIEW_EVERY_S
+        a_copy_may_have_arrived = last and replicator.transfers and last.files_version != roster.files_version
+        if not (is_due or a_copy_may_have_arrived):
+            return
         self._reviews[name] = _Review(self._clock.now_s, roster.files_version)
         replication.review(draft, roster, replicator)
         if is_opening:
