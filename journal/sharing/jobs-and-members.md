@@ -60,7 +60,7 @@ So the half cap now hides in cores that the whole one leaves idle, and gains nex
 The rows of the overloaded host show mostly its noise. **8 and 32 cores, where more are idle, were not measured again.**
 A tolerance still goes in turn, and chose the same caps: 20.7, 20.6 and 21.2 s before, and 25.1, 21.7 and 20.4 s after, on the overloaded host.
 
-We had expected less code, and got about 400 lines more. A quarter of that is from splitting the leader's one class into five files. The rest
+We had expected less code, and got about 440 lines more. A quarter of that is from splitting the leader's one class into five files. The rest
 is what [the earlier entry](../readout/tolerance.md) foresaw: commands, status, history and results each need a case for a job with members.
 
 ## Not built: batches of small members
