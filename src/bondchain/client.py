@@ -7,7 +7,6 @@
 Every call may be repeated safely, so one that fails, or whose coordinator falls silent, goes to the next.
 """
 
-import hashlib
 import io
 import os
 import re
@@ -32,7 +31,6 @@ from bondchain.config.keys import load_operator_token
 from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
-from bondchain.readout.request import check_truncation
 from bondchain.reference.state import save_state
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
@@ -103,7 +101,6 @@ class Client:
 
     def submit(self, circuit: Path, submission: Submission, start: Path | None = None) -> str:
         """Return the run's id, once the submission is durable. `start` is the folder of a saved state."""
-        check_truncation(submission.truncation)
         name = "".join(letter if letter.isprintable() else "?" for letter in submission.name)[:255]
         settings = msgspec.json.encode(replace(submission, name=name))
         shards = sorted(start.glob("*.npz")) if start else []
@@ -144,6 +141,14 @@ class Client:
         """With `partial`, the time series so far of a run that is not done."""
         return self._get(Result, "runs", run, "result", params={"partial": partial}, timeout_s=LONGEST_CALL_S)
 
+    def outcome(self, status: Status) -> Result | None:
+        """The result, once the leader says that the run has ended. Raises RunFailed if it left none."""
+        if status.stale:
+            return None
+        if status.state in ("failed", "cancelled"):
+            raise RunFailed(status.reason or f"run {status.run} was cancelled")
+        return self.result(status.run) if status.state == "done" else None
+
     def wait(
         self,
         run: str,
@@ -156,10 +161,8 @@ class Client:
                 status = self.status(run, SHOW_EVERY_S if on_status else LONGEST_WAIT_S)
                 if on_status:
                     on_status(status)
-                if status.state == "done":
-                    return self.result(run)
-                if status.state in ("failed", "cancelled") and not status.stale:
-                    raise RunFailed(status.reason or f"run {run} was cancelled")
+                if result := self.outcome(status):
+                    return result
             except Unreachable as error:
                 on_outage(error)
                 time.sleep(SHOW_EVERY_S)
@@ -208,8 +211,7 @@ class Client:
         token = f"bondchain_{secrets.token_urlsafe(32)}"
         if self._owner_uid is not None:
             token += f".uid{self._owner_uid}"
-        digest = hashlib.sha256(token.encode()).hexdigest()
-        self._call("PUT", "tokens", "digests", digest, body=answers.Caller(user, operator))
+        self._call("PUT", "tokens", "digests", answers.digest_of(token), body=answers.Caller(user, operator))
         return token
 
     def tokens(self) -> list[answers.Token]:

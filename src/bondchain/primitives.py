@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import islice
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -66,7 +67,7 @@ class _Primitive:
         check_names(options, ACCURACY)
         # Each job is a copy of this one, with a circuit and what to read. A pub's observables already follow
         # a transpiler's layout, so there is no need to warn of one.
-        self._template = replace(make_job(None, max_bond, (), **options), warn_of_layout=False)
+        self._template = replace(make_job(Path(), max_bond, (), **options), warn_of_layout=False)
         # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
         self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)
         self._progress = progress

@@ -8,10 +8,10 @@ from bondchain.config import keys
 from bondchain.launch import one_host
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.store.store import StoreError
-from bondchain.schemas.answers import Token
+from bondchain.schemas.answers import Token, digest_of
 from bondchain.schemas.refusals import NotLeader
 from bondchain.service import tokens as module
-from bondchain.service.tokens import OPERATOR, Tokens, digest_of
+from bondchain.service.tokens import OPERATOR, Tokens
 
 
 class CutOffStore:

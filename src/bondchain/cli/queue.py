@@ -13,7 +13,6 @@ from bondchain.frontend import remote
 from bondchain.frontend.run import as_ladder
 from bondchain.reference.state import check_destination
 from bondchain.schemas.answers import Share, Summary
-from bondchain.schemas.submission import Submission
 
 Run = Annotated[str, Argument(help="The id that `submit` printed.")]
 Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.")]
@@ -31,9 +30,7 @@ def submit(
     """Queue a circuit, and print the run's id once the submission is durable."""
     key = secrets.token_hex(12) if key is None else key
     tuning = replace(tuning, priority=priority)
-    submission = Submission(
-        key, name or job.name, job.truncation, job.request, tuning, keep_state, job.ladder
-    )
+    submission = job.submission(key, tuning, name=name or job.name, keep_state=keep_state)
     print(remote.submit(client, job, submission), flush=True)
 
 

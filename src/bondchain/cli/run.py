@@ -43,9 +43,8 @@ def reference(
 ) -> None:
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
     with options.Terminal(out) as terminal:
-        execution = Execution(
-            [replace(job, save_state=save_state)], terminal, on_points=terminal.print_points
-        )
+        job = replace(job, save_state=save_state)
+        execution = Execution([job], terminal, on_points=terminal.print_points)
         (result,) = execution.in_this_process(until)
     terminal.print_result(result)
 

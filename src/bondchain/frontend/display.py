@@ -32,7 +32,6 @@ class Display:
     """Draws nothing until it has something to show."""
 
     def __init__(self, quiet: bool = False) -> None:
-        self._quiet = quiet
         self._console = Console(stderr=True, highlight=False, markup=False, soft_wrap=True, quiet=quiet)
         self._live = Live(console=self._console, auto_refresh=False)
         self._cell: Any = None  # The notebook's output that is being redrawn.
@@ -53,7 +52,7 @@ class Display:
     @contextmanager
     def compiling(self) -> Iterator[None]:
         """Only a terminal is told: compiling takes seconds at most, and has no progress to show."""
-        if self._console.is_terminal and not self._quiet:
+        if self._console.is_terminal and not self._console.quiet:
             self._draw(Text("compiling"))
         yield
         self._live.update("")
@@ -126,7 +125,7 @@ class Display:
             outlook = f"about {_duration(left_s)} left" if outlook is None else outlook
         parts += [outlook or "", f"bond {bond}", f"truncation error {error:.2e}", note]
         line = ", ".join(filter(None, parts))
-        is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._quiet
+        is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._console.quiet
         if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:
             self._drawn_s = now_s
             self._draw(ProgressBar(total or 1, done), Text(picture, "cyan"), Text(line))

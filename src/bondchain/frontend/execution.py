@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
-from bondchain.frontend.job import Compiled, JobDescription, compile_jobs, seeded
+from bondchain.frontend.job import Compiled, JobDescription, compile_job
 from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
@@ -30,7 +30,7 @@ from bondchain.reference.state import load_state, save_state
 from bondchain.results.policies import Decision, policy_for
 from bondchain.results.result import Frame, Origin, Result
 from bondchain.schemas.status import Status
-from bondchain.schemas.submission import Submission, Tuning
+from bondchain.schemas.submission import Tuning
 from bondchain.system.rate import MovingRate
 
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
@@ -49,9 +49,39 @@ def library_versions() -> dict[str, str]:
     return {name: version(name) for name in ("bondchain", "numpy")}
 
 
-def is_at_largest_cap(status: Status) -> bool:
-    """Only then is the series so far sure to be that of the result."""
-    return status.ladder is None or status.max_bond == status.ladder.max_bond
+class SeriesFeed:
+    """Gives `on_points` one job's result so far, whenever its series has grown.
+
+    No point is told twice, even if the job is begun again elsewhere. Of a ladder, it tells only the series of
+    the largest cap, since no other is sure to be that of the result.
+    """
+
+    def __init__(self, on_points: OnPoints | None) -> None:
+        self._on_points, self._due_s = on_points, 0.0
+        self._told_length = 0  # Of the series.
+        self._fetched_count = 0  # Of the points that a status counts, not all of which are in the series.
+
+    def follow(self, client: Client, status: Status) -> None:
+        is_under_way = status.ended_at is None and not status.stale
+        is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
+        if is_under_way and is_at_largest_cap and status.point_count > self._fetched_count and self.is_due:
+            self.fetch(partial(client.result, status.run, partial=True), status.max_bond)
+            self._fetched_count = status.point_count
+
+    @property
+    def is_due(self) -> bool:
+        return self._on_points is not None and time.monotonic() >= self._due_s
+
+    def fetch(self, so_far: Callable[[], Result], largest_cap: int) -> None:
+        began_s, result = time.monotonic(), so_far()
+        if result.max_bond == largest_cap:
+            self.tell(result)
+        self._due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+
+    def tell(self, result: Result) -> None:
+        if self._on_points and result.series and len(result.series) > self._told_length:
+            self._told_length = len(result.series)
+            self._on_points(result)
 
 
 class _TooSlow(Exception):
@@ -85,17 +115,13 @@ class _Patience:
 class _JobUnderWay:
     description: JobDescription
     compiled: Compiled
+    feed: SeriesFeed
     run: str = ""  # Its id on the cluster, for as long as it has one.
     result: Result | None = None
-    points_told: int = 0
-    points_due_s: float = 0.0
 
 
 class Execution:
-    """Some jobs, to be run once. `on_points` gets the result so far whenever a job's series has grown.
-
-    Of a ladder, it gets only the series of the cap that gives the result.
-    """
+    """Some jobs, to be run once. `on_points` gets the result so far whenever a job's series has grown."""
 
     def __init__(
         self,
@@ -180,10 +206,13 @@ class Execution:
     @contextmanager
     def _programs(self, identity: str | None = None) -> Iterator[None]:
         """Jobs that can be resumed have an `identity`, so that they choose the same seed again."""
-        descriptions = seeded(self._descriptions, identity or secrets.token_hex())
+        identity = identity or secrets.token_hex()
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             with self._display.compiling():
-                self._jobs = list(map(_JobUnderWay, descriptions, compile_jobs(descriptions, Path(scratch))))
+                for number, given in enumerate(self._descriptions):
+                    job = given.seeded(identity)
+                    feed = SeriesFeed(self._on_points if job.request.wants_series else None)
+                    self._jobs.append(_JobUnderWay(job, compile_job(job, Path(scratch, str(number))), feed))
             yield
 
     def _run_here(self, job: _JobUnderWay, patience_s: float, until: int | None = None) -> None:
@@ -206,8 +235,8 @@ class Execution:
 
         def on_point(member: int, decision: Decision, so_far: Callable[[], Result]) -> None:
             self._display.tell_of_climb("", asked.ladder, decision.climb)
-            if member == asked.truncation.max_bond:
-                self._tell_points(job, so_far)
+            if member == asked.truncation.max_bond and job.feed.is_due:
+                job.feed.fetch(so_far, member)
 
         self._check_cancelled()
         start = load_state(asked.start_state, header) if asked.start_state else None
@@ -265,47 +294,22 @@ class Execution:
 
     def _submit(self, job: _JobUnderWay, client: Client, key: str) -> str:
         asked, place = job.description, self._jobs.index(job)
-        submission = Submission(
-            f"{key}-{place + 1}" if place else key,
-            asked.name,
-            asked.truncation,
-            asked.request,
-            self._tuning,
-            keep_state=bool(asked.save_state),
-            ladder=asked.ladder,
-            freshly_compiled=self._has_own_cluster,
-        )
+        key = f"{key}-{place + 1}" if place else key
+        submission = asked.submission(key, self._tuning, freshly_compiled=self._has_own_cluster)
         return client.submit(job.compiled.path, submission, asked.start_state)
 
     def _follow(self, job: _JobUnderWay, client: Client, status: Status) -> None:
-        if status.stale:
-            return
-        if status.state in ("failed", "cancelled"):
-            raise RunFailed(status.reason or f"run {job.run} was cancelled")
-        if status.state == "done":
-            result, timeline = client.result(job.run), client.timeline(job.run)
+        job.feed.follow(client, status)
+        if result := client.outcome(status):
+            timeline = client.timeline(job.run)
             if folder := job.description.save_state:
                 client.save_state(job.run, folder)
             self._finish(job, result, timeline)
-        elif status.point_count > job.points_told and is_at_largest_cap(status):
-            self._tell_points(job, lambda: client.result(job.run, partial=True))
 
     def _finish(self, job: _JobUnderWay, result: Result, timeline: Sequence[Frame] = ()) -> None:
         origin = Origin(job.description.name, str(job.description.start_state or ""), library_versions())
-        job.result, job.points_due_s = result.with_origin(origin, timeline), 0.0
-        self._tell_points(job, lambda: result)
-
-    def _tell_points(self, job: _JobUnderWay, fetch: Callable[[], Result]) -> None:
-        """No point is told twice, even if the job is begun again elsewhere."""
-        began_s = time.monotonic()
-        if not (self._on_points and job.description.request.wants_series) or began_s < job.points_due_s:
-            return
-        result = fetch()
-        gives_the_result = job.result or result.settings.max_bond == job.description.truncation.max_bond
-        if gives_the_result and result.series and len(result.series) > job.points_told:
-            job.points_told = len(result.series)
-            self._on_points(result)
-        job.points_due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+        job.result = result.with_origin(origin, timeline)
+        job.feed.tell(result)
 
     def _gates_apart_from(self, running: list[_JobUnderWay]) -> tuple[int, int]:
         """How many gates the other jobs have had, and how many they have in all."""

@@ -1,10 +1,9 @@
 """What to run. Everything that can be wrong with a job is found here, before any gate is applied."""
 
 import time
-from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, Self
 
 from msgspec import structs
 
@@ -14,10 +13,10 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
-from bondchain.readout.request import Request, check_truncation
+from bondchain.readout.request import Request
 from bondchain.reference.state import check_destination, check_needs_no_state, start_axes, stream_state
 from bondchain.results.ladder import Ladder
-from bondchain.schemas.submission import check_can_keep_state
+from bondchain.schemas.submission import Submission, Tuning
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -37,13 +36,10 @@ class JobDescription:
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
 
     def __post_init__(self) -> None:
-        check_truncation(self.truncation)
-        if self.ladder:
-            self.ladder.check(self.truncation, self.request)
+        self.submission("", Tuning())  # Making one checks the settings, wherever the job will run.
         if self.request.start_bits and self.start_state:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if self.save_state:
-            check_can_keep_state(self.request)
             check_destination(self.save_state)
 
     @property
@@ -57,10 +53,13 @@ class JobDescription:
             return self.circuit.is_file() and self.circuit.stat().st_size > LARGE_FILE_BYTES
         return len(self.circuit.data) > LARGE_INSTRUCTION_COUNT
 
+    def seeded(self, identity: str) -> Self:
+        """If it wants samples and names no seed, it gets one that follows from the identity."""
+        return replace(self, request=self.request.seeded(identity))
 
-def seeded(jobs: Sequence[JobDescription], identity: str) -> list[JobDescription]:
-    """Those that want samples and name no seed get one that follows from the identity."""
-    return [replace(job, request=job.request.seeded(identity)) for job in jobs]
+    def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
+        fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder} | overrides
+        return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)
 
 
 @dataclass(frozen=True)
@@ -70,19 +69,8 @@ class Compiled:
     compile_s: float
 
 
-def compile_jobs(jobs: Sequence[JobDescription], scratch: Path) -> list[Compiled]:
-    """One program for each job. Jobs that differ only in their cutoff or precision share theirs."""
-    known: dict[object, Compiled] = {}
-    compiled = []
-    for job in jobs:
-        key = id(job.circuit), job.request, job.start_state, job.ladder, job.truncation.max_bond
-        if key not in known:
-            known[key] = _compile(job, scratch / f"{len(known)}.program")
-        compiled.append(known[key])
-    return compiled
-
-
-def _compile(job: JobDescription, path: Path) -> Compiled:
+def compile_job(job: JobDescription, path: Path) -> Compiled:
+    """Write the job's program to `path`."""
     began_s = time.monotonic()
     options = CompileOptions(
         keep_barriers=job.request.at_barriers,

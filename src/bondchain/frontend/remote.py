@@ -1,16 +1,13 @@
 """A run on a shared cluster that outlives the command which submits it: submitting it, and following it."""
 
 import tempfile
-import time
-from collections.abc import Callable
-from dataclasses import replace
 from pathlib import Path
 
 from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
-from bondchain.frontend.execution import POINTS_TIME_SHARE, is_at_largest_cap
-from bondchain.frontend.job import JobDescription, compile_jobs
+from bondchain.frontend.execution import OnPoints, SeriesFeed
+from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -23,7 +20,7 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     path = Path(job.circuit)
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
-            path = compile_jobs([replace(job, request=submission.request)], Path(scratch))[0].path
+            path = compile_job(job.seeded(submission.key), Path(scratch, "program")).path
         try:
             return client.submit(path, submission, job.start_state)
         except Unreachable as error:
@@ -33,20 +30,13 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
             ) from None
 
 
-def follow(client: Client, run: str, display: Display, on_points: Callable[[Result], None]) -> Result:
+def follow(client: Client, run: str, display: Display, on_points: OnPoints) -> Result:
     """Show a run until it ends, through any outage. `on_points` gets its result whenever the series grows."""
-    point_count, due_s = 0, 0.0
+    feed = SeriesFeed(on_points)
 
     def show(status: Status) -> None:
-        nonlocal point_count, due_s
         display.show(status)
-        has_news = status.point_count > point_count and is_at_largest_cap(status)
-        if has_news and status.state == "running" and time.monotonic() >= due_s:
-            point_count, began_s = status.point_count, time.monotonic()
-            so_far = client.result(run, partial=True)
-            if so_far.max_bond == status.max_bond:
-                on_points(so_far)
-            due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+        feed.follow(client, status)
 
     return client.wait(run, show, lambda error: display.say(f"still waiting: {error}"))
 

@@ -1,5 +1,6 @@
 """What else crosses the API, besides submissions, statuses and results."""
 
+import hashlib
 from itertools import islice
 from typing import Annotated
 
@@ -15,6 +16,10 @@ LONGEST_NAME = 200  # A sum that was given no name is known by its whole text.
 RunId = Annotated[str, Meta(pattern=r"^r[0-9]{1,18}(?!\n)$", examples=["r1"])]
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.@-]{0,127}(?!\n)$")]
 Digest = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}(?!\n)$", description="The SHA-256 of the token.")]
+
+
+def digest_of(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
 class Problem(Struct, frozen=True):

@@ -7,7 +7,7 @@ from msgspec.structs import force_setattr
 
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.readout.request import Request
+from bondchain.readout.request import Request, check_truncation
 from bondchain.results.ladder import Ladder
 
 MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
@@ -42,16 +42,12 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
 
     def __post_init__(self) -> None:
         force_setattr(self, "request", self.request.seeded(self.key))
+        check_truncation(self.truncation)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)
-        if self.keep_state:
-            check_can_keep_state(self.request)
-
-
-def check_can_keep_state(request: Request) -> None:
-    """The sites have moved on by the time that the fidelity at a layer is known."""
-    if request.stop_below_fidelity is not None:
-        raise BadInput(
-            "a run that may stop early cannot keep its state.",
-            "leave out one of the two. To keep the state at that point, end the circuit there.",
-        )
+        # The sites have moved on by the time that the fidelity at a layer is known.
+        if self.keep_state and self.request.stop_below_fidelity is not None:
+            raise BadInput(
+                "a run that may stop early cannot keep its state.",
+                "leave out one of the two. To keep the state at that point, end the circuit there.",
+            )

@@ -13,6 +13,7 @@ from starlette.requests import ClientDisconnect, Request
 from starlette.responses import Response, StreamingResponse
 from starlette.routing import Route
 
+from bondchain.protocol.leader.commands import Cancel, Delete, Retune
 from bondchain.protocol.leader.status import with_last_frame
 from bondchain.protocol.ledger import UNFINISHED
 from bondchain.results.result import Frame, Result
@@ -107,17 +108,17 @@ def _add_runs(api: Api, queries: Queries, submissions: Submissions, phases: Phas
     @api.endpoint("PATCH", "/runs/{run}", *OWNED, Refused)
     def change(caller: Caller, run: RunId, body: answers.Change) -> None:
         """Change a run's priority among its owner's runs, suspend it to a checkpoint, or let it go on."""
-        queries.change(caller, run, body)
+        queries.command(caller, run, Retune(run, body.priority, body.suspended))
 
     @api.endpoint("POST", "/runs/{run}/cancel", *OWNED, Refused)
     def cancel(caller: Caller, run: RunId) -> None:
         """End a run for good, and drop its checkpoints."""
-        queries.cancel(caller, run)
+        queries.command(caller, run, Cancel(run))
 
     @api.endpoint("DELETE", "/runs/{run}", *OWNED, Refused)
     def delete(caller: Caller, run: RunId) -> None:
         """Remove a run that has ended, with its result, history and files."""
-        queries.delete(caller, run)
+        queries.command(caller, run, Delete(run))
         _log_deed(caller, "deleted a run", run=run)
 
     @api.endpoint("GET", "/runs/{run}/history", *OWNED, large=True, media_type="application/jsonl")

@@ -34,7 +34,7 @@ from bondchain.runtime.store.store import (
     read_history_page,
     read_ledger,
 )
-from bondchain.schemas.answers import Caller, Change, Event, Events, Share, Summary
+from bondchain.schemas.answers import Caller, Event, Events, Share, Summary
 from bondchain.schemas.refusals import Forbidden, NotFound, NotLeader, Refused
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import MachineState, MachineStatus, Status
@@ -46,7 +46,6 @@ PROGRAM_IN_MEMORY_BYTES = 2**24  # A larger one is read through this machine's d
 class Queries:
     def __init__(self, process: CoordinatorProcess) -> None:
         self._process = process
-        self._read_stale = partial(process.store.read, stale=True)
 
     def status(self, caller: Caller, job: str, stale: bool = False) -> Status:
         """With `stale`, a coordinator that does not lead answers too, from what it can see by itself."""
@@ -92,13 +91,15 @@ class Queries:
 
     def explain(self, why: Exception) -> str:
         """Why the leader's word cannot be had from this coordinator."""
+        if str(why):
+            return str(why)
         coordinators = self._process.coordinators()
-        if str(why) or (leader := next((each for each in coordinators if each.leading), None)) is None:
-            notes = [f"{each.name} does not answer" for each in coordinators if not each.processes]
-            notes += [f"store on {c.name}: {c.store}" for c in coordinators if c.store not in ("", "serving")]
-            reason = "no coordinator leads: one is being chosen, or most of them must be started again"
-            return str(why) or reason + (f" ({'; '.join(notes)})" if notes else "")
-        return f"this coordinator does not lead; {leader.name} does, at {leader.url}"
+        if leader := next((each for each in coordinators if each.leading), None):
+            return f"this coordinator does not lead; {leader.name} does, at {leader.url}"
+        notes = [f"{each.name} does not answer" for each in coordinators if not each.processes]
+        notes += [f"store on {c.name}: {c.store}" for c in coordinators if c.store not in ("", "serving")]
+        reason = "no coordinator leads: one is being chosen, or most of them must be started again"
+        return reason + (f" ({'; '.join(notes)})" if notes else "")
 
     def runs(self, caller: Caller, limit: int) -> list[Summary]:
         """The caller's unfinished jobs and the newest `limit` of the others, oldest first."""
@@ -124,13 +125,10 @@ class Queries:
         held_threads = defaultdict[str, float](float)
         for owner, node in held:
             held_threads[owner] += threads.get(node, 0) / sharer_counts[node]
-        counts = Counter((own[0].spec.owner, any(run.plan for run in own)) for own in jobs)
-        return [
-            Share(
-                owner, running=counts[owner, True], waiting=counts[owner, False], threads=held_threads[owner]
-            )
-            for owner in sorted({owner for owner, _ in counts})
-        ]
+        running = Counter(own[0].spec.owner for own in jobs if any(run.plan for run in own))
+        waiting = Counter(own[0].spec.owner for own in jobs) - running
+        owners = sorted(running | waiting)
+        return [Share(owner, running[owner], waiting[owner], held_threads[owner]) for owner in owners]
 
     def machines(self, caller: Caller, stale: bool = False) -> list[MachineStatus]:
         """Each node names only those of its jobs that the caller may see."""
@@ -151,11 +149,8 @@ class Queries:
         config = self._process.config
         known = {each.name for each in config.machines} | {each.machine for each in config.coordinators}
         with self._process.leading() as term:
-            known |= {
-                *self._process.roster.machines,
-                *term.ledger.cluster.machines,
-                *+term.ledger.copy_counts,
-            }
+            known.update(self._process.roster.machines, term.ledger.cluster.machines)
+            known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.
         if state == "revoked" and all(each.machine == machine for each in config.coordinators):
             raise Refused(
                 f"no coordinator would be left without {machine}; give the cluster new keys instead"
@@ -164,17 +159,9 @@ class Queries:
             raise NotFound(f"there is no machine {machine}; `bondchain machine list` names them")
         self._process.ask(Declare(machine, state))
 
-    def cancel(self, caller: Caller, job: str) -> None:
+    def command(self, caller: Caller, job: str, command: Cancel | Delete | Retune) -> None:
         self.check_access(caller, job)
-        self._process.ask(Cancel(job))
-
-    def delete(self, caller: Caller, job: str) -> None:
-        self.check_access(caller, job)
-        self._process.ask(Delete(job))
-
-    def change(self, caller: Caller, job: str, change: Change) -> None:
-        self.check_access(caller, job)
-        self._process.ask(Retune(job, change.priority, change.suspended))
+        self._process.ask(command)
 
     def history(self, caller: Caller, job: str, stale: bool = False) -> bytes:
         self._ledger_of(caller, job, stale)
@@ -203,9 +190,8 @@ class Queries:
         ledger = self._ledger_of(caller, name)
         job, runs = ledger.job(name), ledger.runs_in(name)
         if job.phase != "done" and not so_far:
-            raise Refused(
-                f"run {name} has no result: it {_NOT_DONE[job.phase]}{job.reason and ': '}{job.reason}"
-            )
+            why = f": {job.reason}" if job.reason else ""
+            raise Refused(f"run {name} has no result: it {_NOT_DONE[job.phase]}{why}")
         if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
             raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
         program_name, request_name = job.program_and_request
@@ -262,10 +248,8 @@ class Queries:
 
     def _points(self, saved: Saved) -> list[Point]:
         with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
-            return [
-                msgspec.msgpack.decode(data, type=Point)
-                for data in readers.map(self._load, saved.point_files)
-            ]
+            files = readers.map(self._load, saved.point_files)
+            return [msgspec.msgpack.decode(data, type=Point) for data in files]
 
     def _load(self, name: str) -> bytes:
         return self._process.disk.load(self._sources(name))
@@ -296,7 +280,8 @@ class Queries:
                 _check_access(term.ledger, caller, job)
                 return term.ledger.excerpt([job])
         except NotLeader:
-            read_one = partial(self._read_stale, limit=1)  # The keys of r1 are prefixes of those of r1000.
+            # It takes a limit, as the keys of r1 are prefixes of those of r1000.
+            read_one = partial(self._process.store.read, stale=True, limit=1)
             if not stale or job not in (ledger := read_ledger(read_one, job)).saved:
                 raise  # The job may be newer than our copy.
             _check_access(ledger, caller, job)

@@ -25,7 +25,7 @@ from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
-from bondchain.readout.request import MAX_TEXT, check_truncation
+from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import check_needs_no_state
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.schemas.answers import Caller
@@ -140,7 +140,6 @@ class Submissions:
             raise BadInput(f"the form has a part named {min(unknown)[:60]!r}.", f"send {', '.join(FORM)}.")
         check_size(upload.only("submission").stat().st_size, 4 * MAX_TEXT)
         submission: Submission = decode(upload.only("submission").read_bytes(), Submission, "the submission")
-        check_truncation(submission.truncation)
         if submission.request.start_bits and "state" in upload.parts:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
         if not caller.operator:

@@ -1,6 +1,5 @@
 """Who is asking. The store holds only the digests of tokens, which are too random to be guessed from them."""
 
-import hashlib
 import secrets
 import time
 from contextlib import suppress
@@ -12,7 +11,7 @@ from bondchain.protocol.leader.commands import Put
 from bondchain.protocol.ledger import note_key
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import StoreError
-from bondchain.schemas.answers import Caller, Token
+from bondchain.schemas.answers import Caller, Token, digest_of
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused, Unauthorised
 from bondchain.system.supervisor import start_thread
 
@@ -21,10 +20,6 @@ ID_LENGTH = 12
 TRUST_COPY_FOR_S = 300.0  # A cut-off coordinator cannot hear of a revocation, so it honours tokens this long.
 CONFIRM_EVERY_S = 10.0
 _PREFIX = "token/"
-
-
-def digest_of(token: str) -> str:
-    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
 class Tokens:

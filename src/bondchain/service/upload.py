@@ -2,10 +2,8 @@
 
 import asyncio
 import shutil
-from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import IO
 
 from multipart import MultipartError, MultipartSegment, PushMultipartParser, parse_options_header
 from starlette.requests import Request
@@ -24,23 +22,6 @@ class Upload:
 
     folder: Path
     parts: dict[str, list[Path]] = field(default_factory=dict)  # By the part's name, which may be repeated.
-    _part_count: int = 0
-    _file: IO[bytes] | None = None  # Of the part that is arriving.
-
-    def begin_part(self, name: str) -> None:
-        self.close()
-        self._part_count += 1
-        path = self.folder / f"upload{self._part_count}"
-        self.parts.setdefault(name, []).append(path)
-        self._file = path.open("xb")
-
-    def append(self, data: bytes) -> None:
-        assert self._file is not None
-        self._file.write(data)
-
-    def close(self) -> None:
-        if self._file:
-            self._file.close()
 
     def only(self, name: str) -> Path:
         if len(paths := self.parts.get(name, [])) != 1:
@@ -85,20 +66,23 @@ async def receive(request: Request, share: DiskShare, most_bytes: float) -> Uplo
     if kind != "multipart/form-data" or not options.get("boundary"):
         raise BadInput("the body must be multipart/form-data.")
     upload, size = Upload(share.folder), 0
+    paths: list[Path] = []  # The last is that of the part which is arriving.
 
     def write(chunk: bytes) -> None:
         share.take(len(chunk))
         for event in parser.parse(chunk):
             if isinstance(event, MultipartSegment):
                 share.take(_BLOCK_BYTES)
-                upload.begin_part(event.name or "")
+                paths.append(share.folder / f"upload{len(paths)}")
+                paths[-1].touch(exist_ok=False)
+                upload.parts.setdefault(event.name or "", []).append(paths[-1])
             elif event:
-                upload.append(event)
+                with paths[-1].open("ab") as file:
+                    file.write(event)
 
     try:
-        parser = PushMultipartParser(options["boundary"], max_segment_count=MOST_PARTS)
         # Closing the parser checks that the form is complete. Half a circuit may well be a valid one.
-        with closing(upload), parser:
+        with PushMultipartParser(options["boundary"], max_segment_count=MOST_PARTS) as parser:
             async for chunk in request.stream():
                 size += len(chunk)
                 check_size(size, most_bytes)
