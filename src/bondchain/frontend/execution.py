@@ -104,9 +104,8 @@ class _Patience:
         self._next_look_s = now_s + PACE_WINDOW_S
         self._rate.add(now_s, -left)
         is_slow = (self._rate.time_for_s(left) or 0.0) > self._limit_s
-        if (
-            is_slow and self._was_slow
-        ):  # A single slow look may be due to an import, or the garbage collector.
+        # A single slow look may be due to an import, or the garbage collector.
+        if is_slow and self._was_slow:
             raise _TooSlow
         self._was_slow = is_slow
 
@@ -152,9 +151,8 @@ class Execution:
         wants_cluster = host != HostOptions() or self._tuning != Tuning()
         needs_cluster = wants_cluster or any(job.is_large for job in self._descriptions)
         with ExitStack() as stack:
-            cluster = (
-                stack.enter_context(HostCluster(host)) if needs_cluster else None
-            )  # It starts as we compile.
+            # The cluster starts while we compile.
+            cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
             stack.enter_context(self._programs(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
@@ -242,11 +240,8 @@ class Execution:
         start = load_state(asked.start_state, header) if asked.start_state else None
         with job.compiled.path.open("rb") as file:
             program = Program(file)
-            if (
-                until is not None
-                and (asked.save_state or asked.ladder)
-                and not is_users_state(program, until)
-            ):
+            needs_users_state = asked.save_state or asked.ladder
+            if needs_users_state and until is not None and not is_users_state(program, until):
                 raise BadInput(
                     f"the circuit never has the state at gate index {until:,}, so there is none to save or "
                     "to give error bars for: the compiler fuses and moves gates.",
@@ -308,7 +303,8 @@ class Execution:
 
     def _finish(self, job: _JobUnderWay, result: Result, timeline: Sequence[Frame] = ()) -> None:
         origin = Origin(job.description.name, str(job.description.start_state or ""), library_versions())
-        job.result = result.with_origin(origin, timeline)
+        timing = replace(result.timing, compile_s=job.compiled.compile_s)
+        job.result = replace(result, timing=timing).with_origin(origin, timeline)
         job.feed.tell(result)
 
     def _gates_apart_from(self, running: list[_JobUnderWay]) -> tuple[int, int]:
@@ -323,11 +319,5 @@ class Execution:
 
     def _finished(self) -> list[Result]:
         self._display.finish()
-        wall_s = time.monotonic() - self._began_s
-        return [
-            replace(
-                job.result, timing=replace(job.result.timing, compile_s=job.compiled.compile_s, wall_s=wall_s)
-            )
-            for job in self._jobs
-            if job.result
-        ]
+        wall_s, results = time.monotonic() - self._began_s, [job.result for job in self._jobs if job.result]
+        return [replace(result, timing=replace(result.timing, wall_s=wall_s)) for result in results]

@@ -58,7 +58,7 @@ class JobDescription:
         return replace(self, request=self.request.seeded(identity))
 
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
-        fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder} | overrides
+        fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder, **overrides}
         return Submission(key, truncation=self.truncation, request=self.request, tuning=tuning, **fields)
 
 

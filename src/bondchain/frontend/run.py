@@ -24,8 +24,6 @@ from bondchain.results.result import Result, Series
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
 
-__all__ = ["Result", "Series", "as_ladder", "choose_runner", "load", "run"]
-
 PathLike = str | os.PathLike[str]
 
 

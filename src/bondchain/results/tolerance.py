@@ -125,9 +125,8 @@ def _cut_nothing(
         if any(2 * min(left, right) > cap for left, right in zip(bonds, bonds[2:], strict=False)):
             return False
     error, most_by_cutoff = points[-1].truncation_error, points[-1].gate_index * cutoff
-    return error <= most_by_cutoff or (
-        smaller_error is not None and abs(error - smaller_error) <= most_by_cutoff
-    )
+    is_as_at_smaller_cap = smaller_error is not None and abs(error - smaller_error) <= most_by_cutoff
+    return error <= most_by_cutoff or is_as_at_smaller_cap
 
 
 def largest_bar(result: Result) -> Bar:
@@ -147,8 +146,8 @@ def why_not_met(ladder: Ladder, climb: Climb) -> str:
     if last.compared_with == last.max_bond:
         advice = (
             "That cap cut nothing, so a larger one would not help. Lower the cutoff, or if the run began "
+            "from a saved state, make that with a larger cap."
         )
-        advice += "from a saved state, make that with a larger cap."
     else:
         advice = describe_outlook(climb) or "Raise the bond cap."
     return f"The tolerance of {ladder.tolerance} was not met: at bond cap {last.max_bond}, {bar}. {advice}"
