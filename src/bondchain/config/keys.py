@@ -30,7 +30,7 @@ from bondchain.system.files import write_whole
 if TYPE_CHECKING:
     from bondchain.config.certificates import Credentials, Holder
 
-AUTHORITY = "authority.pem"
+TOKEN, AUTHORITY = "operator.token", "authority.pem"
 WARN_OF_EXPIRY_DAYS = 2 * 365
 _NEW_KEYS = "check this machine's date. If it is right, give the cluster new keys: see docs/operating.md."
 
@@ -43,8 +43,8 @@ class TlsFiles(NamedTuple):
     key: Path
 
 
-def generate_token(config: Config) -> list[Path]:
-    return _ensure(config.keys_dir / "operator.token", lambda: secrets.token_urlsafe(32).encode() + b"\n")
+def generate_token(config: Config) -> None:
+    _write_if_missing(config.keys_dir / TOKEN, _new_token)
 
 
 def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Path]:
@@ -52,9 +52,6 @@ def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Pat
     from bondchain.config import certificates
 
     folder = config.keys_dir
-
-    def new_key() -> bytes:
-        return certificates.key_to_pem(certificates.new_key())
 
     def for_servers(name: str) -> bytes:
         key = certificates.key_from_pem(_private(folder / f"{name}.key").read_bytes())
@@ -70,18 +67,18 @@ def generate(config: Config, machines: Iterable[MachineConfig] = ()) -> list[Pat
             f"{folder} has certificates of machines, but not the {AUTHORITY} that signed them.",
             "run this where the cluster's keys were first made.",
         )
-    written = generate_token(config)
-    written += _ensure(folder / AUTHORITY, lambda: certificates.new_machine_authority().to_pem())
+    # How to make each file. One may need those before it.
+    makers = {TOKEN: _new_token, AUTHORITY: lambda: certificates.new_machine_authority().to_pem()}
     needed = ["ca", "api"] if config.api_needs_tls else []
     if config.store == "etcd":
         needed = ["ca", "api", "store"]
     for name in needed:
         if not (folder / f"{name}.crt").exists():
-            written += _ensure(folder / f"{name}.key", new_key)
-            written += _ensure(folder / f"{name}.crt", partial(for_servers, name))
+            makers[f"{name}.key"] = lambda: certificates.key_to_pem(certificates.new_key())
+            makers[f"{name}.crt"] = partial(for_servers, name)
     for machine in machines:
-        written += _ensure(folder / f"machine-{machine.name}.pem", partial(for_machine, machine))
-    return written
+        makers.setdefault(f"machine-{machine.name}.pem", partial(for_machine, machine))
+    return [folder / name for name, make in makers.items() if _write_if_missing(folder / name, make)]
 
 
 def load_credentials(config: Config, machine: MachineConfig, node: str = "") -> "Credentials":
@@ -139,7 +136,7 @@ def _credentials_in(path: Path, *public_parts: Path) -> "Credentials":
 
 
 def load_operator_token(config: Config) -> str:
-    return _private(config.keys_dir / "operator.token").read_text().strip()
+    return _private(config.keys_dir / TOKEN).read_text().strip()
 
 
 def load_tls(config: Config, purpose: Literal["store", "api"]) -> TlsFiles:
@@ -166,15 +163,18 @@ def _private(path: Path) -> Path:
     return path
 
 
-def _ensure(path: Path, make: Callable[[], bytes]) -> list[Path]:
-    """Write the file unless it exists. Returns a list of what was written: the path, or nothing."""
+def _new_token() -> bytes:
+    return secrets.token_urlsafe(32).encode() + b"\n"
+
+
+def _write_if_missing(path: Path, make: Callable[[], bytes]) -> bool:
+    """Returns whether it wrote the file."""
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if path.exists():
-            return []
-        with suppress(FileExistsError):  # Another process was quicker, and its key must stay.
-            write_whole(path, make(), replace=False)
-            return [path]
-        return []
+        if not path.exists():
+            with suppress(FileExistsError):  # Another process was quicker, and its key must stay.
+                write_whole(path, make(), replace=False)
+                return True
     except OSError as error:
         raise BadInput(f"{path.parent}: cannot write the cluster's keys: {error.strerror}.") from None
+    return False
