@@ -37,7 +37,7 @@ def node_children(
 
     def be_node(name: str, index: int) -> None:
         close_to_others(machine.data_dir)
-        NodeProcess(config, machine, name, index, machine.threads, memory_bytes, arithmetic).run(notice)
+        NodeProcess(config, machine, name, index, memory_bytes, arithmetic).run(notice)
 
     return {name: partial(be_node, name, index) for index, name in enumerate(names)}
 

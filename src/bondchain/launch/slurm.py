@@ -37,9 +37,7 @@ from bondchain.system.memory import total_bytes
 from bondchain.system.supervisor import StopNotice, start_thread, supervise
 
 ASK_EVERY_S = 2.0  # Slurm's controller is shared by everybody.
-NOTICE_USED = (
-    0.8  # The share of the notice that is for handing over. The rest is for stopping and requeueing.
-)
+NOTICE_USED = 0.8  # The share of the notice for handing over. The rest is for stopping and requeueing.
 FOLDER_MODE = 0o711  # Researchers read `env` and `ca.crt` in it, and can open nothing else.
 _WARNING_EARLY_S = 60  # Slurm may send its warning this much before it is due.
 

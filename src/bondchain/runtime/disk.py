@@ -99,9 +99,7 @@ class FileSystem:
         """As `sync_folder` for every folder."""
         libc, handle = ctypes.CDLL(None, use_errno=True), os.open(self.root, os.O_RDONLY)
         try:
-            if not hasattr(libc, "syncfs"):  # Only Linux can sync one file system by itself.
-                os.sync()
-            elif libc.syncfs(handle):
+            if libc.syncfs(handle):
                 raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
         finally:
             os.close(handle)

@@ -36,7 +36,7 @@ from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
 from bondchain.system.memory import Budget, limit_heaps
-from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor
+from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor, start_thread
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
@@ -48,27 +48,16 @@ log = logging.getLogger(__name__)
 
 class NodeProcess:
     def __init__(
-        self,
-        config: Config,
-        machine: MachineConfig,
-        name: str,
-        index: int,
-        threads: int,
-        memory_bytes: int,
-        arithmetic: str,
+        self, config: Config, machine: MachineConfig, name: str, index: int, share_bytes: int, arithmetic: str
     ) -> None:
-        limit_heaps(2 * threads - 1)  # With one heap, cores that run small gates would queue for its lock.
+        """The node is the machine's `index`-th, and may use `share_bytes` of its memory."""
+        limit_heaps(2 * machine.threads - 1)  # With one, cores that run small gates would queue for its lock.
         self._trust = trust = Trust(load_credentials(config, machine, name))
-        system, port = FileSystem(machine.data_dir), machine.node_port(index)
+        self._file_system, port = FileSystem(machine.data_dir), machine.node_port(index)
         self._listener = StreamListener(trust, config.bind_address(machine.host), machine.host, port)
-        self._services: dict[bytes, Service] = {
-            peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
-            copying.SERVICE: copying.file_service(system),
-            link_meter.SERVICE: link_meter.answer,
-        }
         self._orders: SimpleQueue[Orders] = SimpleQueue()
         self._peers = peers.Peers(trust, self._is_due)
-        self._disk = Disk(system, partial(copying.fetch_file, trust))
+        self._disk = Disk(self._file_system, partial(copying.fetch_file, trust))
         self._link_meter = link_meter.LinkMeter(trust)
         identity = Identity(
             name=name,
@@ -76,34 +65,36 @@ class NodeProcess:
             machine=machine.name,
             address=self._listener.address,
             files_address=self._listener.address,
-            threads=threads,
-            memory_bytes=memory_bytes,
+            threads=machine.threads,
+            memory_bytes=share_bytes,
             arithmetic=arithmetic,
             pid=os.getpid(),
             data_dir=str(machine.data_dir),
             guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
         )
-        self._syncs = system.syncs
-        self._budget, self._measured_s = Budget(memory_bytes), 0.0
-        self._memory_bytes, self._is_low_on_memory = memory_bytes, False  # As last measured.
+        self._budget, self._measured_s = Budget(share_bytes), 0.0
+        self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._recorder = Recorder(predecessor(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
         self._tracer = tracer_if_wanted(identity)
         self._lock = threading.Lock()
         self._tasks: SimpleQueue[ComputeTask] = SimpleQueue()
-        self._workers = [
-            threading.Thread(target=self._work, name=f"worker {k}", daemon=True) for k in range(threads)
-        ]
+        self._workers: list[threading.Thread] = []
         self._disk_threads = ThreadPoolExecutor(DISK_THREADS, "disk")
 
     def run(self, notice: StopNotice | None = None) -> NoReturn:
-        log.info("listening on %s with arithmetic %s", self._listener.address, self._node.identity.arithmetic)
+        identity = self._node.identity
+        log.info("listening on %s with arithmetic %s", identity.address, identity.arithmetic)
+        services: dict[bytes, Service] = {
+            peers.SERVICE: partial(peers.receive_messages, slowed_if_wanted(crash_on_error(self._receive))),
+            copying.SERVICE: copying.file_service(self._file_system),
+            link_meter.SERVICE: link_meter.answer,
+        }
         with single_threaded():
-            for worker in self._workers:
-                worker.start()
-            self._listener.start(self._services)
+            self._workers = [start_thread(f"worker {k}", self._work) for k in range(identity.threads)]
+            self._listener.start(services)
             while True:
                 self._feed(self._next_tick())
                 if self._tracer:
@@ -111,7 +102,7 @@ class NodeProcess:
                 with self._lock:
                     self._peers.close_idle()
                     if notice and notice.is_given:
-                        notice.answer(self._node.identity.name, self._node.leave())
+                        notice.answer(identity.name, self._node.leave())
                 self._follow_orders_until_next_tick()
 
     def _follow_orders_until_next_tick(self) -> None:
@@ -152,7 +143,7 @@ class NodeProcess:
             task_cpu_s=self._task_cpu_s(),
             memory_bytes=self._memory_bytes,
             is_low_on_memory=self._is_low_on_memory,
-            slow_sync_s=self._syncs.slow_sync_s(),
+            slow_sync_s=self._file_system.syncs.slow_sync_s(),
             link=self._link_meter.link,
         )
 
@@ -193,7 +184,7 @@ class NodeProcess:
         while True:
             kernel.hold_core(0)
             task: ComputeTask | None = self._tasks.get()
-            kernel.hold_core(len(self._workers))
+            kernel.hold_core(self._node.identity.threads)
             while task:
                 task = self._do_task(task, as_worker=True)
 
@@ -236,10 +227,8 @@ class NodeProcess:
         try:
             self._budget.reserve(task.memory_bytes)
         finally:
-            kernel.hold_core(len(self._workers))
+            kernel.hold_core(self._node.identity.threads)
 
     def _task_cpu_s(self) -> float:
-        if not hasattr(time, "pthread_getcpuclockid"):
-            return time.process_time()
         clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
         return sum(map(time.clock_gettime, clocks))

@@ -15,8 +15,6 @@ import signal
 import socket
 import subprocess
 import sys
-import threading
-import time
 from typing import NamedTuple
 
 SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.worker"
@@ -38,7 +36,7 @@ _started_ahead: dict[str, Child] = {}
 
 
 def usable_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return len(os.sched_getaffinity(0))
 
 
 def start_ahead(module: str) -> None:
@@ -69,18 +67,11 @@ def _kill_unused() -> None:
 
 
 def die_with_parent(parent_pid: int) -> None:
-    """Call it in the child. On Linux the child is killed when the thread that started it ends."""
+    """Call it in the child. The child is then killed when the thread that started it ends."""
     import ctypes  # Here, because it would delay the start of every child.
 
-    def watch_parent() -> None:
-        while os.getppid() == parent_pid:
-            time.sleep(1.0)
-        os._exit(1)
-
-    if sys.platform == "linux":  # This also ends a child that is stopped, or has become another program.
-        ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    else:
-        threading.Thread(target=watch_parent, name="parent", daemon=True).start()
+    # This also ends a child that is stopped, or has become another program.
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent_pid:  # It died before we asked.
         os._exit(1)
 

@@ -28,9 +28,8 @@ def peer_owners(link: socket) -> Iterator[int]:
         for table in ("tcp", "tcp6"):
             with Path("/proc/net", table).open() as lines:
                 for line in lines:
-                    _, local, remote, state, _, _, _, uid, *_ = (
-                        line.split()
-                    )  # Addresses are HOST:PORT in hex.
+                    # Addresses are written as HOST:PORT, in hex.
+                    _, local, remote, state, _, _, _, uid, *_ = line.split()
                     if not local.endswith(f":{peer_port:04X}"):
                         continue
                     address = _address(local.partition(":")[0])

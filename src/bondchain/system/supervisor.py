@@ -143,9 +143,11 @@ def crash_on_error(function: Callable[P, object]) -> Callable[P, None]:
     return guarded
 
 
-def start_thread(name: str, function: Callable[..., object], *arguments: object) -> None:
-    """Start a thread that lives as long as its process. Under a supervisor, an error in it ends both."""
-    threading.Thread(target=function, args=arguments, name=name, daemon=True).start()
+def start_thread(name: str, function: Callable[..., object], *arguments: object) -> threading.Thread:
+    """Start a thread whose error ends the process. Raises RuntimeError if there is no room for a thread."""
+    thread = threading.Thread(target=crash_on_error(function), args=arguments, name=name, daemon=True)
+    thread.start()
+    return thread
 
 
 class _JsonLines(logging.Formatter):
@@ -183,5 +185,5 @@ def _be_child(work: Callable[[], object], parent: int, on_term: signal.Handlers,
     def reraise(failure: threading.ExceptHookArgs) -> None:
         raise failure.exc_value or RuntimeError()
 
-    threading.excepthook = crash_on_error(reraise)
+    threading.excepthook = crash_on_error(reraise)  # For the threads that libraries start.
     crash_on_error(work)()

@@ -5,16 +5,14 @@ same kind of stream as sites take, and time its answers. Other traffic, or a par
 them down. So the fastest of each kind counts.
 """
 
-import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import partial
 
 from bondchain.runtime.net.slow_link import wanted_link
 from bondchain.runtime.net.stream import Stream, Trust, call
 from bondchain.schemas.link_speed import LinkSpeed
-from bondchain.system.supervisor import crash_on_error
+from bondchain.system.supervisor import start_thread
 
 SERVICE = b"echo"
 PATIENCE_S = 5.0
@@ -58,9 +56,8 @@ class LinkMeter:
         if partners and time.monotonic() >= self._due_s:
             self._due_s = time.monotonic() + self._pause_s
             self._pause_s = min(2 * self._pause_s, LONGEST_PAUSE_S)
-            work = partial(crash_on_error(self._measure), partners, is_busy)
             with suppress(RuntimeError):  # There is no room for a thread just now.
-                threading.Thread(target=work, name="stream", daemon=True).start()
+                start_thread("stream", self._measure, partners, is_busy)
 
     def _measure(self, partners: Sequence[str], is_busy: bool) -> None:
         # While our own runs use the link, a worse figure is no sign of a worse link.

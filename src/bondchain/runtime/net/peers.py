@@ -20,7 +20,7 @@ from bondchain.config.certificates import Holder
 from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
 from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call
-from bondchain.system.supervisor import crash_on_error
+from bondchain.system.supervisor import start_thread
 
 SERVICE = b"messages"
 LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
@@ -120,7 +120,7 @@ class Peer:
         self._stream: Stream | None = None
         self._unsent: deque[memoryview] = deque()  # What is left of the message under way.
         self._has_warned = False
-        threading.Thread(target=crash_on_error(self._run), name="stream", daemon=True).start()
+        start_thread("stream", self._run)
 
     def flush(self) -> None:
         """Send what is queued. Any thread may call it, and it never waits."""

@@ -16,7 +16,7 @@ from bondchain.errors import BadInput
 from bondchain.protocol.messages import Envelope, Message
 from bondchain.protocol.node.link import size_bytes
 from bondchain.schemas.link_speed import LinkSpeed
-from bondchain.system.supervisor import crash_on_error
+from bondchain.system.supervisor import start_thread
 
 VARIABLE = "BONDCHAIN_LINK"
 
@@ -45,7 +45,7 @@ class SlowLink:
         self._deliver, self._link = deliver, link
         self._under_way: SimpleQueue[tuple[float, Message]] = SimpleQueue()
         self._lock, self._busy_until_s = threading.Lock(), 0.0
-        threading.Thread(target=crash_on_error(self._pass_on), name="stream", daemon=True).start()
+        start_thread("stream", self._pass_on)
 
     def take(self, message: Message) -> None:
         if not isinstance(message, Envelope):

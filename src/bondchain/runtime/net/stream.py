@@ -15,7 +15,6 @@ import resource
 import selectors
 import socket
 import struct
-import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
@@ -29,12 +28,13 @@ from OpenSSL import SSL, crypto
 from bondchain.config.certificates import Credentials, Holder, holder_of
 from bondchain.config.cluster import host_port
 from bondchain.errors import BadInput
-from bondchain.system.supervisor import crash_on_error
+from bondchain.system.supervisor import start_thread
 
 CONNECT_S = 2.0
 GREETING_S = 10.0  # For an unknown caller to show a certificate, however it spreads its bytes.
 MOST_UNKNOWN_CALLERS = 1024  # Beyond, the one that came first is sent away.
 UNACKNOWLEDGED_MS = 4000  # After a partition, call again rather than wait out TCP's back-off.
+BACKLOG = 4096  # By default, Linux allows no more.
 RECORD_BYTES = 2**14
 _LENGTH_BYTES = 8
 _NO_AUTO_CHAIN = 0x8  # OpenSSL's mode in which the authority's certificate is not sent: everybody has it.
@@ -92,8 +92,8 @@ class Stream:
         else:
             self._tls.set_accept_state()
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        _set_tcp_option(connection, "TCP_KEEPIDLE", 60)
-        _set_tcp_option(connection, "TCP_NODELAY", 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 60)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
 
     def shake_hands(self) -> bool:
         """Take the handshake as far as the bytes that have come allow, and say whether it is complete."""
@@ -125,9 +125,9 @@ class Stream:
         """Send bytes while patience lasts, and return the rest, which must be the next to be sent."""
         if len(data) <= RECORD_BYTES:
             return data[self._run(_SSL_WRITE, data, len(data)) :]
-        _set_tcp_option(self.socket, "TCP_CORK", 1)  # Many records then share a packet.
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)  # Many records then share a packet.
         count = self._run(_SSL_WRITE, data, len(data))
-        _set_tcp_option(self.socket, "TCP_CORK", 0)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
         return data[count:]
 
     def send(self, data: bytes) -> None:
@@ -161,8 +161,6 @@ class Stream:
         return data, data[len(begun) :]
 
     def has_hung_up(self) -> bool:
-        if not hasattr(socket, "TCP_INFO"):
-            return False
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
     def _run(self, step: int, data: memoryview, least: int) -> int:
@@ -192,7 +190,7 @@ def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETIN
     host, _, port = address.rpartition(":")
     connection = socket.create_connection((host.strip("[]"), int(port)), min(CONNECT_S, patience_s))
     try:
-        _set_tcp_option(connection, "TCP_USER_TIMEOUT", UNACKNOWLEDGED_MS)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
         stream = Stream(trust, connection, is_caller=True)
         stream.set_patience(patience_s)
         if not stream.shake_hands():
@@ -206,10 +204,9 @@ def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETIN
 
 def listen(address: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in address else socket.AF_INET
-    try:  # By default, Linux allows no larger backlog.
-        return socket.create_server(
-            (address, port), family=family, backlog=4096, dualstack_ipv6=address == "::"
-        )
+    is_dual = address == "::"  # IPv4 as well as IPv6.
+    try:
+        return socket.create_server((address, port), family=family, backlog=BACKLOG, dualstack_ipv6=is_dual)
     except OSError as error:
         raise BadInput(
             f"cannot listen on {host_port(address, port)}: {error.strerror}.",
@@ -235,8 +232,7 @@ class StreamListener:
     def start(self, services: Mapping[bytes, Service], acceptor_count: int = 1) -> None:
         """A handshake waits for the interpreter's lock a dozen times, so a crowd needs several acceptors."""
         for _ in range(acceptor_count):
-            acceptor = _Acceptor(self._socket, self._trust, services, 1 / acceptor_count)
-            threading.Thread(target=crash_on_error(acceptor.admit), name="acceptor", daemon=True).start()
+            start_thread("acceptor", _Acceptor(self._socket, self._trust, services, 1 / acceptor_count).admit)
 
     def close(self) -> None:
         with suppress(OSError):
@@ -299,7 +295,7 @@ class _Acceptor:
         stream = caller.stream = caller.stream or Stream(self._trust, connection, is_caller=False)
         if stream.shake_hands():
             self._forget(connection)
-            threading.Thread(None, crash_on_error(self._serve), "stream", [stream], daemon=True).start()
+            start_thread("stream", self._serve, stream)
 
     def _forget(self, connection: socket.socket) -> None:
         if self._unknown_callers.pop(connection, None):
@@ -315,12 +311,6 @@ class _Acceptor:
             if service := self._services.get(bytes(stream.receive())):
                 stream.set_patience(None)
                 service(stream)
-
-
-def _set_tcp_option(connection: socket.socket, name: str, value: int) -> None:
-    """Some exist only on Linux."""
-    if hasattr(socket, name):
-        connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
 
 
 def _empty(size: int) -> memoryview:
