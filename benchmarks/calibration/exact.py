@@ -9,7 +9,7 @@ from qiskit_aer import AerSimulator
 
 from benchmarks.calibration.families import PAULIS, Gate, Steps
 from benchmarks.calibration.hard_families import CX
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import PauliString
 
 Oracle = Callable[[PauliString], float]

@@ -32,7 +32,7 @@ from bondchain.frontend.operators import observable_texts
 from bondchain.frontend.options import ACCURACY, check_names, make_job
 from bondchain.frontend.run import choose_runner
 from bondchain.launch.one_host import HostOptions
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import classical_bits
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.ladder import Ladder

@@ -17,7 +17,7 @@ import numpy as np
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import FIDELITY_CHECK_LAYERS, FIDELITY_CHECKS, MAX_POINTS
 
 _USE_BARRIERS = "put a barrier after each step, before any transpiling"

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import numpy as np
 
 from bondchain.circuit.operations import Gate, matrix_gate
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 Build = Callable[..., Array]
 

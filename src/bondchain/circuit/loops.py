@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 NONE = -1  # As in _loops.c.
 _COMMENT = re.compile(rb"/(?:/[^\n]*|\*.*?(?:\*/|(?P<never_ends>\Z)))", re.DOTALL)

@@ -17,7 +17,7 @@ from msgspec import Struct
 
 from bondchain.circuit import loops
 from bondchain.circuit.refusals import check_gate_count
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
 NONE = loops.NONE  # A one-qubit gate has no second qubit, and a barrier has neither.

@@ -16,7 +16,7 @@ from bondchain.errors import Corrupt
 from bondchain.mps.basis import USERS_AXIS, are_axes
 from bondchain.mps.pages import history_after
 from bondchain.mps.program import Header, Program, ProgramWriter
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 _OLD_DIGEST_LENGTH = 32  # Release 0.1 wrote a digest that anybody can forge. It is replaced unread.
 _MISMATCH = "the program does not match its header"

@@ -12,7 +12,7 @@ import numpy as np
 
 from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import NONE, Operations
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 
 def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:

@@ -19,7 +19,7 @@ T = TypeVar("T")
 
 Folder = Annotated[Path | None, Option("--dir", help="The folder of a cluster on this host.")]
 ConfigFile = Annotated[Path | None, Option("--config", help="The cluster's file, with its keys at hand.")]
-Json = Annotated[bool, Option("--json", help="Print JSON.")]
+AsJson = Annotated[bool, Option("--json", help="Print JSON.")]
 
 
 def connect(folder: Path | None, config_file: Path | None, patience_s: float = 30.0) -> Client:

@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 from typer import Argument, Exit, Option
 
-from bondchain.cli.connect import ConfigFile, Folder, Json, T, connect, print_json, print_list
+from bondchain.cli.connect import AsJson, ConfigFile, Folder, T, connect, print_json, print_list
 from bondchain.cli.options import check_writable
 from bondchain.client import Client
 from bondchain.errors import BadInput
@@ -26,7 +26,7 @@ AnyRun = Annotated[str | None, Argument(help="With --dir, the default is the new
 
 
 def status(
-    run: AnyRun = None, folder: Folder = None, config_file: ConfigFile = None, as_json: Json = False
+    run: AnyRun = None, folder: Folder = None, config_file: ConfigFile = None, as_json: AsJson = False
 ) -> None:
     """Show how far a run has got, what is saved, and what it waits for."""
     found = status_in(folder, run) if folder else _ask(Client.status, run, config_file)

@@ -12,11 +12,11 @@ from bondchain.config.keys import generate
 from bondchain.launch.processes import run_coordinator_host, run_nodes
 from bondchain.reference.fingerprint import fingerprint
 
-ConfigFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
+ClusterFile = Annotated[Path, Option("--config", envvar="BONDCHAIN_CONFIG", help="The cluster's file.")]
 
 
 def keys(
-    config_file: ConfigFile,
+    config_file: ClusterFile,
     machine: Annotated[
         list[str] | None,
         Option(metavar="NAME...", help="Also make a certificate for each of these machines."),
@@ -39,7 +39,7 @@ def arithmetic() -> None:
 
 
 def node(
-    config_file: ConfigFile,
+    config_file: ClusterFile,
     machine: Annotated[str | None, Option(help="This machine's name. Default: its host name.")] = None,
     host: Annotated[str | None, Option(help="The address at which others reach it.")] = None,
     rack: Annotated[
@@ -58,6 +58,6 @@ def node(
     run_nodes(config, entry, notice_s)
 
 
-def coordinator(config_file: ConfigFile, name: Annotated[str, Option(help="As in the file.")]) -> None:
+def coordinator(config_file: ClusterFile, name: Annotated[str, Option(help="As in the file.")]) -> None:
     """Run a coordinator and its etcd member until stopped, with a node that keeps this machine's files."""
     run_coordinator_host(Config.load(config_file), name)

@@ -8,7 +8,7 @@ from typing import Annotated
 from typer import Argument, Option, Typer
 
 from bondchain.cli import machines
-from bondchain.cli.connect import ConfigFile, Connected, Folder, Json, connect, print_list
+from bondchain.cli.connect import AsJson, ConfigFile, Connected, Folder, connect, print_list
 from bondchain.cli.options import GivenHost
 from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
@@ -52,7 +52,7 @@ def create(
 
 
 @token.command("list")
-def list_tokens(client: Connected, as_json: Json = False) -> None:
+def list_tokens(client: Connected, as_json: AsJson = False) -> None:
     """List the tokens that are in force."""
     print_list(client.tokens(), ["ID", "USER", "ROLE", "CREATED"], _token_row, as_json)
 
@@ -68,7 +68,7 @@ def revoke(user_or_id: str, client: Connected) -> None:
 
 
 @machine.command("list")
-def list_machines(client: Connected, as_json: Json = False) -> None:
+def list_machines(client: Connected, as_json: AsJson = False) -> None:
     """List the machines and what they are doing."""
     heading = ["MACHINE", "STATE", "NODES", "THREADS", "RUNS", "COPIES", "ARITHMETIC", "RACK", "LINK", "DISK"]
     print_list(client.machines(), heading, _machine_row, as_json)
@@ -130,7 +130,7 @@ def revoke_machine(
 
 
 @store.command("status")
-def store_status(folder: Folder = None, config_file: ConfigFile = None, as_json: Json = False) -> None:
+def store_status(folder: Folder = None, config_file: ConfigFile = None, as_json: AsJson = False) -> None:
     """Show each coordinator, and what its member of the store is doing or waiting for."""
     found = connect(folder, config_file, patience_s=3.0).coordinators()
     print_list(found, ["COORDINATOR", "URL", "STATE", "STORE"], _coordinator_row, as_json)
@@ -142,7 +142,7 @@ def _coordinator_row(each: CoordinatorStatus) -> list[object]:
 
 @store.command("accept-loss")
 def accept_loss(
-    config_file: machines.ConfigFile,
+    config_file: machines.ClusterFile,
     gone: Annotated[list[str] | None, Option(help="A coordinator lost for good. May be repeated.")] = None,
     yes: Annotated[bool, Option("--yes", help="Do it. Without this, only say what is at risk.")] = False,
 ) -> None:

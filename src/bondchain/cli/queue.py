@@ -8,13 +8,13 @@ from msgspec.structs import replace
 from typer import Argument, Option
 
 from bondchain.cli import options
-from bondchain.cli.connect import Connected, Json, print_list
+from bondchain.cli.connect import AsJson, Connected, print_list
 from bondchain.frontend import remote
 from bondchain.frontend.run import as_ladder
 from bondchain.reference.state import check_destination
 from bondchain.schemas.answers import Share, Summary
 
-Run = Annotated[str, Argument(help="The id that `submit` printed.")]
+RunArgument = Annotated[str, Argument(help="The id that `submit` printed.")]
 Runs = Annotated[list[str], Argument(help="Ids that `submit` printed.")]
 
 
@@ -34,7 +34,7 @@ def submit(
     print(remote.submit(client, job, submission), flush=True)
 
 
-def watch(run: Run, client: Connected) -> None:
+def watch(run: RunArgument, client: Connected) -> None:
     """Follow a run until it ends, through any outage, and print its result."""
     with options.Terminal() as terminal:
         found = remote.follow(client, run, terminal, terminal.print_points)
@@ -68,7 +68,7 @@ def result(
 def runs(
     client: Connected,
     last: Annotated[int, Option(min=0, help="How many of the runs that have ended.")] = 1000,
-    as_json: Json = False,
+    as_json: AsJson = False,
 ) -> None:
     """List your runs. An operator sees everybody's."""
     heading = ["RUN", "OWNER", "STATE", "GATES", "NODES", "KEPT", "SUBMITTED", "NAME"]
@@ -81,7 +81,7 @@ def _run_row(run: Summary) -> list[object]:
     return [run.run, run.owner, run.state, gates, run.node_count, kept, submitted, run.name]
 
 
-def queue(client: Connected, as_json: Json = False) -> None:
+def queue(client: Connected, as_json: AsJson = False) -> None:
     """Show who is using the cluster, and who is waiting for it."""
     print_list(client.queue(), ["OWNER", "RUNNING", "WAITING", "THREADS"], _share_row, as_json)
 
@@ -102,18 +102,18 @@ def delete(runs: Runs, client: Connected) -> None:
         client.delete(run)
 
 
-def suspend(run: Run, client: Connected) -> None:
+def suspend(run: RunArgument, client: Connected) -> None:
     """Save a checkpoint and give up the run's nodes, until `resume`."""
     client.change(run, suspended=True)
 
 
-def resume(run: Run, client: Connected) -> None:
+def resume(run: RunArgument, client: Connected) -> None:
     """Put a suspended run back in the queue."""
     client.change(run, suspended=False)
 
 
 def prioritise(
-    run: Run, priority: Annotated[int, Option(help="Higher goes first.")], client: Connected
+    run: RunArgument, priority: Annotated[int, Option(help="Higher goes first.")], client: Connected
 ) -> None:
     """Change a run's priority among your own runs."""
     client.change(run, priority=priority)

@@ -50,7 +50,7 @@ def reference(
 
 
 def example(
-    name: Annotated[examples.Name, Argument(help="ising, lab or hotspot.")],
+    name: Annotated[examples.ExampleName, Argument(help="ising, lab or hotspot.")],
     out: Annotated[Path, Argument(help="The OpenQASM file to write.")],
     qubits: Annotated[int, Option(min=2, help="The length of the chain.")] = 200,
     layers: Annotated[int, Option(min=1, help="Layers of two-qubit gates.")] = 100,

@@ -11,13 +11,13 @@ from typing import Literal
 
 from bondchain.errors import BadInput
 
-Name = Literal["ising", "lab", "hotspot"]
-Gate = tuple[str, int]  # The name that `definitions` gives it, and the left one of its two qubits.
+ExampleName = Literal["ising", "lab", "hotspot"]
+PlacedGate = tuple[str, int]  # The name that `definitions` gives it, and the left one of its two qubits.
 POOL = 64  # The number of distinct gates of each kind.
 END_OF_LAYER = ""  # Marks the places where a barrier could go.
 
 
-def statements(name: Name, qubits: int, layers: int, seed: int) -> Iterator[str]:
+def statements(name: ExampleName, qubits: int, layers: int, seed: int) -> Iterator[str]:
     """The lines of the circuit's file."""
     rng = Random(seed)
     yield 'OPENQASM 2.0;\ninclude "qelib1.inc";'
@@ -62,14 +62,14 @@ def definitions(rng: Random) -> Iterator[str]:
         yield f"gate w{k} a,b {{ {pauli_pair('xz'[k % 2], weak)}}}"
 
 
-def lab(qubits: int, layers: int, rng: Random) -> Iterator[Gate]:
+def lab(qubits: int, layers: int, rng: Random) -> Iterator[PlacedGate]:
     """Scrambling brickwork. Each layer doubles the largest bond, until every bond is at the cap."""
     for layer in range(layers):
         for left in range(layer % 2, qubits - 1, 2):
             yield f"s{rng.randrange(POOL)}", left
 
 
-def hotspot(qubits: int, layers: int, rng: Random) -> Iterator[Gate]:
+def hotspot(qubits: int, layers: int, rng: Random) -> Iterator[PlacedGate]:
     """Bonds of 32 and 64. Four times, a region of 4% of the chain jumps to 128 and 256, stays, and cools.
 
     All other gates are very weak. With a cutoff of 1e-10 they hold the bonds still, but each must be applied.

@@ -20,7 +20,7 @@ from bondchain.reference.state import ChainCheck
 from bondchain.runtime.store.store import Read, read_history, read_ledger
 from bondchain.schemas.shards import fits_name
 
-Event = dict[str, Any]
+HistoryEntry = dict[str, Any]
 
 
 @dataclass
@@ -51,12 +51,12 @@ def verify(config: Config, read: Read) -> list[CheckResult]:
     return check_results
 
 
-def _events_of(run: Run, job: Job | Run, events: list[Event]) -> list[Event]:
+def _events_of(run: Run, job: Job | Run, events: list[HistoryEntry]) -> list[HistoryEntry]:
     """An event that names no member may be from when the job was only its first run."""
     if isinstance(job, Run):
         return events
 
-    def run_named_by(event: Event) -> str | None:
+    def run_named_by(event: HistoryEntry) -> str | None:
         return job.runs.get(event["member"]) if "member" in event else job.id
 
     own = [event for event in events if run_named_by(event) == run.id]
@@ -64,7 +64,7 @@ def _events_of(run: Run, job: Job | Run, events: list[Event]) -> list[Event]:
     return [{"event": "submitted"}, *own] if is_whole else own
 
 
-def check_history(events: Sequence[Event], site_count: int, keep_state: bool = False) -> Iterator[str]:
+def check_history(events: Sequence[HistoryEntry], site_count: int, keep_state: bool = False) -> Iterator[str]:
     """A long history has lost its beginning, so each rule holds from the first event that it can know of."""
     is_whole = bool(events) and events[0]["event"] == "submitted"
     epoch, attempt = (0, 1) if is_whole else (None, None)
@@ -110,7 +110,7 @@ def check_history(events: Sequence[Event], site_count: int, keep_state: bool = F
 
 
 def _check_retirement(
-    event: Event, computed_s: dict[int, float], standing: list[int | None]
+    event: HistoryEntry, computed_s: dict[int, float], standing: list[int | None]
 ) -> Iterator[str]:
     """A checkpoint that is only out of reach must be waited for as long as it would take to compute again."""
     retired, fallback = event["gate_index"], event["fallback_gate_index"]
@@ -126,7 +126,7 @@ def _check_retirement(
         )
 
 
-def _check_checkpoint(event: Event, site_count: int) -> Iterator[str]:
+def _check_checkpoint(event: HistoryEntry, site_count: int) -> Iterator[str]:
     name, shards = f"the checkpoint at gate {event['gate_index']}", event["shards"]
     if sorted(site for shard in shards for site in shard["sites"]) != list(range(site_count)):
         yield f"{name} does not hold every site exactly once"

@@ -16,8 +16,8 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.site import Array, Site
-from bondchain.mps.tensor import Block, BlockTensor
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array, Block, BlockTensor
 
 Axis = tuple[float, float, float]
 USERS_AXIS: Axis = 0.0, 0.0, 1.0

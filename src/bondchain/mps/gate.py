@@ -16,8 +16,8 @@ from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
 from bondchain.mps.native import for_kernel, kernel, single_threaded, tensor_for_kernel
 from bondchain.mps.pages import Page
 from bondchain.mps.program import Program
-from bondchain.mps.site import RUNNING_TOTALS, Array, Site
-from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.site import RUNNING_TOTALS, Site
+from bondchain.mps.tensor import Array, BlockTensor
 
 SitePair = tuple[Site, Site]
 

@@ -14,7 +14,7 @@ import xxhash
 from msgspec import Struct
 
 from bondchain.errors import Corrupt
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 # A page should hold about PAGE_MATRICES different matrices at most, which are 20 KiB. If no bond has more
 # than that, pages are long. Otherwise they are short, and only half of their steps are on the right bond.

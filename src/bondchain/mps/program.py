@@ -24,7 +24,8 @@ from bondchain.mps import pages
 from bondchain.mps.basis import USERS_AXIS, Axis, SiteBases, basis_matrices
 from bondchain.mps.charges import Symmetry
 from bondchain.mps.pages import Page, history_after
-from bondchain.mps.site import Array, Site
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
 from bondchain.mps.wiring import Wiring
 

@@ -16,10 +16,8 @@ from typing import IO, Any
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.tensor import TABLE_TYPE, BlockTensor
+from bondchain.mps.tensor import TABLE_TYPE, Array, BlockTensor
 from bondchain.system.parser_race import despite_parser_race
-
-Array = np.ndarray
 
 
 class Site(Struct, frozen=True, eq=False, gc=False):

@@ -17,7 +17,8 @@ from bondchain.mps import gate
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel, single_threaded
 from bondchain.mps.program import Program
-from bondchain.mps.site import Array, Site
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array
 
 LAST_RANK = 255
 

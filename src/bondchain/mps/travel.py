@@ -11,7 +11,7 @@ from typing import Annotated
 import numpy as np
 from msgspec import Meta
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 SPEED_BANDS = 32  # The layers are divided evenly into so many bands, each with one speed.
 SAMPLED_GATES = 4096

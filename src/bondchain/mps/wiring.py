@@ -11,7 +11,7 @@ from itertools import accumulate
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 UNMEASURED = -1
 SHOWN_QUBITS = 8

@@ -23,7 +23,8 @@ from msgspec import msgpack
 
 from bondchain.mps.basis import basis_rotations
 from bondchain.mps.program import Header
-from bondchain.mps.site import RUNNING_TOTALS, Array, Site, stored_arrays
+from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
+from bondchain.mps.tensor import Array
 from bondchain.readout import environment
 from bondchain.readout.environment import EACH_VALUE, Contractions, Operand
 from bondchain.readout.point import probed_bonds

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import Quantities
 
 PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.

@@ -19,8 +19,8 @@ from enum import IntEnum
 from msgspec import Struct
 
 from bondchain.mps.basis import Axis
-from bondchain.mps.site import Array, Site
-from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout.environment import Environment
 from bondchain.readout.point import Point
 

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.environment import OUTERMOST, Contractions
 from bondchain.reference.state import load_state
 

@@ -17,8 +17,8 @@ import xxhash
 
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import blas_versions, kernel, single_threaded
-from bondchain.mps.site import Array, Site
-from bondchain.mps.tensor import BlockTensor
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout import environment
 from bondchain.reference.code_digest import python_digest
 from bondchain.system.parser_race import despite_parser_race

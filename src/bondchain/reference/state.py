@@ -21,7 +21,8 @@ from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header
-from bondchain.mps.site import ERRORS, Array, Site, read_sites, write_sites
+from bondchain.mps.site import ERRORS, Site, read_sites, write_sites
+from bondchain.mps.tensor import Array
 from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
 

@@ -17,7 +17,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import LogLocator, MaxNLocator
 from numpy.typing import ArrayLike
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import observable_name, parse_observable
 from bondchain.results.result import Frame, Result, Series
 from bondchain.results.tables import first_layer_not_converged

@@ -18,7 +18,7 @@ from msgspec.structs import asdict
 from bondchain.errors import BadInput
 from bondchain.results.tables import TextTable
 from bondchain.runtime import trace
-from bondchain.runtime.trace import Event, Passed, Started, Used, Waiting, Worked, kind_of_thread
+from bondchain.runtime.trace import Passed, Started, TraceEvent, Used, Waiting, Worked, kind_of_thread
 
 T = TypeVar("T")
 Seconds = defaultdict[str, float]
@@ -29,7 +29,7 @@ USES = ("gates", "reading", "helping", "deciding", "wire", "disk", "other", "blo
 class NodeTrace:
     name: str
     cores: int
-    events: list[Event]
+    events: list[TraceEvent]
 
     def of(self, kind: type[T]) -> list[T]:
         return [event for event in self.events if isinstance(event, kind)]

@@ -34,7 +34,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.request import Request
 from bondchain.results.evidence import ROUNDING, Comparison, Evidence, Terms
 from bondchain.results.losses import Nearby, losses_over_time

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
 from bondchain.results.losses import Carried, Losses, Nearby, losses_over_time, spread

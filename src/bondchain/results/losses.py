@@ -16,7 +16,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.readout.point import Probes, unpack
 
 WEIGHT_REACH = 4.0  # A bond's discarded weight counts e times less for a string so many bonds away.

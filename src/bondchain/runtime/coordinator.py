@@ -223,7 +223,7 @@ class CoordinatorProcess:
     def _proof(self, term: int) -> bytes:
         return hmac.new(self._secret, b"term %d" % term, "sha256").digest()[:16]
 
-    def _feed(self, event: core.Event) -> None:
+    def _feed(self, event: core.CoordinatorEvent) -> None:
         to_flush = []
         with self._lock:
             self._has_news |= not isinstance(event, Tick)

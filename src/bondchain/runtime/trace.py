@@ -24,16 +24,16 @@ SUFFIX = ".trace"
 _KINDS_OF_THREAD = {"stream": "wire", "MainThread": "wire", "disk": "disk", "helper": "helping"}
 
 
-class _TraceEvent(Struct, array_like=True, tag=True):
+class _Timed(Struct, array_like=True, tag=True):
     at_s: float
 
 
-class Started(_TraceEvent):
+class Started(_Timed):
     node: str
     cores: int
 
 
-class Worked(_TraceEvent):
+class Worked(_Timed):
     """A thread did a task, or was "deciding": it handed an event to the node and sent what came of it."""
 
     took_s: float
@@ -43,20 +43,20 @@ class Worked(_TraceEvent):
     place: ProgramPlace | None
 
 
-class Waiting(_TraceEvent):
+class Waiting(_Timed):
     """From now on, so many cores have no task of their own."""
 
     cores: int
     reason: str
 
 
-class Used(_TraceEvent):
+class Used(_Timed):
     """The CPU time of the whole process so far, by the kind of thread."""
 
     cpu_s: dict[str, float]
 
 
-class Passed(_TraceEvent):
+class Passed(_Timed):
     """A payload was handed to the wire, or has arrived. The first four fields tell which one."""
 
     sender: str
@@ -67,7 +67,7 @@ class Passed(_TraceEvent):
     content: str
 
 
-Event = Started | Worked | Waiting | Used | Passed
+TraceEvent = Started | Worked | Waiting | Used | Passed
 
 
 class Tracer:
@@ -76,7 +76,7 @@ class Tracer:
     def __init__(self, folder: Path, identity: Identity) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         self._path = folder / f"{identity.name}-{os.getpid()}{SUFFIX}"
-        self._events: list[Event] = [Started(time.time(), identity.name, identity.threads)]
+        self._events: list[TraceEvent] = [Started(time.time(), identity.name, identity.threads)]
         self._waiting = 0, ""
 
     @staticmethod
@@ -118,10 +118,10 @@ def tracer_if_wanted(identity: Identity) -> Tracer | None:
     return Tracer(Path(folder), identity) if folder and identity.threads else None
 
 
-def read_events(path: Path) -> list[Event]:
+def read_events(path: Path) -> list[TraceEvent]:
     """A node that was killed may have left half a line."""
     whole_lines = path.read_bytes().rpartition(b"\n")[0]
-    events: list[Event] = msgspec.json.Decoder(Event).decode_lines(whole_lines)
+    events: list[TraceEvent] = msgspec.json.Decoder(TraceEvent).decode_lines(whole_lines)
     return sorted(events, key=lambda event: event.at_s)
 
 

@@ -9,7 +9,7 @@ from bondchain.schemas.link_speed import LinkSpeed
 
 State = Literal["queued", "running", "paused", "done", "failed", "cancelled"]
 Role = Literal["node", "coordinator", "store"]
-Phase = Literal["compiling", "loading", "gates", "reading", "saving"]
+WorkPhase = Literal["compiling", "loading", "gates", "reading", "saving"]
 MachineState = Literal["serving", "draining", "gone", "revoked"]  # As the operator has declared it.
 
 
@@ -28,7 +28,7 @@ class Status(Struct, frozen=True, kw_only=True):
     owner: str
     state: State
     reason: str
-    phase: Phase | None = None  # None while the run waits for nodes, and after its end.
+    phase: WorkPhase | None = None  # None while the run waits for nodes, and after its end.
     phase_done: float = 0.0  # The share of that phase that is behind it.
     time_left_s: float | None = None  # Until the answer, at the present pace. None if that is not known.
     is_slowing: bool = False  # Bonds are growing, so it will probably take longer than that.

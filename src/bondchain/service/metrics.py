@@ -14,7 +14,7 @@ from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import NotLeader
 from bondchain.service.queries import Queries
 
-_Kind = type[GaugeMetricFamily | CounterMetricFamily]
+_MetricType = type[GaugeMetricFamily | CounterMetricFamily]
 
 
 class Metrics(Collector):
@@ -64,7 +64,7 @@ class Metrics(Collector):
         ]
 
 
-def _family(kind: _Kind, name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+def _family(kind: _MetricType, name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
     """One metric, with a sample for each value of its label."""
     family = kind(f"bondchain_{name}", meaning, labels=[label] if label else [])
     for key, value in values.items():

@@ -15,7 +15,7 @@ from bondchain.circuit import library, loops, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, NONE, Gate, Operations, Parsed, PlacedCalls
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.expressions import INTEGER, REAL, Angles, Unusual, parse_angles
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
 _NAME = r"[^\W\d]\w*"

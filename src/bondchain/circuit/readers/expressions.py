@@ -10,7 +10,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.system.parser_race import despite_parser_race
 
 INTEGER, REAL = "\x01", "\x02"  # What the scanner leaves where a number was.

@@ -25,7 +25,7 @@ from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
 _STANDARD_NAMES = {

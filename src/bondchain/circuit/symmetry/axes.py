@@ -27,7 +27,7 @@ from msgspec import Struct
 from bondchain.circuit.library import times
 from bondchain.circuit.operations import NONE, RoutedGates, adjoint, distinct, multiply
 from bondchain.mps.basis import USERS_AXIS, SiteBases, basis_matrices, lean
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 LARGEST_NOISE = 2e-10  # In an entry of a gate. Qiskit's synthesis now and then leaves 5e-11.
 BATCH = 2**11  # Matrices at a time: few enough to stay in the cache.

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 import numpy as np
 
 from bondchain.mps.charges import Charge
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 MOST_GATES = 2**19  # That are followed one by one. Later gates seldom merge what so many have not.
 

@@ -27,7 +27,7 @@ from bondchain.circuit.symmetry.charges import conserves_count, conserves_parity
 from bondchain.mps.basis import USERS_AXIS, SiteBases
 from bondchain.mps.charges import Symmetry, name_of
 from bondchain.mps.cost import gate_cost_s
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 # Clearing entries of norm d moves an expectation value by at most 2 d. Unless the circuit was transpiled, so
 # that its noise may be far larger than that and is no physics, d adds up over all gates to at most:

@@ -20,7 +20,7 @@ from bondchain.circuit.operations import NONE, RoutedGates, adjoint, distinct, m
 from bondchain.circuit.symmetry.axes import BATCH, RebasedCircuit
 from bondchain.circuit.symmetry.charges import conserves_count, patterns_of
 from bondchain.mps.basis import SiteBases
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 LENGTHS = 9, 7, 5  # Of windows. In the middle of a second-order step, three or four strings meet.
 TRIAL_GATES = 2**14  # So many of a circuit's first gates show whether it is written in strings.

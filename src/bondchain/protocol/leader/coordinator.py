@@ -17,7 +17,7 @@ from bondchain.protocol.messages import Message, Report
 from bondchain.protocol.tasks import TaskDone
 from bondchain.schemas.refusals import NotLeader
 
-Event = Message | Tick | TaskDone | Elected | Deposed | Committed | Ask | PostedReachability
+CoordinatorEvent = Message | Tick | TaskDone | Elected | Deposed | Committed | Ask | PostedReachability
 
 
 class Coordinator:
@@ -53,7 +53,7 @@ class Coordinator:
             return False
         return not any(run.plan for job in term.unfinished for run in term.ledger.runs_in(job))
 
-    def handle(self, event: Event) -> list[LeaderEffect]:
+    def handle(self, event: CoordinatorEvent) -> list[LeaderEffect]:
         term = self.term
         match event:
             case Report():

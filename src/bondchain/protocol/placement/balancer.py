@@ -20,7 +20,7 @@ from msgspec import Struct
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts

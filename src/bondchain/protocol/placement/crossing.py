@@ -15,7 +15,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.schemas.link_speed import LinkSpeed
 
 SWINGS = np.array([1, 2, 4, 8, 16, 32, 64])  # A cut with a swing of 1 stands still.

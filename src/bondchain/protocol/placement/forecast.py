@@ -23,7 +23,7 @@ from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s, site_bytes, speedup
 from bondchain.mps.program import Program
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.placement.crossing import Crossings
 from bondchain.schemas.link_speed import LinkSpeed
 

@@ -21,7 +21,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.mps.cost import workspace_bytes
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, CPU_S_PER_BYTE, SITE_CPU_S, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast

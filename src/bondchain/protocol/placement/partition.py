@@ -14,7 +14,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 
 TOLERANCE = 0.005  # Of the bisection. Costs are not known nearly so well.
 

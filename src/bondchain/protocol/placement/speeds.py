@@ -14,7 +14,7 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.timings import CLASS_COSTS_S, CPU, MODELLED, NO_TIMINGS, WALL, Timings
 from bondchain.schemas.link_speed import LinkSpeed
 

@@ -17,12 +17,12 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.mps.cost import site_bytes
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
 from bondchain.schemas.shards import Shard
-from bondchain.schemas.status import Phase
+from bondchain.schemas.status import WorkPhase
 from bondchain.system.rate import MovingRate
 
 LAYER_RATE_WINDOW_S = 5.0
@@ -170,7 +170,7 @@ class Progress:
 class Stage(Struct, frozen=True):
     """What status says of a run's phase and of its time left."""
 
-    phase: Phase | None = None  # None while the run waits, and after its end.
+    phase: WorkPhase | None = None  # None while the run waits, and after its end.
     done: float = 0.0  # The share of the phase that is behind it.
     left_s: float | None = None  # Until the answer. None if it is too early to say.
     is_slowing: bool = False  # Bonds are growing, so it will probably take longer.

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec import msgpack
 
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.run.progress import Progress
 from bondchain.results.result import Frame

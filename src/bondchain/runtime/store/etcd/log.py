@@ -24,7 +24,7 @@ _ADD_VOTER, _REMOVE, _ADD_LEARNER = 0, 1, 3  # Kinds of membership change.
 _FOUNDING_TERM = 1  # Holds only the list of founders. The first election makes term 2.
 _MALFORMED = (ValueError, IndexError, TypeError)
 
-_Message = defaultdict[int, list[Any]]  # The values of each field number.
+_Protobuf = defaultdict[int, list[Any]]  # The values of each field number.
 
 
 class _MembershipChange(NamedTuple):
@@ -102,7 +102,7 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
     )
 
 
-def _voters(membership: _Message, changes: list[_MembershipChange]) -> frozenset[int]:
+def _voters(membership: _Protobuf, changes: list[_MembershipChange]) -> frozenset[int]:
     voters, learners = set(membership[1]), set(membership[2])
     for _, term, kind, member_id in changes:
         if kind == _ADD_LEARNER:
@@ -115,7 +115,7 @@ def _voters(membership: _Message, changes: list[_MembershipChange]) -> frozenset
     return frozenset(voters)
 
 
-def _newest_snapshot(data_dir: Path) -> _Message:
+def _newest_snapshot(data_dir: Path) -> _Protobuf:
     """Its metadata: membership, index and term. All empty before the first snapshot."""
     for path in sorted(data_dir.glob("member/snap/*.snap"), reverse=True):
         with suppress(*_MALFORMED):
@@ -135,9 +135,9 @@ def _frames(log: bytes) -> list[bytes]:
     return frames
 
 
-def _records_after(frames: list[bytes], index: int) -> list[tuple[int, _Message]]:
+def _records_after(frames: list[bytes], index: int) -> list[tuple[int, _Protobuf]]:
     """Goes backwards, because a file holds up to a million records and only the last few thousand matter."""
-    records: list[tuple[int, _Message]] = []
+    records: list[tuple[int, _Protobuf]] = []
     for position in range(len(frames) - 1, 0, -1):
         try:
             kind, message = _verified(frames[position - 1], frames[position])
@@ -150,7 +150,7 @@ def _records_after(frames: list[bytes], index: int) -> list[tuple[int, _Message]
     return records[::-1]
 
 
-def _verified(previous_frame: bytes, frame: bytes) -> tuple[int, _Message]:
+def _verified(previous_frame: bytes, frame: bytes) -> tuple[int, _Protobuf]:
     """A record is its kind, the checksum of all data so far, and its data."""
     record = _decode(frame)
     data = _one(record, 3, b"")
@@ -159,14 +159,14 @@ def _verified(previous_frame: bytes, frame: bytes) -> tuple[int, _Message]:
     return _one(record, 1), _decode(data)
 
 
-def _one(message: _Message, field: int, default: Any = 0) -> Any:
+def _one(message: _Protobuf, field: int, default: Any = 0) -> Any:
     """The value of a field that is not repeated."""
     return message[field][-1] if message[field] else default
 
 
-def _decode(data: bytes) -> _Message:
+def _decode(data: bytes) -> _Protobuf:
     """A protocol buffer whose fields are all integers or bytes."""
-    message: _Message = defaultdict(list)
+    message: _Protobuf = defaultdict(list)
     offset = 0
     while offset < len(data):
         tag, offset = _varint(data, offset)
