@@ -45,7 +45,7 @@ def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or 
     """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
     config = one_host.load_config(folder)
     checks = verify_cluster(config, partial(one_host.read_store, folder))
-    if not checks and not (config.coordinators[0].data_dir / "store.sqlite").exists():
+    if not checks and not config.sqlite_path.exists():
         raise BadInput(f"{folder} has no store, so there is nothing to check against.")
     for check in checks:
         for breach in check.breaches:

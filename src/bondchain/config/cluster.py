@@ -117,9 +117,9 @@ class Config(_Section, frozen=True, kw_only=True):
 
     def machine(self, name: str, host: str | None = None, rack: str | None = None) -> MachineConfig:
         """The entry with this name, or else the defaults. `host` and `rack` override what the file says."""
-        for text, what in (rack or None, "rack"), (name, "machine"):
-            if text is not None and not re.match(_NAME_PATTERN, text):
-                raise BadInput(f"{text!r} cannot name a {what}.", "use letters, digits, `_`, `.` and `-`.")
+        if rack:
+            _check_name(rack, "rack")
+        _check_name(name, "machine")
         listed = next((machine for machine in self.machines if machine.name == name), None)
         machine = listed or MachineConfig(**_machine_entry({"name": name}, self.defaults))
         rack = rack or machine.rack or self._rack_by_pattern(name)
@@ -153,6 +153,10 @@ class Config(_Section, frozen=True, kw_only=True):
     def ca_path(self) -> Path | None:
         """What a client of the API must trust."""
         return self.keys_dir / "ca.crt" if self.api_needs_tls else None
+
+    @property
+    def sqlite_path(self) -> Path:
+        return self.coordinators[0].data_dir / "store.sqlite"
 
     def api_url(self, coordinator: CoordinatorConfig) -> str:
         scheme = "https" if self.api_needs_tls else "http"
@@ -238,6 +242,11 @@ def _machine_entry(entry: dict[str, Any], defaults: Defaults) -> dict[str, Any]:
     name = str(entry.get("name"))
     implied = {"name": entry.get("name"), "host": name, "data_dir": defaults.data_dir / name}
     return msgspec.structs.asdict(defaults) | implied | entry
+
+
+def _check_name(name: str, what: str) -> None:
+    if not re.match(_NAME_PATTERN, name):
+        raise BadInput(f"{name!r} cannot name a {what}.", "use letters, digits, `_`, `.` and `-`.")
 
 
 def _check_store(config: Config) -> None:

@@ -315,7 +315,7 @@ def load_config(folder: Path) -> Config:
 def read_store(folder: Path, prefix: str) -> dict[str, bytes]:
     """What the store holds, whatever state the coordinator is in. Changes nothing."""
     try:
-        return peek(load_config(folder).coordinators[0].data_dir / "store.sqlite", prefix)
+        return peek(load_config(folder).sqlite_path, prefix)
     except StoreError as error:
         raise Unreachable(f"cannot read the store: {error}") from None
 

@@ -9,7 +9,7 @@ Whichever thread has an event takes the lock and hands it to that state machine,
     survey         asks another coordinator for its status
     etcd           the guard of this coordinator's etcd member
 
-The API's threads read the core inside `view` or `leading`, and send it commands with `ask`.
+The API's threads read the core under `lock` or inside `leading`, and send it commands with `ask`.
 """
 
 import hmac
@@ -87,10 +87,10 @@ class CoordinatorProcess:
         self.disk = Disk(self._file_system, partial(fetch_file, trust))
         self.event_counts: Counter[str] = Counter()
         self._core = core.Coordinator(self._listener.address, me.machine, config.grace_s, config.copy_count)
-        self.roster = self._core.roster  # To be read inside `view` or `leading`.
+        self.roster = self._core.roster  # To be read under `lock`, or inside `leading`.
         self.on_commit: Callable[[Changes], None] = lambda _: None  # Called once the ledger has them.
         self._renewed_s = 0.0  # When we last asked to renew the lease, and got it.
-        self._lock = threading.Lock()
+        self.lock = threading.Lock()  # Holds the core still. Whoever takes it must be quick.
         self._store_thread = ThreadPoolExecutor(1, "store")
         self._disk_threads = ThreadPoolExecutor(2, "disk")
         self._has_news = False  # Something has happened since the last tick.
@@ -98,12 +98,6 @@ class CoordinatorProcess:
         self._listener.start(
             {SERVICE: self._inbox.adopt, survey.SERVICE: self._answer_survey}, ACCEPTOR_THREADS
         )
-
-    @contextmanager
-    def view(self) -> Iterator[core.Coordinator]:
-        """Hold the coordinator still, to read from it. Be quick."""
-        with self._lock:
-            yield self._core
 
     @property
     def is_leading(self) -> bool:
@@ -133,8 +127,8 @@ class CoordinatorProcess:
 
     @contextmanager
     def leading(self) -> Iterator[Term]:
-        """As `view`, for the leader alone."""
-        with self._lock:
+        """Hold `lock`, and give our term. Raises NotLeader."""
+        with self.lock:
             yield self.term()
 
     def ask(self, command: Command) -> str:
@@ -168,7 +162,7 @@ class CoordinatorProcess:
         self._has_news = False
         self._trust.revoked = frozenset(self._cache.ledger.cluster.revoked)
         self._feed(Tick(now_s, time.time()))
-        with self._lock:
+        with self.lock:
             self._peers.close_idle()
             if notice and notice.is_given:
                 notice.answer(self.settings.name, self._core.close())
@@ -225,7 +219,7 @@ class CoordinatorProcess:
 
     def _feed(self, event: core.CoordinatorEvent) -> None:
         to_flush = []
-        with self._lock:
+        with self.lock:
             self._has_news |= not isinstance(event, Tick)
             for effect in self._core.handle(event):
                 match effect:
@@ -285,7 +279,7 @@ class CoordinatorProcess:
             free_bytes = 0
             with suppress(OSError):
                 free_bytes = self._file_system.free_bytes()
-            with self._lock:
+            with self.lock:
                 own = msgspec.msgpack.encode(self._core.handover.reachability(free_bytes))
             with suppress(StoreError):
                 notes = self.store.exchange(self.settings.name, own)

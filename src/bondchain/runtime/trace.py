@@ -126,7 +126,7 @@ def read_events(path: Path) -> list[TraceEvent]:
 
 
 def _cpu_by_kind_of_thread() -> dict[str, float]:
-    """Only Linux tells of threads that Python did not start, such as the kernel's helpers."""
+    """It includes the threads that Python did not start, such as the kernel's helpers."""
     names = {str(thread.native_id): thread.name for thread in threading.enumerate()}
     cpu_s: dict[str, float] = defaultdict(float)
     with suppress(OSError):

@@ -56,7 +56,7 @@ class Queries:
                 status = job_status(term.ledger, job, roster, term.controllers)
         except NotLeader as why:
             ledger = self._ledger_of(caller, job, stale)
-            with self._process.view():
+            with self._process.lock:
                 status = job_status(ledger, job, roster, {}, stale=self.explain(why))
         if self._process.config.one_file_system:
             status = on_one_file_system(status)
@@ -141,7 +141,7 @@ class Queries:
         except NotLeader:
             if not stale:
                 raise
-            with self._process.view():
+            with self._process.lock:
                 return machine_statuses(self._process.roster, None if caller.operator else ())
         return with_duties(found, runs, copies)
 

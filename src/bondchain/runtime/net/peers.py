@@ -112,8 +112,8 @@ class Peer:
     """The messages for one address, and the thread that sends those that `flush` could not."""
 
     def __init__(self, trust: Trust, address: str, for_packets: bool, is_due: IsDue) -> None:
-        self._trust, self._address, self._is_due = trust, address, is_due
-        self._for_packets, most_queued = for_packets, QUEUED_PACKETS if for_packets else QUEUED_MESSAGES
+        self._trust, self._address, self._for_packets, self._is_due = trust, address, for_packets, is_due
+        most_queued = QUEUED_PACKETS if for_packets else QUEUED_MESSAGES
         self.queue: deque[tuple[Message, list[memoryview]]] = deque(maxlen=most_queued)
         self._has_work, self._is_closed = threading.Event(), False
         self._sending = threading.Lock()  # Guards the three below.

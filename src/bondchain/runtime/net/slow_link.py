@@ -10,6 +10,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from queue import SimpleQueue
 
 from bondchain.errors import BadInput
@@ -31,13 +32,11 @@ def slowed_if_wanted(deliver: Deliver) -> Deliver:
 def wanted_link() -> LinkSpeed | None:
     if not (text := os.environ.get(VARIABLE)):
         return None
-    try:
+    with suppress(ValueError):
         gbit_per_s, round_trip_ms = map(float, text.split(","))
-    except ValueError:
-        gbit_per_s = round_trip_ms = math.nan
-    if not (gbit_per_s > 0 and 0 <= round_trip_ms < math.inf):
-        raise BadInput(f"{VARIABLE} cannot be {text!r}.", "give Gbit/s and a round trip in ms, such as 1,2.")
-    return LinkSpeed(round_trip_ms / 2000, gbit_per_s * 1e9 / 8)
+        if gbit_per_s > 0 and 0 <= round_trip_ms < math.inf:
+            return LinkSpeed(round_trip_ms / 2000, gbit_per_s * 1e9 / 8)
+    raise BadInput(f"{VARIABLE} cannot be {text!r}.", "give Gbit/s and a round trip in ms, such as 1,2.")
 
 
 class SlowLink:

@@ -73,7 +73,7 @@ def open_store(config: Config, coordinator_name: str | None = None) -> Store:
     if config.store == "sqlite":
         from bondchain.runtime.store.sqlite import SqliteStore
 
-        return SqliteStore(config.coordinators[0].data_dir / "store.sqlite", config.lease_s)
+        return SqliteStore(config.sqlite_path, config.lease_s)
 
     from bondchain.runtime.store.etcd.store import EtcdStore
 

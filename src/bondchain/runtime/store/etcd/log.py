@@ -89,15 +89,14 @@ def _read(data_dir: Path, logs: list[Path]) -> LogState:
                 change = _decode(_one(message, 4, b""))
                 changes.append(_MembershipChange(last_index, last_term, _one(change, 2), _one(change, 3)))
 
+    committed = [change for change in changes if change.at_index <= commit_index]
     return LogState(
         member_id=_one(metadata, 1),
         term=term,
         last_term=last_term,
         last_index=last_index,
         commit_index=commit_index,
-        committed_voters=_voters(
-            membership, [change for change in changes if change.at_index <= commit_index]
-        ),
+        committed_voters=_voters(membership, committed),
         latest_voters=_voters(membership, changes),
     )
 

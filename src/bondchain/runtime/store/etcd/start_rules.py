@@ -122,16 +122,14 @@ def _restart(mine: EtcdReport, reports: Collection[EtcdReport], may_lose: bool) 
 
     if waiting := [name for name in fit if name not in running]:
         step = StartStep.RESUME if mine.name == waiting[0] else StartStep.WAIT
-        return StartDecision(
-            step, f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts"
-        )
+        reason = f"no quorum yet: {waiting[0]} has the longest log of those stopped, and starts"
+        return StartDecision(step, reason)
     # All fit members run, and they are too few. So others fill the seats that they had, with blank disks.
     seats = next(report.seats for report in reports if report.name == fit[0])
     if heirs := sorted(name for name in unfit if seats.get(name) in lost_seats):
         step = StartStep.FILL_SEAT if mine.name == heirs[0] else StartStep.WAIT
-        return StartDecision(
-            step, f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}"
-        )
+        reason = f"no quorum yet: {heirs[0]} takes its old seat to copy the log of {fit[0]}"
+        return StartDecision(step, reason)
     return _wait("no quorum: too few voters are left. Start a lost member with an empty disk")
 
 
