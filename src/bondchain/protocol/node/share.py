@@ -11,7 +11,7 @@ import numpy as np
 
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
-from bondchain.mps.site import Array
+from bondchain.mps.tensor import Array
 from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
