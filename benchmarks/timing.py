@@ -2,8 +2,8 @@
 
 Every run goes through a command line, so any release can be timed, even one that lacks the circuit.
 
-Bits do not depend on the layout, so an answer is checked by an untimed run with other cuts, which must give
-the same state digest. Where the exact answer is known, the error is recorded too. Other releases, settings
+Bits do not depend on the layout, so an answer is checked by a run with other cuts, which must give the
+same state digest. Where the exact answer is known, the error is recorded too. Other releases, settings
 and simulators round and truncate differently, so for them we record how far they are from the first run.
 """
 
@@ -17,7 +17,7 @@ import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -27,6 +27,7 @@ from benchmarks.free_fermions import exact_z
 
 Result = dict[str, Any]  # As `--out` writes it.
 Measures = dict[str, float]  # figures.py lists them.
+Rival = TypeVar("Rival")  # A variant or a checkout.
 # The run that checks an answer has the case's options without the first kind, and a variant's of the second.
 LAYOUT_OPTIONS = re.compile(r"--(?:nodes|threads|machines)[ =]\d+|--no-balance")
 ARITHMETIC_OPTIONS = re.compile(r"--(?:precision|update) \w+")
@@ -93,12 +94,19 @@ class Round:
     def run(self, checkouts: list[Checkout]) -> Iterator[tuple[Checkout, str, Measures]]:
         """Give the measures of each variant on each checkout. The first checkout is this one."""
         cores, first = self._place.cores, None
-        for template in self._case.variants:
-            variant = template.format(cores=cores, quarter=max(1, cores // 4))
-            results = dict(self._results(variant, checkouts))
-            for checkout in filter(results.__contains__, checkouts):
-                first = first or results[checkout]
-                yield checkout, variant, self._measures(results[checkout], first)
+        variants = [each.format(cores=cores, quarter=max(1, cores // 4)) for each in self._case.variants]
+        results = {variant: dict(self._results(variant, checkouts)) for variant in self._in_turn(variants)}
+        for variant in variants:
+            for checkout in filter(results[variant].__contains__, checkouts):
+                result = results[variant][checkout]
+                if variant not in peers.PEERS:
+                    self._check(checkout, f"{self._case.options} {variant}", result)
+                first = first or result
+                yield checkout, variant, self._measures(result, first)
+
+    def _in_turn(self, rivals: list[Rival]) -> list[Rival]:
+        """The first run of a circuit tends to be the slowest, so every other round goes backwards."""
+        return rivals if self._seed % 2 == 0 else rivals[::-1]
 
     def _results(self, variant: str, checkouts: list[Checkout]) -> Iterator[tuple[Checkout, Result]]:
         if variant in peers.PEERS:
@@ -108,14 +116,15 @@ class Round:
                 print(f"Left out: {crash}", file=sys.stderr)
             return
         options = f"{self._case.options} {variant}"
-        # The checkouts take turns to go first.
-        for checkout in checkouts if self._seed % 2 == 0 else checkouts[::-1]:
+        for checkout in self._in_turn(checkouts):
             try:
                 result = self._run_job(checkout, options)
             except UnknownOption:
                 print(f"Left out: {options.strip()} is refused at {checkout.commit}", file=sys.stderr)
             else:
-                self._check(checkout, options, result)
+                is_also_the_check = self._place.machines and options.strip() == "--no-balance"
+                if is_also_the_check and not self._place.checks_by_reference:
+                    self._right_digests[checkout, ""] = result["state_digest"]
                 yield checkout, result
 
     def _run_job(self, checkout: Checkout, options: str, command: str = "") -> Result:
