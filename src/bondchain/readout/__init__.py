@@ -5,7 +5,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     What is read
     request.py        what the researcher wants, and when
     point.py          the values of one reading
-    plan.py           which of the three files below finds each value, and how they make a point
+    plan.py           whether a value is read locally or by a walk, and how the values make a point
 
     How it is computed
     local.py          all that one site or two can tell: short Pauli strings, entropies, the errors so far
@@ -22,10 +22,13 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
 To add a kind of reading:
 
 1. Give it a field in `Request`, and one in `Point` (which `Point.without_values` must clear).
-2. In walks.py, write a `VectorWalk` for it, as `AmplitudeWalk` is written, and add that to `vector_walks`.
+2. In request.py, refuse bad values in `parse_request`, and count its numbers in `_parse_tables`.
+3. In walks.py, write a `VectorWalk` for it, as `AmplitudeWalk` is written, and add that to `vector_walks`.
 
-The reference and every cluster now compute it, in any layout. To show it to the researcher, copy it into the
-`Result` in results/result.py.
+The reference and every cluster now compute it, in any layout. To let a researcher ask for it and see it:
+
+4. Add a row of the same name to `READINGS` in frontend/options.py. That makes the flag and the keyword.
+5. Give `Result` a field of the same name in results/result.py, and `Series` too if it is read at every point.
 
 It may import mps/ and system/.
 """

@@ -52,7 +52,7 @@ class ReadoutPlan:
         means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.WALK][:pauli_count])])
         entropies, spectra = self.local.entropies_and_spectra(found[Topic.SCHMIDT_VALUES])
 
-        # A mean is NaN where the state has vanished. If no gate has met that loss yet, only we have seen it.
+        # Truncation may leave nothing of the state. A later gate counts that, or else a mean is NaN here.
         wiped_out = any(of_sites["wipeouts"]) or bool(np.isnan(means).any())
         highest_log = LOG_OF_NOTHING if wiped_out else 0.0
         means, is_final = np.nan_to_num(means), self._is_final

@@ -9,7 +9,7 @@
 This module says what each step does, and step_queue.py when it runs.
 
 A run that may stop early must learn the fidelity before it knows what to read. So it first has an *undecided*
-reading, of the fidelity alone. Its sites stay where they are until word comes of which reading is to follow.
+reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says which reading is to follow.
 """
 
 import math
@@ -107,6 +107,7 @@ class Reading:
         # Short walks begin at once. Long ones take turns, because each may carry much memory a long way.
         self._long_walks: list[int] = []
         self._short_walks_from: dict[int, list[int]] = defaultdict(list)
+        # A site is kept until it has had all its *visits*: from the local reading, and from each walk.
         visits = np.array([plan.local.visits(index) for index in range(site_count)])
         for number, walk in enumerate(plan.walks):
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
@@ -118,8 +119,9 @@ class Reading:
         # The point can be made once the partial results have so many items. A sweep reports its mismatch.
         self.item_count = plan.local.item_count + len(plan.walks) + sum(bool(s.sites) for s in self._sweeps)
         self._site_steps = sum(len(sweep.sites) for sweep in self._sweeps) + sum(self._visits)
-        # The reading's size, over the state's. A site's first half waits for the other environment. Both wait
-        # if they may yet be replaced, or for a walk's turn. So do the environments that give Schmidt values.
+        # The reading's memory, as a multiple of the state's. Each sweep leaves a half at each site, as large
+        # as the site (environment.py). Usually only the first is kept, until the other sweep comes. Both are
+        # kept if a guess may prove wrong, or for a long walk. Schmidt values need an environment kept too.
         may_guess = stretches.may_guess(plan)
         for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
         self.memory_factor = (2 if may_guess or self._long_walks else 1) + for_schmidt_values
@@ -180,7 +182,7 @@ class Reading:
         return done
 
     def _start_long_walks(self, widest_bond: int) -> list[tuple[int, steps.PieceBody]]:
-        """As many as fit in memory, should they meet on one node. Each starts another when it ends."""
+        """Start as many as would fit in one node's memory. Each that ends starts the one `at_once` later."""
         sizes = (self.plan.walks[number].state_bytes(widest_bond) for number in self._long_walks)
         at_once = max(1, LONG_WALKS_BYTES // max(sizes, default=1))
         return [self._start_walk(number, at_once) for number in self._long_walks[:at_once]]

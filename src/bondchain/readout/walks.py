@@ -24,7 +24,7 @@ from bondchain.readout.request import Request
 from bondchain.readout.steps import LEFT, RIGHT, Resting, Step, WalkState
 
 AMPLITUDES_PER_WALK = 256
-MOST_SAMPLE_WALKS = 32  # Until each has 4,096 shots. Larger batches make quicker products.
+MOST_SAMPLE_WALKS = 32  # Large batches make quick products. There are more only if each has 4,096 shots.
 LEAST_SORTED_BOND = 256  # On a narrower bond, sorting vectors by sector costs more than it saves.
 _ZERO_AMPLITUDE = Amplitude(0.0, 0.0, None, 0.0)
 

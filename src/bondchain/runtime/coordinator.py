@@ -5,9 +5,10 @@ Whichever thread has an event takes the lock and hands it to that state machine,
     main thread    ticks, and reports from nodes
     lease          takes or renews the lease. A new term begins with `_begin_term`
     store          commits, and all changes to our copy of the ledger, one at a time
-    handover       posts how many nodes we reach, and reads how many the others do
+    handover       one posts how many nodes we reach, and reads how many the others do; another keeps a
+                   follower's copy of the ledger nearly current
     survey         asks another coordinator for its status
-    etcd           the guard of this coordinator's etcd member
+    etcd           the *guard*, which starts this coordinator's etcd member and keeps it healthy
 
 The API's threads read the core under `lock` or inside `leading`, and send it commands with `ask`.
 """
@@ -287,9 +288,9 @@ class CoordinatorProcess:
             time.sleep(POST_EVERY_S)
 
     def _begin_term(self, term: int | None) -> None:
-        """What a new leader does first: read all that earlier leaders committed, and only then decide.
+        """Read all that earlier leaders committed, and only then lead. protocol/leader/term.py has the rest.
 
-        Our term already shuts them out of the store, so nothing can be committed after this reading.
+        Our term already shuts them out of the store, so they can commit nothing after we have read it.
         """
         self._feed(Deposed())  # An earlier term may have begun on this thread after it was lost.
         if term is None:

@@ -120,13 +120,16 @@ class Dispatcher:
         return [(name, stand_still) for name in (run.plan.participants if run.plan else ())]
 
     def _assign(self, run: Run) -> Iterable[tuple[str, Assignment]]:
-        """Each participant is sent the plan, and the shards to load, until it reports that it has them."""
+        """Each participant is sent the plan, and the shards to load, until it reports that it has them.
+
+        From then on it gets only the `brief` assignment, which has neither.
+        """
         if (plan := run.plan) is None:
             return
         saved, reports = self._ledger.saved[run.id], reports_on(run, self._roster)
         if controller := self._runs.controllers.get(run.id):
             brief = controller.assignment(run, saved)
-        else:
+        else:  # A new leader has yet to open the run. A horizon of 0 leaves each node's as it is.
             brief = Assignment(run.id, 0, saved.read_through, self._roster.grace_s)
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
         for name, participant in plan.participants.items():

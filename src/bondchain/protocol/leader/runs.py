@@ -48,7 +48,7 @@ class ActiveRuns:
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
         self.opening: dict[str, _Opening] = {}
         self.controllers: dict[str, RunController] = {}
-        self._had_nodes_s: dict[str, float] = {}  # When each controller last did.
+        self._had_nodes_s: dict[str, float] = {}  # When each run that has a controller last had nodes.
 
     def note_change(self, name: str, run: Run | None) -> None:
         """Put a run whose entry has changed, or is new to this leader, where it now belongs."""

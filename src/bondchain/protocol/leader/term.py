@@ -1,10 +1,14 @@
 """One term of leadership: all that a leader knows and does, and forgets when it stops leading.
 
-**A new leader** starts from the ledger alone, since the old one hands nothing over. It sorts the unfinished
-jobs into its tables, just as it does after any commit. Then its first ticks do the rest. It appoints a file
-keeper on each machine, and so learns which files are where. It opens the runs that have an attempt under way,
-and meanwhile orders their nodes to hold on. Their reports then show how far each has got, so nothing is
-rolled back.
+**A new leader** is handed nothing by the old one. It
+
+    1. takes the lease, whose new term shuts all earlier leaders out of the store, and then reads what they
+       committed (`_begin_term` in runtime/coordinator.py). A `Term` begins from that ledger;
+    2. takes up each unfinished job, just as it does any job that a commit has changed (`_note_changes`);
+    3. appoints a file keeper on each machine, and so learns which files are where (cluster/roster.py);
+    4. *opens* each run that has an attempt under way: it fetches and reads the program, and makes a
+       controller (runs.py). Meanwhile the run's nodes keep their sites, and compute up to their old horizon;
+    5. learns from their reports how far each attempt has got. So nothing is rolled back.
 
 **At each tick** the leader
 
@@ -19,7 +23,8 @@ rolled back.
         ├── JobController                 one for each job with several members that is under way
         └── Dispatcher                    from the committed ledger to orders
 
-A tick touches only the runs that are being confirmed, opened, controlled or repaired, and a few more.
+A tick touches only the runs that are being confirmed, opened, controlled or repaired, and the few whose turn
+it is to have their files looked over. A *broken* job is one that has raised an exception (containment.py).
 """
 
 from collections import defaultdict, deque
@@ -102,7 +107,7 @@ class Term:
                 reader.finish_read(task, done.result)
 
     def _note_changes(self, runs: Iterable[str]) -> None:
-        """Put these runs, and their jobs, into the tables where they now belong."""
+        """These runs are new or changed. Tell upkeep and the queue, and track their unfinished jobs."""
         ledger = self.ledger
         self._roster.declare(ledger.cluster.machines)
         for name in runs:

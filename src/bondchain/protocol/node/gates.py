@@ -138,7 +138,7 @@ class GateQueue:
         return self._loop_task(may_wait) if self.ready_count else None
 
     def free_threads(self, for_readings: int) -> None:
-        """Make threads leave the loop: so many, and one more for each gate that waits for its own task."""
+        """Call threads out of the loop for readings, and one for each gate that waits for its own task."""
         if count := min(for_readings + len(self._pairs), self._threads_in_loop):
             self._loop.call_back(thread_count=count)
 
@@ -165,7 +165,11 @@ class GateQueue:
         return task
 
     def _pace(self, may_wait: bool) -> TilePace:
-        """A neighbour gets a site only after its tile and the gathering, so both are short at a cut."""
+        """How long a tile may last, and how long a site that has come out may wait to share a message.
+
+        Both delay a site on its way to a neighbour. So on a node with a cut, both are a small part of the
+        time that the node takes for the layers of one swing.
+        """
         longest_tile_s, gather_s = LONGEST_TILE_S, LONGEST_GATHER_S
         if self._cuts:
             layer_s = self._gate_s * len(self._sites) / 2 / self._threads
@@ -192,7 +196,7 @@ class GateQueue:
         return _take_from(self._in_loop, self._loop.take(SITES_AT_ONCE)) if self._loop.counts.leaving else []
 
     def adopt_plan(self) -> list[TrackedSite]:
-        """Give up all sites, since their stops may be wrong now. Those that are not returned come later."""
+        """Give up all sites, as their stops may be wrong now. Any that cannot come at once follow later."""
         self._loop.call_back(self._sites)
         self._find_cuts()
         waiting, self._in_pairs, self._pairs = self._in_pairs, {}, []

@@ -5,7 +5,7 @@ has, and *echoes* the newest transmission that it has seen. A payload is sent ag
 has seen a later transmission, but lacks this payload. A timer could not tell a lost site from half a gigabyte
 on its way. When the peer is quiet, an empty packet asks for that evidence.
 
-A link needs no bound of its own: a site is in at most one link, and only once.
+Nothing limits how much may wait in a link. No limit is needed, as each site is in at most one link, once.
 """
 
 from collections import defaultdict
@@ -114,7 +114,7 @@ class Links:
 
     @property
     def has_move_arrived(self) -> bool:
-        """Has all arrived that was sent off when the layout last changed?"""
+        """Have the peers received everything that was sent to them when the layout last changed?"""
         return all(link.has_delivered(link.sent_at_last_move) for link in self.by_peer.values())
 
     def traffic(self) -> dict[str, tuple[int, int]]:

@@ -1,9 +1,10 @@
 """What a node writes to its disk for a run: the shards of a checkpoint, and points.
 
 A checkpoint is the value of every site at one layer, which the plan names. Whichever node holds a site as it
-gets there keeps that value, and notes in the `TrackedSite` that it has. Sites are immutable, so the site goes
-on at once while its old value is written. A node that finds a site already past the layer has *missed* the
-checkpoint, and says so. The leader commits it only when the shards hold each site once (run/checkpoints.py).
+gets there *gives* that value to its `Snapshot`, and marks the `TrackedSite` so that no other node does. Sites
+are immutable, so the site goes on at once while its old value is written. A node that finds a site already
+past the layer has *missed* the checkpoint, and says so. run/checkpoints.py has the leader's side, and says
+why a checkpoint cannot be torn.
 """
 
 import math
@@ -41,10 +42,11 @@ class Saver:
         self.snapshot: Snapshot | None = None  # For the pending checkpoint.
         self.retained = RetainedSites()
         self.backlog: deque[OldValues] = deque()  # What was too much for one event.
-        self._failed_write = 0, ""  # As in a RunReport.
+        self._failed_write = 0, ""  # The last that failed: the serial of its checkpoint, and the error.
 
     @property
     def is_empty(self) -> bool:
+        """The pending checkpoint has no value from this node. Retained values do not count."""
         return not (self.snapshot and self.snapshot.given_count)
 
     def add_to(self, report: RunReport) -> None:
@@ -134,9 +136,9 @@ class Snapshot:
 
     def __init__(self, attempt: AttemptContext, checkpoint: PendingCheckpoint) -> None:
         self._node, self._run, self.checkpoint = attempt.node, attempt.run, checkpoint
-        self.shards: list[Shard] = []  # That are on the disk.
+        self.shards: list[Shard] = []  # Those that have been written.
         self.missed = False  # The checkpoint cannot be completed.
-        self.given_count, self.write_s = 0, 0.0  # As in a RunReport.
+        self.given_count, self.write_s = 0, 0.0  # The sites so far, and the longest that a write took.
         self._gathered: list[Site] = []  # For the next shard.
         self._gathered_bytes, self._gathering_since_s = 0, 0.0
         self._writing_since_s: dict[WriteShard, float] = {}

@@ -11,9 +11,10 @@ is (protocol/layout.py). At a cut that stands still, it is the one on the left:
 
 A cut that swings, a migration and a node that leaves need nothing more. They only change the layout's answer.
 
-Whenever a site is loaded, arrives or comes back from its gates, `_place` looks up its next gate, and offers
-its value to the checkpoint and to the readings. The site then goes to exactly one of three places: a link to
-another node (link.py), the queue for gates here (gates.py), or the *parked* sites at the horizon.
+Whenever a site is loaded, arrives or comes back from its gates, `_place` looks up its next gate. Any
+checkpoint or reading that is due there keeps the site's present value. The site then goes to exactly one of
+three places: a link to another node (link.py), the queue for gates here (gates.py), or the *parked* sites,
+which wait for the leader to raise the horizon.
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
 or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
@@ -53,7 +54,7 @@ class NodeSites:
         self.readings = Readings(attempt, links, program, reader)
         self.saver = Saver(attempt, links, program)
         self.points = Points(attempt)
-        # All through the attempt, sites stop to be read, and where the suspect layers begin and end.
+        # All through the attempt, sites stop to be read, and at both ends of the suspect layers (gates.py).
         self._fixed_stops = sorted([*self.readings.layers, *attempt.plan.suspect_layers, NEVER])
         self.adopt_plan()
 
@@ -64,7 +65,8 @@ class NodeSites:
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
         self._place(tracked_sites[:SITES_AT_ONCE], leaving)
-        self._place(self.gates.take(), leaving)  # Such as a wide pair that the newcomers have completed.
+        # Placing these may release others at once, as when a wide site meets the partner that it waited for.
+        self._place(self.gates.take(), leaving)
         for node, group in leaving.items():
             for batch in _in_batches(group):
                 self._links.send(node, batch)
@@ -98,7 +100,7 @@ class NodeSites:
         return layout.runner(tracked.bond, tracked.layer)
 
     def _next_stop(self, layer: int) -> int:
-        """The next layer above this one at which every site must be placed again, whichever its bond."""
+        """The next layer above this one at which all sites must be placed again, not only those at a cut."""
         fixed_stop = self._fixed_stops[bisect_right(self._fixed_stops, layer)]
         return min(self.horizon, fixed_stop, self.saver.next_stop(layer))
 

@@ -10,8 +10,8 @@ cannot be *torn*, with some sites older than others, or one missing. The reasons
    writes it to a shard (node/saving.py). If the site was past the layer when its node heard, and no old value
    was retained (run_ahead.py), the node reports a *miss*. The whole checkpoint is then dropped.
 3. The leader counts only shards that the present attempt reports under that serial. It waits until they hold
-   every site exactly once, and each is on the disks of two machines. A file's name is its digest, so half a
-   file or a damaged one is never taken for a shard.
+   as many sites as the chain has, and each shard is on the disks of two machines. It then asserts that every
+   site is there once. A file's name is its digest, so a partial or damaged file never passes for a shard.
 4. One transaction of the store, which a deposed leader cannot make, commits the *manifest* that lists those
    shards. A restart reads only a manifest's shards, so until then the checkpoint does not exist.
 
@@ -44,9 +44,10 @@ SHORTEST_INTERVAL_S = 10.0
 # Writing, reading back and copying take about three times the writing alone, and should be 3% of the run.
 INTERVAL_PER_WRITE_S = 3 / 0.03
 WRITE_SAMPLES = 3  # The interval follows the median of so many, so that one slow fsync changes nothing.
-# Of the bound on unsaved work. The rest is for the slowest site to reach the layer, and for saving it.
+# Checkpoints are at most this share of `max_unsaved_s` apart. The rest of that time is for the slowest site
+# to reach the layer, and for saving it.
 LONGEST_INTERVAL_SHARE = 1 / 3
-COPY_PER_WRITE = 3  # A copy is given this many times what a write was seen to take, on top of the usual.
+COPY_PER_WRITE = 3  # The time allowed for a copy grows by this many times the slowest write of a shard.
 LEAD_S = 0.3  # A checkpoint is named this far ahead of the fastest site, to reach every node in time.
 RETRY_AFTER_ERROR_S = 2.0
 
@@ -62,7 +63,7 @@ class _Headway(Struct):
     """How the pending checkpoint is getting on."""
 
     passed_s: float | None = None  # When the slowest site got to its layer,
-    passed_computed_s: float = 0.0  # and the run's work clock at that moment.
+    passed_computed_s: float = 0.0  # and how long the run had computed by then.
     step_count: int = 0  # Shards written and copies made,
     last_step_s: float = 0.0  # and when that count last rose.
 
@@ -77,7 +78,7 @@ class Checkpoints:
         self._headway = _Headway()
         self._writes_s = deque([0.0] * WRITE_SAMPLES, WRITE_SAMPLES)
         self._problem = ""  # Why the last checkpoint failed, if it did.
-        self._told_serial = 0  # Of the last checkpoint whose failure is in the history.
+        self._told_serial = 0  # The history has told of no failed checkpoint with a higher serial than this.
         self._misses = 0  # Each doubles how far ahead the next is named.
         self._timeouts = 0  # Each doubles the time allowed, so that even very slow disks get a checkpoint.
 
@@ -163,7 +164,7 @@ class Checkpoints:
         return self._readings[bisect_right(self._readings, saved.read_through) :]
 
     def written_share(self, plan: AttemptPlan, reports: Reports) -> float:
-        """Of the sites, for the pending checkpoint."""
+        """The share of all sites that have been written for the pending checkpoint."""
         reports = _reports_about(plan.pending_checkpoint, reports) if plan.pending_checkpoint else {}
         written_count = sum(len(shard.sites) for report in reports.values() for shard in report.shards)
         return written_count / self._program.site_count
@@ -225,7 +226,10 @@ class Checkpoints:
         return True
 
     def _copy_shards(self, reports: Reports, turn: int) -> Copies | None:
-        """See that the shards that are written so far get to two machines, and name those once all have."""
+        """Have the shards written so far copied. Returns each one's machines, or None while any lacks a copy.
+
+        `turn` varies which machines are paired, from one checkpoint to the next.
+        """
         if writes_s := [report.write_s for report in reports.values() if report.shards]:
             self._replicator.disk_slack_s = COPY_PER_WRITE * max(writes_s)
         originals = {
@@ -242,6 +246,7 @@ class Checkpoints:
         """
         roster, headway = self._roster, self._headway
         copies_to_make = sum(name in written for _, name in self._replicator.transfers)
+        # Each shard takes one step to be written, and one for each machine that must list it.
         step_count = len(written) * (1 + roster.copy_count) - copies_to_make
         if step_count > headway.step_count:
             headway.step_count, headway.last_step_s = step_count, roster.clock.now_s
@@ -290,7 +295,7 @@ class Checkpoints:
             self._timeouts = max(0, self._timeouts - 1)
 
     def _drop(self, draft: Draft, problem: str = "") -> None:
-        """A checkpoint that is dropped never existed. One that merely came too late is not worth a line."""
+        """Forget the pending checkpoint. The history tells of a `problem`, but not of a mere miss."""
         draft.replan(pending_checkpoint=None)
         self._named_s = -math.inf
         if problem:
