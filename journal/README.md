@@ -113,3 +113,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [dashboard.md](sharing/dashboard.md) | A dashboard that polls the ordinary API |
 | [slurm.md](sharing/slurm.md) | Living in jobs that end |
 | [one-of-each.md](sharing/one-of-each.md) | One survey, one module for files, and a library for uploads |
+
+| The code itself: `code/` | |
+|---|---|
+| [folders-and-words.md](code/folders-and-words.md) | A folder for each actor, and the field's words for ours; what that did to the size, and how a newcomer fared |
