@@ -124,7 +124,7 @@ def test_there_is_no_ceiling_on_qubits():
 
 
 def test_a_bad_pub_is_refused_before_any_other_runs(monkeypatch):
-    monkeypatch.setattr("bondchain.frontend.execution.run_reference", lambda *_, **__: pytest.fail("it ran"))
+    monkeypatch.setattr("bondchain.frontend.execution.run_job", lambda *_, **__: pytest.fail("it ran"))
     with pytest.raises(ValueError, match="broadcast"):
         Estimator(4).run([PUBS[0], (ANSATZ, OPERATORS, angles(2))])
     with pytest.raises(BadInput, match="measure_all"):

@@ -233,7 +233,8 @@ class Execution:
 
         def on_point(member: int, decision: Decision, so_far: Callable[[], Result]) -> None:
             self._display.tell_of_climb("", asked.ladder, decision.climb)
-            if member == asked.truncation.max_bond and job.feed.is_due:
+            # A ladder's largest cap goes first here, so its points would have no bars yet.
+            if not asked.ladder and job.feed.is_due:
                 job.feed.fetch(so_far, member)
 
         self._check_cancelled()

@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from hypothesis import assume, given, settings
+from hypothesis import assume, example, given, settings
 from hypothesis import strategies as st
 from qiskit import QuantumCircuit, qasm2, qasm3
 
@@ -62,6 +62,8 @@ def generate(rng, version):
 
 @settings(deadline=None, max_examples=120)
 @given(st.integers(0, 2**32), st.sampled_from([2, 2, 3]))
+@example(483, 3)  # Two definitions share the name of a parameter.
+@example(1002327, 3)
 def test_plain_files_mean_what_they_mean_to_qiskit(seed, version):
     text = generate(random.Random(seed), version)
     read_plain(text.encode(), version, CompileOptions())  # Raises if it is left to Qiskit.

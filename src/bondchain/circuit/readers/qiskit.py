@@ -85,9 +85,10 @@ def _load_qasm3(text: str) -> QuantumCircuit:
             node.name.name = own.get(node.name.name, node.name.name)
 
     # The importer binds a gate's parameters in alphabetical order, so `gate g(z, a)` would get them swapped.
-    for node in tree.statements:
-        if isinstance(node, openqasm3.ast.QuantumGateDefinition) and len(node.arguments) > 1:
-            names = {argument.name: f"_{at:06}_{argument.name}" for at, argument in enumerate(node.arguments)}
+    # It also trips over a name that two definitions share.
+    for number, node in enumerate(tree.statements):
+        if isinstance(node, openqasm3.ast.QuantumGateDefinition) and node.arguments:
+            names = {each.name: f"_{at:06}_{number}_{each.name}" for at, each in enumerate(node.arguments)}
             Rename().visit(node, names)
     # For `ctrl @`, Qiskit takes any gate called `x` for its own. So the file's gates are renamed.
     own: dict[str, str] = {}
