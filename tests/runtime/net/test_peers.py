@@ -27,7 +27,7 @@ from bondchain.protocol.messages import (
 from bondchain.protocol.timings import NO_TIMINGS
 from bondchain.runtime.net.encoding import FrameWriter
 from bondchain.runtime.net.peers import LARGEST_REPORT_BYTES, SERVICE, Inbox, Peers, receive_messages
-from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame
+from bondchain.runtime.net.stream import Stream, StreamListener, Trust, call, frame, has_hung_up
 from tests.trusts import trust_of
 
 HOST, SENDER, COORDINATOR = "127.0.0.1", trust_of("a"), trust_of("c", "coordinator")
@@ -194,7 +194,7 @@ def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
     with slow.socket, vast.socket, quick.socket:
         slow.write(whole[:20_000])
         vast.write(memoryview((LARGEST_REPORT_BYTES + 1).to_bytes(8)))
-        while not vast.has_hung_up():
+        while not has_hung_up(vast.socket):
             assert not list(inbox.receive(0.1))
         quick.write(FrameWriter().pieces(report("a-1", "a"))[0])
         assert next_report().identity.name == "a-1"

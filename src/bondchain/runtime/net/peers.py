@@ -19,7 +19,7 @@ from collections.abc import Callable, Iterator
 from bondchain.config.certificates import Holder
 from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
-from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call
+from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call, has_hung_up
 from bondchain.system.supervisor import start_thread
 
 SERVICE = b"messages"
@@ -127,7 +127,7 @@ class Peer:
         if self._sending.acquire(blocking=False):
             try:
                 # A peer that was restarted is called again at once. Writing first would lose a message.
-                if not self._stream or self._stream.has_hung_up():
+                if not self._stream or has_hung_up(self._stream.socket):
                     self._disconnect()
                 elif self._send_queue(self._stream):
                     return

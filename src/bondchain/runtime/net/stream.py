@@ -160,9 +160,6 @@ class Stream:
         data[: len(begun)] = begun
         return data, data[len(begun) :]
 
-    def has_hung_up(self) -> bool:
-        return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
-
     def _run(self, step: int, data: memoryview, least: int) -> int:
         """Read or write at least so many of these bytes, if patience allows, and return how many."""
         move = _move if self._may_wait or len(data) > RECORD_BYTES else _move_without_yielding
@@ -183,6 +180,11 @@ Service = Callable[[Stream], None]
 
 def frame(data: bytes) -> memoryview:
     return memoryview(len(data).to_bytes(_LENGTH_BYTES) + data)
+
+
+def has_hung_up(connection: socket.socket) -> bool:
+    """Whether the other side has closed its end, even if what it sent before is still unread."""
+    return connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != _TCP_ESTABLISHED
 
 
 def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:

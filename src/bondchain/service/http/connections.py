@@ -22,7 +22,8 @@ import uvicorn
 from uvicorn.protocols.http.h11_impl import H11Protocol
 from uvicorn.server import ServerState
 
-from bondchain.service.http.limits import Arrivals, has_hung_up
+from bondchain.runtime.net.stream import has_hung_up
+from bondchain.service.http.limits import Arrivals
 
 TLS_BUFFER_BYTES = 2**15  # For each connection. asyncio would take eight times that, even for a silent one.
 MOST_UNKNOWN_CALLERS = 512

@@ -11,7 +11,6 @@ remedy for each of the three things that cost most. journal/sharing/crowds.md ha
 """
 
 import asyncio
-import select
 import socket
 from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
@@ -71,13 +70,6 @@ class Arrivals:
         is_overdue = monotonic() - self._waiting[0].since_s > OVERDUE_S
         chosen = self._waiting.popleft() if is_overdue else self._waiting.pop()
         return chosen.link, chosen.address
-
-
-def has_hung_up(link: socket.socket) -> bool:
-    """Whether the client has closed its end, even if what it sent before is still unread."""
-    events = select.poll()
-    events.register(link, select.POLLRDHUP)
-    return bool(events.poll(0))
 
 
 class Batches(Generic[Key, T]):
