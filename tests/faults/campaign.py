@@ -35,7 +35,7 @@ FAULTS_TO_SEE_EVERY_ROUTE = 20  # A shorter campaign may end before each kind of
 def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> None:
     def launcher(machine: str) -> list[str]:
         """Real machines would not share cores, so the nodes give way to the coordinators."""
-        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,readout,drawn_tiles"]
+        for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,oom,readout,drawn_tiles"]
         for_coordinators = [*traps.launcher, "FAULT_TRAPS_ONLY=drawn_swings"]
         return [*namespaces.inside(machine), *(for_nodes if machine.startswith("m") else for_coordinators)]
 
