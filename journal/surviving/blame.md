@@ -33,6 +33,12 @@ old kill of another program is not taken for its own. The price: a watchdog outs
 that it kills. That run is tried again for ever, on nodes of its own, and status names the gate. No test provokes the real
 out-of-memory killer: the count is played in the tests of real processes, and its files are tested with copies of their formats.
 
+The count alone was not enough. The kernel also kills a small node when other programs have taken the machine's memory, and five such kills at one
+gate failed a healthy run, which the control had prevented. So the node also notes whether it has used half of its memory, the same line as
+[below](#memory), and a kill of a smaller node only quarantines. Two gaps remain. A node that goes from under half to death within half a second
+never fails its run. And other programs can still fail a run whose nodes are large: in the simulator, 30 random kills of that kind did so on one
+machine, though not on three. The run keeps its checkpoints.
+
 I expected to quarantine a run at its second failure. Doing it at the first costs a healthy run little (whole nodes, which a
 large run has anyway, until it is past the place), and costs a bystander one restart in place of two. For that to hold, no
 run may start in the tick in which its attempt was lost: the grants of that tick do not yet know who is suspected.

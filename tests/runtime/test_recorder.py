@@ -38,17 +38,18 @@ def test_a_crash_is_told_from_a_kill(exit_code, kind):
     assert death.failure_of("r2").kind == kind and death.failure_of("r1") is None
 
 
-def test_a_kill_is_the_kernels_only_if_its_count_has_risen_since_the_last_note(monkeypatch):
-    def kind_of_death(count_at_start, count_at_last_note, count_after):
+def test_a_kill_is_evidence_only_if_the_kernels_count_has_risen_and_the_node_was_large(monkeypatch):
+    def kind_of_death(count_at_start, count_at_last_note, count_after, is_large=True):
         counts = [count_at_start, count_at_last_note, count_after, count_after]
         monkeypatch.setattr("bondchain.runtime.recorder.oom_kill_count", iter(counts).__next__)
         predecessor = Predecessor()
-        Recorder(predecessor, 1).note_oom_kills()
+        Recorder(predecessor, 1).note_memory(is_large)
         predecessor.exit_code = -signal.SIGKILL
         return Recorder(predecessor, 2).last_death.kind
 
     assert kind_of_death(3, 3, 4) == "oom kill"
     assert kind_of_death(3, 4, 4) == "killed"
+    assert kind_of_death(3, 3, 4, is_large=False) == "killed"
 
 
 def test_the_first_process_has_no_death_to_tell_of():

@@ -105,6 +105,13 @@ def test_a_task_that_is_too_large_is_told_from_a_node_that_is_low_on_memory(mach
     assert not budget.is_low_on_memory()
 
 
+@pytest.mark.parametrize(("used_mib", "is_half_used"), [(511, False), (512, True)])
+def test_a_node_knows_whether_it_has_used_half_of_its_share(machine, monkeypatch, used_mib, is_half_used):
+    budget = Budget(1024 * MIB)
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: used_mib * MIB)
+    assert budget.is_half_used() == is_half_used
+
+
 @pytest.mark.parametrize(
     ("cgroup", "file", "count"),
     [

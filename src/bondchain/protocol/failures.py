@@ -19,7 +19,7 @@ Kind = Literal[
     "too large",  # The run needs more memory than this node has. It may fit elsewhere.
     "error",  # Our code raised an exception: a bug that the run brings out, or a sick machine.
     "crash",  # The node's process died by itself during a task. The same two causes.
-    "oom kill",  # The kernel killed the process during a task, for lack of memory.
+    "oom kill",  # The kernel killed the process during a task, when it held much memory.
     "killed",  # Something else killed it during a task. Anybody can do that, so it proves nothing.
 ]
 

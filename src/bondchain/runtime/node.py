@@ -137,7 +137,7 @@ class NodeProcess:
             self._measured_s = now_s
             self._memory_bytes = self._budget.limit_bytes()
             self._is_low_on_memory = self._budget.is_low_on_memory()
-            self._recorder.note_oom_kills()
+            self._recorder.note_memory(is_large=self._budget.is_half_used())
         return Tick(
             now_s,
             task_cpu_s=self._task_cpu_s(),

@@ -5,7 +5,8 @@ the supervisor shares with the node and hands to the node's next process. That o
 the leader. A note costs about a microsecond, and no system call.
 
 The kernel's count of out-of-memory kills is noted too, twice a second. If a process died of SIGKILL and the
-count has risen since its last note, the kernel killed it for its memory.
+count has risen since its last note, the kernel killed it. That speaks against its runs only if it was large,
+since the kernel also kills a small node when other programs have taken the machine's memory.
 """
 
 import signal
@@ -14,12 +15,12 @@ from contextlib import suppress
 
 import msgspec
 
-from bondchain.protocol.failures import Death, ProgramPlace
+from bondchain.protocol.failures import Death, Kind, ProgramPlace
 from bondchain.system.memory import oom_kill_count
 from bondchain.system.supervisor import Predecessor
 
 SLOT_BYTES = 128  # A byte for the note's length, 0 if there is none; then the note.
-_INCARNATION, _OOM_KILLS = slice(0, 8), slice(8, 16)  # In the first slot.
+_INCARNATION, _OOM_KILLS, _IS_LARGE = slice(0, 8), slice(8, 16), 16  # In the first slot.
 _CRASH_SIGNALS = signal.SIGSEGV, signal.SIGBUS, signal.SIGILL, signal.SIGFPE, signal.SIGABRT
 
 
@@ -32,10 +33,11 @@ class Recorder:
         self._free_slots = list(reversed(self._slots))
         self.last_death = self._read(predecessor.exit_code)
         self.erase()
-        self.note_oom_kills()
+        self.note_memory(is_large=False)
         page[_INCARNATION] = incarnation.to_bytes(8)
 
-    def note_oom_kills(self) -> None:
+    def note_memory(self, is_large: bool) -> None:
+        self._page[_IS_LARGE] = is_large
         self._page[_OOM_KILLS] = oom_kill_count().to_bytes(8)
 
     def begin(self, place: ProgramPlace) -> int:
@@ -60,7 +62,8 @@ class Recorder:
         if exit_code >= 0:
             return Death(incarnation, f"exit code {exit_code}", "crash", places)
         if exit_code == -signal.SIGKILL and oom_kill_count() > int.from_bytes(self._page[_OOM_KILLS]):
-            return Death(incarnation, "the kernel's out-of-memory killer", "oom kill", places)
+            kind: Kind = "oom kill" if self._page[_IS_LARGE] else "killed"
+            return Death(incarnation, "the kernel's out-of-memory killer", kind, places)
         names = {number.value: number.name for number in signal.Signals}
         cause = names.get(-exit_code, f"signal {-exit_code}")
         return Death(incarnation, cause, "crash" if -exit_code in _CRASH_SIGNALS else "killed", places)

@@ -129,6 +129,10 @@ class Budget:
             self._low_below_bytes = 0
         return bool(self._low_below_bytes)
 
+    def is_half_used(self) -> bool:
+        """If the machine runs out of memory before the node has used half of its own, others took it."""
+        return self._used_bytes() >= self.limit_bytes() // 2
+
     def refusal(self, needed_bytes: int) -> OutOfMemory:
         """Say why a task cannot have its memory: other programs have taken it, or our own runs have."""
         room, limit, used = room_bytes(), self.limit_bytes(), self._used_bytes()

@@ -104,10 +104,15 @@ def test_a_harmful_run_fails_alone_and_can_be_resumed(
         assert restarts[-1]["gate_index"] == status["saved_gate_index"]
 
 
-def test_a_run_that_is_always_killed_at_one_gate_is_kept_apart_and_never_failed(tmp_path: Path) -> None:
+@pytest.mark.parametrize("action", ["kill", "oom kill"])
+def test_a_run_that_is_always_killed_at_one_gate_is_kept_apart_and_never_failed(
+    tmp_path: Path, action: str
+) -> None:
     with neighbours(tmp_path, ["m0", "m1"]) as s:
+        if action == "oom kill":
+            s.traps.put("small nodes")  # So it is other programs that have taken the memory.
         s.traps.put("hold", layer=60)
-        s.traps.arm("harmful gate", "kill", once=False)
+        s.traps.arm("harmful gate", action, once=False)
         run = s.submit("harmful", HARMFUL_JOB)
         wait_for("ten attempts", lambda: s.operator.status(run)["body"]["attempt"] >= 10)
         assert any("kept apart" in warning for warning in s.operator.status(run)["body"]["warnings"])

@@ -8,6 +8,7 @@ Tests steer it with files in the folder $FAULT_TRAPS:
     shuffle      {}: the leader draws a random layout five times a second.
     sizes        {}: the leader draws the swings of each layout, and the nodes the sizes of their tiles.
     slow disk    {"root": folder, "seconds": s}: each fsync below this folder takes so much longer.
+    small nodes  {}: nodes see how little memory they use. Otherwise they pass for large, as "oom kill" needs.
 
 If $FAULT_TRAPS_ONLY is set, only the slow disk is put in, and the functions whose names begin with one of its
 words, which are separated by commas.
@@ -123,6 +124,11 @@ def oom_kills(count):
     """The kernel's count, and one more for each time that a trap has played its out-of-memory killer."""
     played = FOLDER / "oom kills"
     return count() + (played.stat().st_size if played.exists() else 0)
+
+
+@wrap("bondchain.system.memory", "Budget.is_half_used")
+def oom_victims_are_large(is_half_used, budget):
+    return setting("small nodes") is None or is_half_used(budget)
 
 
 @wrap("bondchain.protocol.node.gates", "GateQueue.next_task")

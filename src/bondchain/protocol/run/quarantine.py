@@ -13,9 +13,10 @@ different standards of proof:
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
 
-A kill is evidence only if the kernel says that it was for lack of memory (runtime/recorder.py). Anybody can
-send any other kill, and one that comes a fixed time after each restart even hits the same gate every time.
-So those kills, like machines that fall silent or lose power, can quarantine a run but never fail it.
+A kill is evidence only if the kernel says that it was for lack of memory, and the node had used half of its
+own (runtime/recorder.py). Any other kill may come from anybody, and one that comes a fixed time after each
+restart even hits the same gate every time. So those kills, like machines that fall silent or lose power, can
+quarantine a run but never fail it.
 """
 
 from collections import Counter
