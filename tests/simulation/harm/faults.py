@@ -130,6 +130,9 @@ class Faults:
         has_peer = any(each is not machine and each.arithmetic == machine.arithmetic for each in machines)
         if has_peer and not any(each.sickness for each in machines):
             sickness = self._world.pick("raises", "crashes", "is killed")
+            # Only the kernel's kills could be held against a run. A draw here would shift all later ones.
+            if sickness == "is killed" and self._world.seed % 3:
+                sickness = "is killed for its memory"
             yield from self._set(machine, "sickness", sickness, None)
 
     def harmful_run(self):
