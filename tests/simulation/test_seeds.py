@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+from copy import copy
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from bondchain.protocol import layout
 from tests.simulation.harm import handicaps
 from tests.simulation.harness.simulation import LADDERS_FROM, SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
+from tests.simulation.harness.workloads import draw_ladder_workload
 
 # journal/testing/bugs-found.md says what they found. A seed tells another story once the code has changed, so
 # each bug also has a scripted test.
@@ -33,6 +35,17 @@ def test_the_seeds_of_the_first_release_still_pass(seed):
 
 @pytest.mark.parametrize("seed", [*range(300), *FAILED_SINCE_FIRST_RELEASE])
 def test_faults_change_only_the_speed(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", [LADDERS_FROM + 1286, LADDERS_FROM + 2203])
+def test_the_ladders_that_once_failed_pass_as_they_were_submitted_then(seed, monkeypatch):
+    def never_extended(number):
+        workload = copy(draw_ladder_workload(number))
+        workload.first_ladder, workload.results = None, {workload.ladder: workload.results[workload.ladder]}
+        return workload
+
+    monkeypatch.setattr("tests.simulation.harness.simulation.draw_ladder_workload", never_extended)
     simulate(seed)
 
 

@@ -15,7 +15,7 @@ from bondchain.protocol.effects import LogBug, Send, Tick
 from bondchain.protocol.failures import classify
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.status import job_status
-from bondchain.protocol.ledger import Ledger, Saved, runs_changed_by
+from bondchain.protocol.ledger import Ledger, Saved
 from bondchain.protocol.messages import Envelope, Orders, Report
 from bondchain.readout.point import Point
 from bondchain.schemas.shards import content_of
@@ -128,13 +128,15 @@ class Observer:
                 require(
                     not run.plan or self._plans[name, run.plan.version] == run.plan, "one owner", run.plan
                 )
-        for name in {job_of(name) for name in runs_changed_by(changes)} & ledger.runs.keys():
+        entries = (key.rpartition("/")[2] for key in changes if key.startswith("ledger/"))
+        for name in sorted(set(map(job_of, entries)) & ledger.runs.keys()):
             self._check_phase(jobs.get(name), ledger.job(name), saved.get(name, Saved()))
             if name in ledger.jobs:
-                self._check_rungs(ledger.jobs[name])
+                self._check_rungs(jobs.get(name), ledger.jobs[name])
         for name in runs.keys() - ledger.runs.keys():
             was_active = jobs[job_of(name)].phase == "active"
             require(not was_active, "nothing saved is lost", f"{name} was erased while active")
+            require(job_of(name) not in ledger.runs, "nothing saved is lost", f"{name} went before its job")
             self._ids.pop(runs[name].spec.key, None)
 
     def _workload_of(self, run):
@@ -147,7 +149,7 @@ class Observer:
             saved, workload = self.ledger.saved[run.id], self._workload_of(run)
             require(len(saved.points) == len(workload.points), "right answer", "a point is missing")
 
-    def _check_rungs(self, job):
+    def _check_rungs(self, before, job):
         """Each member's run is checked as any other. This is about which members there are."""
         runs = {member: self.ledger.runs[name] for member, name in job.runs.items()}
         results = self.workloads[job.spec.key].results
@@ -171,6 +173,11 @@ class Observer:
             require(ending == wanted, "right answer", f"the ladder ended with {ending}")
             for cap in climb.whole_caps:
                 require(runs[cap].phase == "done", "right answer", f"cap {cap} is {runs[cap].phase}")
+        if job.phase == "done" and before.phase != "done":  # Later, faults may take a given-up rung's points.
+            for rung in climb.rungs:
+                points = self.ledger.saved[runs[rung.max_bond].id].points
+                has_points = points and points[-1].layer >= rung.layer
+                require(has_points, "right answer", f"a point at cap {rung.max_bond} is missing")
 
     def _check_phase(self, before, job, saved_before):
         require(self._ids.setdefault(job.spec.key, job.id) == job.id, "one run for each key", job.id)
@@ -205,8 +212,8 @@ class Observer:
             if manifest not in before.manifests:
                 self._check_manifest(manifest, saved, workload)
         for number, point in enumerate(saved.points):
+            require(point.file in saved.copies, "two copies", point.file)
             if before.points[number : number + 1] != (point,):
-                require(point.file in saved.copies, "two copies", point.file)
                 read = untimed(msgspec.msgpack.decode(self._read(point.file), type=Point))
                 require([read] == workload.points[number : number + 1], "right answer", f"point {number}")
         self._check_losses(run, before, saved, events)
