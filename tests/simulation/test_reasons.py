@@ -10,6 +10,8 @@ from tests.simulation.harness.people import insist
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
 
+REPORTED_WITHIN_S = 0.6  # For a node's next report, and then the leader's next tick.
+
 
 @pytest.fixture
 def reasons(monkeypatch):
@@ -64,6 +66,14 @@ def test_a_node_that_was_slow_to_load_is_not_called_cut_off(seconds, reasons, mo
         assert not cluster.leader().core.roster.backoff.details(Why.LINK_BROKEN)
         assert cluster.run.restart_count == 0
         cluster.finish()
+
+
+def test_a_slow_load_is_named_once_all_have_been_idle_for_half_the_grace_period(reasons, monkeypatch):
+    with scene(moves_per_s=0.001, machine_count=4, grace_s=10.0) as cluster:
+        name = delay_a_load(cluster, monkeypatch, 12.0)
+        idle_s = idle_time_after(cluster, 4.0)
+        cluster.world.run_for(cluster.shape.grace_s / 2 + REPORTED_WITHIN_S - idle_s)
+        assert reasons == {f"{name} cannot load the run's files"}
 
 
 def test_a_node_that_was_slow_to_load_and_is_cut_off_too_is_found_out(monkeypatch):
