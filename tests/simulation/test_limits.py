@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from bondchain.mps.program import Program
+from bondchain.mps.tiles import TileLoop
 from tests.simulation.harness import limits, network, simulation, workloads
 from tests.simulation.harness.simulation import SMALL_LIMITS_FROM, simulate
 from tests.simulation.harness.store import Store
@@ -20,6 +21,17 @@ LIKELY_SEEDS = {"REPAIRS_AT_ONCE": [SEEDS[152], SEEDS[179], SEEDS[223]]}
 
 @pytest.mark.parametrize("seed", SEEDS[:100])
 def test_faults_change_only_the_speed_with_small_limits(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", SEEDS[:30])
+def test_faults_change_only_the_speed_when_a_node_handles_one_site_at_a_time(seed, monkeypatch):
+    """Only the loop still gives out two, since a gate with a task of its own needs both of its sites."""
+    take = TileLoop.take
+    monkeypatch.setattr(TileLoop, "take", lambda loop, most_sites: take(loop, max(2, most_sites)))
+    monkeypatch.setattr(
+        simulation, "draw_small_limits", lambda world: limits.draw_small_limits(world) | {"SITES_AT_ONCE": 1}
+    )
     simulate(seed)
 
 

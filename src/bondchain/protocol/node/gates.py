@@ -26,7 +26,9 @@ from bondchain.protocol.messages import TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.tasks import Advanced, RunGate, RunTiles
 
-SITES_AT_ONCE = 1024  # In one event. Each may need a page of the program, which takes up to 0.1 ms.
+# In one event. Each may need a page of the program, which takes up to 0.1 ms. It must be at least two, since
+# a gate gets a task of its own only when both of its sites come out of the loop together.
+SITES_AT_ONCE = 1024
 WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by blocks, and takes over 70 MB.
 STAY_S = 0.02  # A thread stays in the loop this long, which is far longer than the Python between two stays.
 SHORTEST_TILE_S = 100e-6  # A tile should last much longer than it takes to claim its sites.
