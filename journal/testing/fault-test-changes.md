@@ -72,20 +72,25 @@ as strict as before. New faults and new tests need no entry.
 | The campaign's "lose a rack" | It no longer waits for one of the load's researchers to have a run. The runs that there are must go on, as before. It now also submits a run of its own, which must end, and reads every result whose files are on the other disks (`outages.py`). It draws nothing new, still strikes straight after any other fault, and has the same limits | [Seed 72001](bugs-found.md#a-rack-lost-before-an-empty-disk-was-repaired): all the researchers may rightly be waiting for results that are in the rack. The seed takes six minutes, so its sequence joins the suite as a scene | The test was wrong. Its replacement was **weakened, and is restored**: see [the review](#the-lost-rack-reviewed) |
 | `short_of_copies`, in the checker and in `Cluster.wait_for_copies` | Besides counting a run's points as before, it wants each input and each point of every rung by name. The names come from the store, in a new kind of line, `saved`. A forged record in which other points stand in is caught | In seed 72001 a ladder's nine stranded files raised no alarm | Stricter about copies: the count remains, and the forged record passes without the names. **Two slips are mended:** the wait for the store had 240 s of its own inside the limit of 120 s, and a campaign that could not read the names fell back to counting in silence |
 | The campaign | After the faults that a seed deals, it revokes one worker, so each seed deals what it did. `BLAMES` allows "was revoked" only in that fault. The three ways to damage a disk moved to `damage.py`, unchanged | A new fault | Seed 72001 deals the same faults at the same workers up to the lost rack, and the damage is the same code. **Weakened, and restored:** the revocation came before the last count of copies, so it gave earlier repairs more time, and could set off one that was stuck. Two copies, in two racks, are now also required before it |
-| All that the three rows above call restored or mended | As they say. `make faults` ends with seed 72001. `_signal` moved to `damage.py`, unchanged | Made by the one who checked those rows | Each only adds a condition or shortens a wait. Nobody else has read them yet |
+| All that the three rows above call restored or mended | As they say. `make faults` ends with seed 72001. `_signal` moved to `damage.py`, unchanged | Made by the one who checked those rows | Each only adds a condition or shortens a wait, as a second checker read them (ebe2200). A run of the load is again due within 120 s, and the one excuse needs every researcher to be stranded |
 | `simulate` and `scene` | A new `overlapping_moves` lets forced moves ignore the run controller's wait for the move before: in a seed until all is healed, and in a scene throughout | [Moves now wait](../balancing/short-runs.md#a-move-waits-for-the-one-before), so forced ones would no longer overlap, as drains still can. After the healing, and in seeds with the real balancer, the wait is the real one. No limit, draw or check changed | As strict, by an independent review. While faults strike, moves overlap as they did; what changed after the healing is the system. Seeds 0 to 39 make 570 moves, where they made 714, and the planted bugs in migrations, site batches and swings are still caught. **A gap:** the simulator's forced moves never meet the real wait during faults. The scene "cuts jump" does, and fails if moves stop |
-| The simulator's harmful runs, and `tests/simulation/test_blame.py` | The run that must fail is now one that the kernel kills for its memory. A run that is plainly killed at one gate must instead outlast 12 lost attempts in quarantine, cost the others no more restarts than before, and give the right answer once the kills stop. Seeds draw what they did, and a third of their killing runs are of the second kind. Sick machines are tried with both kinds of kill | [The control experiment is gone](../surviving/blame.md), and with it `wait_s` in the simulated node | Not yet checked |
-| `tests/faults/scenes/test_blame.py`, and the campaign's "a run that kills its nodes" | The trap `kill` became `oom kill`, which also raises the count that the node reads. A new scene keeps the plain kill: ten attempts, never failed, at most two restarts of the others, and then the right answer | The same | Not yet checked |
-| The simulator's seeds from 10¹⁸ on, and `limits.py` | They are new: runs of every kind with [small limits](simulator.md#small-limits), and in half of them slow cores that nobody notices. The limits that all seeds drew have moved to that file. Four planted bugs are new. Lower seeds tell the stories that they told | Short chains never reached the code behind most limits. Before the first commit, `SITES_AT_ONCE` was also drawn as 1, which left 11 of 160 seeds stuck; it is now 2 or 3, for the reason given there | Not yet checked |
-| `test_reasons.py`, "slow to load" | Any other reason is forbidden as before. The right one is required whenever all nodes were idle for half the grace period, which must be so at 7.3 and 12 s. At 6.1 s it was required always | It failed when one moving rate changed the orders, and so the draws. The leader tells of a slow load after 5 s of idleness, and the neighbours compute for 0.5 to 1.15 s first, by chance. In ten worlds they took too long in one, before the change as after it | Not yet checked |
-| `test_reasons.py`, "revoked machines" | It revokes two machines that take part in the attempt, where it revoked m1 and m2 and asserted that they did | That assertion failed after the same change: the scene's layouts are drawn at random, and the second left m2 out | Not yet checked |
-| The checker, the nemesis and the campaign | The checks have moved to `promises/`, and the nemesis's waits to `lookout.py`. Conditions are named, and comments are added. Two messages for a wait that ran out are worded otherwise. No check, limit, draw or order of draws changed | Both files had 500 lines | Not yet checked |
-| `test_check.py`, "import nothing of the cluster" | It allows the module of example circuits, and its folder's empty opening | The load's circuits moved there from `benchmarks/`, and the test failed. Whatever that module imports is still judged | Not yet checked |
-| The simulator's harness | Its faults are now in `harm/`, its last checks in `promises/ending.py` and its patches in `substitutes.py`. The census and the observer are split into named steps, and a fuse has named fields. No check, limit or draw changed | To be readable. 320 seeds of all six kinds have the same hash of their stories before and after | Not yet checked |
-| Planted bugs "leaves before it has handed on" and "older manifest"; `test_saving.py`'s stale layer; `overlapping_moves` | The same bugs and substitutes, planted in the functions that now hold those lines: `RunController._steer` and `_try_to_start`, `RunAhead.nearer_layer`, `has_settled` | The controller was rewritten, with the same stories for the same seeds | Not yet checked |
-| `test_limits.py`, the census | For `REPAIRS_AT_ONCE` it tries three seeds first, and then the same 300 as before | The search took 108 s | Not yet checked |
-| The traps for fsyncs and for the hold; `test_recovery.py`, "waits for both holders" | Conditions are named. The test finds its two holders with the helper of `test_saving.py`, which chooses the same pair | To be readable | Not yet checked |
-| `test_seeds.py` | Seeds 10¹⁸ + 393 and 10¹⁸ + 4,583 are added to those that once failed | They failed | Not yet checked |
+| The simulator's harmful runs, and `tests/simulation/test_blame.py` | The run that must fail is now one that the kernel kills for its memory. A run that is plainly killed at one gate must instead outlast 12 lost attempts in quarantine, cost the others no more restarts than before, and give the right answer once the kills stop. Seeds draw what they did, and a third of their killing runs are of the second kind. Sick machines are tried with both kinds of kill | [The control experiment is gone](../surviving/blame.md), and with it `wait_s` in the simulated node | **Weakened, and restored in part.** The seeds' sick machines had only plain kills, which no longer count, so they could not be wrongly held against a run. Two seeds in three now use the kernel's. The tests of random kills also pass trivially now, and with the kernel's kills they fail a healthy run on one machine. The system is mended for small nodes. For large ones it is [a narrower promise](../surviving/blame.md), which docs/guarantees.md now states |
+| `tests/faults/scenes/test_blame.py`, and the campaign's "a run that kills its nodes" | The trap `kill` became `oom kill`, which also raises the count that the node reads. A new scene keeps the plain kill: ten attempts, never failed, at most two restarts of the others, and then the right answer | The same | The scenes are as strict. **The campaign was broken, and is mended:** its nodes did not load the trap for the kernel's count, so its harmful run could never fail. Four such faults of seed 5 now pass |
+| The simulator's seeds from 10¹⁸ on, and `limits.py` | They are new: runs of every kind with [small limits](simulator.md#small-limits), and in half of them slow cores that nobody notices. The limits that all seeds drew have moved to that file. Four planted bugs are new. Lower seeds tell the stories that they told | Short chains never reached the code behind most limits. Before the first commit, `SITES_AT_ONCE` was also drawn as 1, which left 11 of 160 seeds stuck; it is now 2 or 3, for the reason given there | The new seeds only add, and lower ones draw the same limits in the same order. **Dropping 1 was too wide, and it is restored** where it makes sense. The loop cannot give out half a pair and get on, so there the test was wrong. But backlogs and retained values can go one site at a time. 30 seeds in `test_limits.py` now do that, and the first 160 pass |
+| `test_reasons.py`, "slow to load" | Any other reason is forbidden as before. The right one is required whenever all nodes were idle for half the grace period, which must be so at 7.3 and 12 s. At 6.1 s it was required always | It failed when one moving rate changed the orders, and so the draws. The leader tells of a slow load after 5 s of idleness, and the neighbours compute for 0.5 to 1.15 s first, by chance. In ten worlds they took too long in one, before the change as after it | **Weakened, and restored.** At 6.1 s the nodes are now idle for 5.14 s, so that case requires no reason, and a leader that took a second longer to tell would pass. A new test requires the reason after 5.6 s of idleness, the most that the old one could allow. It comes after 5.48 s |
+| `test_reasons.py`, "revoked machines" | It revokes two machines that take part in the attempt, where it revoked m1 and m2 and asserted that they did | That assertion failed after the same change: the scene's layouts are drawn at random, and the second left m2 out | As strict: two participants are revoked, with the same 3 s, and exactly those must be named |
+| The checker, the nemesis and the campaign | The checks have moved to `promises/`, and the nemesis's waits to `lookout.py`. Conditions are named, and comments are added. Two messages for a wait that ran out are worded otherwise. No check, limit, draw or order of draws changed | Both files had 500 lines | As strict, by a comparison of each function's syntax tree before and after. The sets of faults that justify a reason are the same |
+| `test_check.py`, "import nothing of the cluster" | It allows the module of example circuits, and its folder's empty opening | The load's circuits moved there from `benchmarks/`, and the test failed. Whatever that module imports is still judged | As strict: only those two modules are excused, and not what they import |
+| The simulator's harness | Its faults are now in `harm/`, its last checks in `promises/ending.py` and its patches in `substitutes.py`. The census and the observer are split into named steps, and a fuse has named fields. No check, limit or draw changed | To be readable. 320 seeds of all six kinds have the same hash of their stories before and after | As strict, by the same comparison. The limit after the healing is 600 s, as it has been since the simulator's first commit |
+| Planted bugs "leaves before it has handed on" and "older manifest"; `test_saving.py`'s stale layer; `overlapping_moves` | The same bugs and substitutes, planted in the functions that now hold those lines: `RunController._steer` and `_try_to_start`, `RunAhead.nearer_layer`, `has_settled` | The controller was rewritten, with the same stories for the same seeds | As strict: they are the same faults, and are caught for the same promises. The controller calls `has_settled` through its module, so the substitute takes effect |
+| `test_limits.py`, the census | For `REPAIRS_AT_ONCE` it tries three seeds first, and then the same 300 as before | The search took 108 s | As strict: the three are among the 300 |
+| The traps for fsyncs and for the hold; `test_recovery.py`, "waits for both holders" | Conditions are named. The test finds its two holders with the helper of `test_saving.py`, which chooses the same pair | To be readable | As strict: the same conditions, and the same pair |
+| `test_seeds.py` | Seeds 10¹⁸ + 393 and 10¹⁸ + 4,583 are added to those that once failed | They failed | It only adds seeds. Both were mended in the system |
+| `tests/cli/test_slurm.py`, "time limits" (not listed when it was made) | The restart is compared with the last checkpoint before it, where it was compared with the last of all | A slow host may save another before the test looks | As strict: a later checkpoint says nothing about the restart, which must still be at or beyond all work done before. The file's four tests pass |
+| `test_garbage.py` (not listed when it was made) | Its bad packet follows the renamed fields `payload` and `tracked_sites` | They were renamed | As strict: the decoder gets as far as the bad dtype |
+| The simulator's last check of the disks (not listed when it was made) | A failed job may keep its folder `work` | All of a job's runs share that folder | As strict: a failed run could always keep any folder |
+| The traps, and the scenes of `test_blame.py` | Nodes pass for large, unless the trap `small nodes` is set. "Never failed" also runs with the kernel's kills of small nodes. The campaign's nodes load the traps `oom` | [Only the kill of a large node is evidence](../surviving/blame.md), and no test's node is large | The harmful run must fail as before. The new case fails if the size of a node is ignored. Its author and one other have read it |
+| The simulator's sick machines, its observer, `test_seeds.py`, `test_reasons.py`, `test_limits.py`, and one new planted bug | All that is called restored from "the simulator's harmful runs" on, and [below](#a-job-has-members). The observer also finds the changed jobs by itself, where it asked the ledger's code, and requires that no run is erased before its job | Made by two who checked those rows | Each only adds a condition or a case, except that a sick machine's kills are of another kind in two seeds of three. The second checker has read the first one's part. Not yet checked: the second one's, which is the two checks of points, and the seeds with one site at a time |
 
 ## The lost rack, reviewed
 
@@ -136,7 +141,7 @@ they were kept for. `simulate(seed, as_first_release=True)` draws from the old l
 and all 125 then draw the kinds of fault and the researchers' plans that they did. `make test` runs the kept seeds that way, and seeds 0 to 299
 both ways. What happens after the first message still differs whenever the protocol does, which is why each bug also has a scripted test.
 
-## Effects as plain data (not yet checked)
+## Effects as plain data
 
 Effects no longer carry closures or labels, and sites always cross a cut in a `SiteBatch`. No check, limit, timing, workload or seed was changed,
 and 209 seeds told the same stories before and after, line for line.
@@ -149,18 +154,24 @@ and 209 seeds told the same stories before and after, line for line.
 | `test_garbage.py` | The malformed site is inside a `SiteBatch`, so that the decoder still gets as far as the site |
 | Planted bugs, the census and the trap `migration`, later | They follow renamed methods and fields of a node. The hashes of 280 seeds' stories stayed the same |
 
-## The move into a folder for each actor (not yet checked)
+**Checked: as strict.** The traps spring on the same tasks, and each planted bug is the same fault and is caught for the same promise.
+
+## The move into a folder for each actor
 The scenes went to `tests/faults/scenes/`, the campaign's faults to `tests/faults/harm/`, and the simulator to
 `tests/simulation/harness/` and `promises/`. Imports, traps and the simulator's drawn limits name the modules' new places.
 The limits are drawn in the same order, from the same values.
 One check changed: `test_check.py` lists the folders that the checker may import, and the numerics now lie in four. Since
 `system/` also holds code that was the cluster's, the test names the two files of it that were allowed before.
 
-## One more file that the checker may import (not yet checked)
+**Checked: as strict.** Apart from that list only names changed, and the four folders hold what `mps/` held.
+
+## One more file that the checker may import
 `test_check.py` now also allows `system/parser_race.py`. Its one function, which retries a parse, was in `reference/code_digest.py`, where the
 checker already loaded it. It imports nothing of the cluster.
 
-## A job has members (not yet checked)
+**Checked: as strict.** The test still sees whatever that file imports.
+
+## A job has members
 The rungs of a ladder are now separate runs, which share no checkpoints, and events in a job's history name their member. No limit, timing or seed was changed.
 
 | Where | Change, and why it is as strict |
@@ -175,3 +186,11 @@ The rungs of a ladder are now separate runs, which share no checkpoints, and eve
 | `test_the_checkpoint_that_a_rung_takes_over_must_stay` | No rung takes one over. Replaced by a test that a checkpoint must stay until its own member has a newer one |
 | `scenes/test_ladders.py` | The trap and the last check look for `member_started`, where they looked for `rung`. It is committed at the same moment: when the policy has chosen the next cap. A test of rungs side by side is new |
 | `test_blame.py`, `test_old_bugs.py` | They name the modules and the task to which the code has moved |
+
+**Checked: weakened in three places, and restored.** The rest is as strict, the campaign's checks included.
+
+| What was lost | What is required now |
+|---|---|
+| A finished ladder had the points of every rung | It has them in the commit that ends it. Afterwards only a fault may take those of a rung that was given up, and a new planted bug drops them |
+| Each point of a ladder had its copies on record at every commit. The check of plain runs looked only at new points | Each point of every run has, at every commit |
+| Seeds 10¹⁵ + 1,286 and 10¹⁵ + 2,203 were kept for ladders that were submitted once | They also run with no ladder extended |

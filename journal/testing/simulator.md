@@ -43,14 +43,15 @@ code for a second page had never run here. The seeds from 10¹⁸ on draw all su
   without it. Spies on private methods were the alternative, and would have to follow every rewrite.
 - **One site at a time is too few.** With `SITES_AT_ONCE` at 1, 11 of the first 160 seeds were stuck. A gate that needs a task of its own
   starts when both of its sites come out of the native loop together, and one at a time they only go back in. All 11 pass when the loop alone
-  gives out two. The real limit is 1,024, where a pair that is split comes out whole the next time, so the table begins at 2.
+  gives out two. The real limit is 1,024, where a pair that is split comes out whole the next time, so the table begins at 2. A test of its own
+  runs 30 seeds with 1 everywhere but in the loop.
 
 Of the first 3,060 such seeds one failed, for [a real bug](bugs-found.md#a-hung-disk-that-moves-kept-hidden). The rarest limit is that on
 repairs at once, which makes a difference in 3 of the 173 seeds that draw it among the first 300.
 
 ## Can it fail?
 `test_planted_bugs.py` changes the source of one function at a time, and requires that the *right* promise is found
-broken. All are caught: 15 in release 0.1, and now 24. Three of the 15 at first took 40 to 155 s, which showed that the faults were
+broken. All are caught: 15 in release 0.1, and now 26. Three of the 15 at first took 40 to 155 s, which showed that the faults were
 badly aimed: they seldom paused a leader inside a commit, or took down both holders of one file. Both are now
 faults of their own. A pause that was not reported passed while the check allowed 10 s; it now allows 3.5 s.
 
