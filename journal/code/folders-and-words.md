@@ -66,6 +66,24 @@ Python only. A line of code is one that is not blank, a comment or a docstring.
 | Jobs with members | +444 |
 | Merging after that | −262 |
 
+## What it did to behaviour and speed
+Across the move and the renaming, 10,000 seeds of the simulator told the same stories, event for event. Whole jobs were then timed in turn at 2e432d9
+and 0103c32, three times each, on 32 cores of an AMD EPYC. State digests were equal in every plain run, among them dense, blocked, warm and single-precision ones.
+
+| Seconds | Before | After |
+|---|---|---|
+| `lab`, 1,500 × 600, cap 8 | 2.23, 2.31, 2.38 | 2.21, 2.36, 2.15 |
+| the same on 8 nodes | 2.60, 2.69, 2.68 | 2.42, 2.78, 2.27 |
+| `lab`, 512 × 200, cap 64 | 3.43, 3.56, 3.62 | 3.42, 3.73, 3.41 |
+| the same with error bars | 5.46, 5.57, 5.28 | 5.08, 5.39, 5.10 |
+| `lab`, 40 × 60, cap 256 | 4.47, 4.07, 4.02 | 3.97, 4.07, 3.90 |
+| the same with error bars | 5.07, 5.03, 5.04 | 4.01, 4.28, 4.12 |
+| `fsim`, 256 × 200, cap 64, a series | 1.93, 1.89, 1.99 | 1.79, 1.97, 1.84 |
+| `steps`, 128 × 1,000, cap 64 | 2.21, 2.42, 2.18 | 2.28, 2.28, 2.22 |
+| `hotspot`, 1,500 × 100, cap 256, on 32 nodes | 6.02, 5.86, 5.67 | **8.22, 6.75**, 5.66 |
+
+Only the last row looks slower. Between the two commits the balancer's rule for [short runs](../balancing/short-runs.md) also changed.
+
 ## Read by a newcomer
 A reader who had not seen the code began at the README of 783a858, read the architecture and the glossary, and then answered four questions.
 The counts leave out those pages, and an `__init__.py` that only showed the way. It was one reader, who also judged which files had been needed.

@@ -57,7 +57,7 @@ ran alternately, three times. The state digests were equal in all.
 | `ising`, 100 qubits, cap 64. About 1.3 s | overloaded | 1.21, 1.26, 1.32 | 1.28, 1.30, 1.16 |
 
 So the half cap now hides in cores that the whole one leaves idle, and gains next to nothing where there are none: its work has to be done.
-The rows of the overloaded host show mostly its noise. **8 and 32 cores, where more are idle, were not measured again.**
+The rows of the overloaded host show mostly its noise. On 32 cores, bars now cost 1.03 times the plain run where they cost 1.24, and 1.49 where they cost 1.53 ([the runs](../code/folders-and-words.md#what-it-did-to-behaviour-and-speed)).
 A tolerance still goes in turn, and chose the same caps: 20.7, 20.6 and 21.2 s before, and 25.1, 21.7 and 20.4 s after, on the overloaded host.
 
 We had expected less code, and got about 440 lines more. A quarter of that is from splitting the leader's one class into five files. The rest

@@ -9,12 +9,13 @@ from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.frontend.display import Display
-from bondchain.frontend.execution import Execution
+from bondchain.frontend.execution import Execution, SeriesFeed
 from bondchain.frontend.job import JobDescription
 from bondchain.launch import one_host
 from bondchain.launch.one_host import HostOptions
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
 from bondchain.results.result import Result
 from bondchain.schemas.submission import Tuning
 from tests.command import bondchain, workload
@@ -89,3 +90,17 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
         }
     assert counts[before_cut] >= counts[before_cut - 1], "a point that had been shown was lost"
     assert all(told == sorted(set(told)) for told in (counts[:before_cut], counts[before_cut:]))
+
+
+def test_no_point_of_a_ladder_is_told_before_the_smaller_cap_has_read_it(tmp_path):
+    ladder, request = Ladder((2, 4)), Request(every_layers=2)
+    job = JobDescription(workload("ising", tmp_path, 6, 4), Truncation(4), request, ladder=ladder)
+    (whole,) = Execution([job], Display(quiet=True)).in_this_process()
+    smaller, larger = whole.ladder
+    told = []
+    feed = SeriesFeed(told.append)
+    feed.fetch(lambda: replace(whole, ladder=()), ladder)
+    feed.fetch(lambda: replace(whole, ladder=(replace(smaller, plain_series=None), larger)), ladder)
+    assert not told
+    feed.fetch(lambda: whole, ladder)
+    assert told == [whole]

@@ -27,6 +27,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.reference.loop import is_users_state, run_job
 from bondchain.reference.state import load_state, save_state
+from bondchain.results.ladder import Ladder
 from bondchain.results.policies import Decision, policy_for
 from bondchain.results.result import Frame, Origin, Result
 from bondchain.schemas.status import Status
@@ -53,7 +54,7 @@ class SeriesFeed:
     """Gives `on_points` one job's result so far, whenever its series has grown.
 
     No point is told twice, even if the job is begun again elsewhere. Of a ladder, it tells only the series of
-    the largest cap, since no other is sure to be that of the result.
+    the largest cap, since no other is sure to be that of the result, and only once its bars are final.
     """
 
     def __init__(self, on_points: OnPoints | None) -> None:
@@ -65,16 +66,16 @@ class SeriesFeed:
         is_under_way = status.ended_at is None and not status.stale
         is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
         if is_under_way and is_at_largest_cap and status.point_count > self._fetched_count and self.is_due:
-            self.fetch(partial(client.result, status.run, partial=True), status.max_bond)
+            self.fetch(partial(client.result, status.run, partial=True), status.ladder)
             self._fetched_count = status.point_count
 
     @property
     def is_due(self) -> bool:
         return self._on_points is not None and time.monotonic() >= self._due_s
 
-    def fetch(self, so_far: Callable[[], Result], largest_cap: int) -> None:
+    def fetch(self, so_far: Callable[[], Result], ladder: Ladder | None = None) -> None:
         began_s, result = time.monotonic(), so_far()
-        if result.max_bond == largest_cap:
+        if ladder is None or _has_final_bars(result, ladder):
             self.tell(result)
         self._due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
 
@@ -82,6 +83,12 @@ class SeriesFeed:
         if self._on_points and result.series and len(result.series) > self._told_length:
             self._told_length = len(result.series)
             self._on_points(result)
+
+
+def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
+    """Rungs run side by side, and a point that a smaller cap has yet to read would pass for not converged."""
+    lengths = [len(rung.series or ()) for rung in so_far.ladder]
+    return so_far.max_bond == ladder.max_bond and bool(lengths) and min(lengths) == lengths[-1]
 
 
 class _TooSlow(Exception):
@@ -235,7 +242,7 @@ class Execution:
             self._display.tell_of_climb("", asked.ladder, decision.climb)
             # A ladder's largest cap goes first here, so its points would have no bars yet.
             if not asked.ladder and job.feed.is_due:
-                job.feed.fetch(so_far, member)
+                job.feed.fetch(so_far)
 
         self._check_cancelled()
         start = load_state(asked.start_state, header) if asked.start_state else None
