@@ -124,7 +124,8 @@ def test_there_is_no_ceiling_on_qubits():
 
 
 def test_a_bad_pub_is_refused_before_any_other_runs(monkeypatch):
-    monkeypatch.setattr("bondchain.frontend.execution.run_job", lambda *_, **__: pytest.fail("it ran"))
+    for name in "run_job", "run_member":
+        monkeypatch.setattr(f"bondchain.frontend.execution.{name}", lambda *_, **__: pytest.fail("it ran"))
     with pytest.raises(ValueError, match="broadcast"):
         Estimator(4).run([PUBS[0], (ANSATZ, OPERATORS, angles(2))])
     with pytest.raises(BadInput, match="measure_all"):
@@ -138,9 +139,10 @@ def test_a_bad_pub_is_refused_before_any_other_runs(monkeypatch):
 def test_a_sweep_runs_side_by_side_and_can_be_cancelled(server):
     client = Client.from_environment(**server)
     job = Estimator(256, **server).run([(brickwork(24, 600, seed), "Z" * 24) for seed in range(2)])
-    while [run.state for run in client.runs()] != ["running"] * 2:
+    while not (runs := client.runs()) or client.history(runs[0].run).count(b'"attempt":1') < 2:
         assert job.running()
         time.sleep(0.05)
+    assert len(runs) == 1
     job.cancel()
     with pytest.raises(RunFailed):
         job.result()

@@ -74,8 +74,8 @@ def collect(name: str, family: Family, seed: int, path: Path) -> None:
         circuit.barrier()
     probed = msgspec.structs.replace(request, probes=True)  # Separate runs keep their probes.
     jobs = [JobDescription(circuit, Truncation(cap, family.cutoff), probed) for cap in sorted(family.caps)]
-    results = Execution(jobs, Display(quiet=True)).in_this_process()
-    ladder = Ladder(name, list(results), *_exact_series(family, stretches, request))
+    results = [Execution(job, Display(quiet=True)).in_this_process() for job in jobs]
+    ladder = Ladder(name, results, *_exact_series(family, stretches, request))
     path.write_bytes(msgspec.msgpack.encode(ladder))
 
 

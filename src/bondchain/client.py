@@ -32,6 +32,7 @@ from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
 from bondchain.reference.state import save_state
+from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
 from bondchain.schemas.shards import Shard, fits_name
@@ -99,8 +100,17 @@ class Client:
 
     # Runs.
 
-    def submit(self, circuit: Path, submission: Submission, start: Path | None = None) -> str:
-        """Return the run's id, once the submission is durable. `start` is the folder of a saved state."""
+    def submit(
+        self,
+        circuit: Path,
+        submission: Submission,
+        start: Path | None = None,
+        members: MemberList | None = None,
+    ) -> str:
+        """Return the run's id, once the submission is durable. `start` is the folder of a saved state.
+
+        With `members`, the file holds a list of circuits, as `results.members.write_list` writes them.
+        """
         name = "".join(letter if letter.isprintable() else "?" for letter in submission.name)[:255]
         settings = msgspec.json.encode(replace(submission, name=name))
         shards = sorted(start.glob("*.npz")) if start else []
@@ -112,6 +122,8 @@ class Client:
                 return leader
             with ExitStack() as stack:
                 files: list[Any] = [("submission", ("submission", settings, "application/json"))]
+                if members:
+                    files.append(("members", ("members", msgspec.msgpack.encode(members))))
                 for part, path in [("circuit", circuit), *(("state", shard) for shard in shards)]:
                     try:
                         files.append((part, (part, stack.enter_context(path.open("rb")))))

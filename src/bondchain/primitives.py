@@ -3,14 +3,16 @@
     Estimator(max_bond=64).run([(circuit, observables, parameter_values)]).result()[0].data.evs
     Sampler(max_bond=64).run([circuit], shots=1000).result()[0].data.meas.get_counts()
 
-Each set of parameter values is one run, and runs go side by side. Bits are in Qiskit's order throughout.
+One call is one job, with a member for each set of parameter values. Bits are in Qiskit's order throughout.
 """
 
 import secrets
+import threading
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import replace
 from itertools import islice
 from pathlib import Path
@@ -36,6 +38,7 @@ from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import classical_bits
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.ladder import Ladder
+from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
 
 __all__ = ["Estimator", "Sampler"]
@@ -79,11 +82,18 @@ class _Primitive:
 
     def _start(self, pubs: Sequence[_PubWork]) -> "PrimitiveJob":
         display = Display(quiet=not self._progress)
-        execution = Execution([job for pub in pubs for job in pub.jobs], display)
+        jobs, cancelled = [job for pub in pubs for job in pub.jobs], threading.Event()
+
+        def run(job: JobDescription) -> Result:
+            return self._runner(Execution(job, display, cancelled=cancelled))
 
         def work() -> PrimitiveResult:
+            results: Sequence[Result] = ()
             with display:
-                results = self._runner(execution)
+                if len(jobs) > 1:
+                    with suppress(LargeLadder):  # Then each must be a job of its own.
+                        results = run(JobDescription.of_list(jobs)).members
+                results = results or [run(job) for job in jobs]
             if doubtful := [result for result in results if result.warnings]:
                 worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
                 warnings.warn(" ".join(worst.warnings), stacklevel=1)
@@ -91,7 +101,7 @@ class _Primitive:
             pub_results = [pub.finish(list(islice(in_order, len(pub.jobs)))) for pub in pubs]
             return PrimitiveResult(pub_results, metadata={"version": 2})
 
-        return PrimitiveJob(work, execution.cancel)
+        return PrimitiveJob(work, cancelled.set)
 
 
 class Estimator(_Primitive, BaseEstimatorV2):  # type: ignore[misc]

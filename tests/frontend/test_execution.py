@@ -5,7 +5,6 @@ import os
 import signal
 
 import pytest
-from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.frontend.display import Display
@@ -25,7 +24,7 @@ from tests.faults.scene import Traps
 REQUEST = Request(every_layers=10, entropies=True, start_bits="01" * 12)
 STRIDE = 100  # Layers between two blows. The run is held there, so no blow can come too late.
 VICTIMS = ["node", "coordinator", "everything", "node", "node"]
-RUN = "r2"  # The larger cap's.
+RUN = "r1"
 
 
 class PowerCut(Exception):
@@ -49,8 +48,8 @@ def kill(victim: str, folder, client: Client) -> None:
 
 def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     circuit, folder = workload("lab", tmp_path, 24, STRIDE * (len(VICTIMS) + 1)), tmp_path / "run"
-    jobs = [JobDescription(circuit, Truncation(cap), replace(REQUEST, probes=True)) for cap in (6, 12)]
-    expected = Execution(jobs, Display(quiet=True)).in_this_process()
+    job = JobDescription(circuit, Truncation(12), REQUEST, ladder=Ladder((6, 12)))
+    expected = Execution(job, Display(quiet=True)).in_this_process().ladder
     traps, victims, seen = Traps(tmp_path / "traps"), list(VICTIMS), []
     for setting in traps.launcher[1:]:
         monkeypatch.setenv(*setting.split("=", 1))
@@ -68,12 +67,12 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
                     raise PowerCut
 
     def run(nodes: int):
-        execution = Execution(jobs, Display(), Tuning(checkpoint_every_s=0), strike)
+        execution = Execution(job, Display(), Tuning(checkpoint_every_s=0), strike)
         return execution.on_this_host(HostOptions(nodes, machines=2, folder=folder))
 
     with pytest.raises(PowerCut):
         run(nodes=4)
-    before_cut, records = len(seen), run(nodes=3)
+    before_cut, records = len(seen), run(nodes=3).ladder
 
     history = list(map(json.loads, bondchain("history", RUN, "--dir", folder).stdout.splitlines()))
     restarts = [event["gate_index"] for event in history if event["event"] == "restart"]

@@ -118,7 +118,7 @@ BUGS = {
     ),
     "a restart from an older manifest": (
         "newest manifest",
-        RunController._try_to_start,
+        RunController._begin_attempt,
         "restart_point(draft.saved)",
         "draft.saved.manifests[-1] if draft.saved.manifests else restart_point(draft.saved)",
     ),

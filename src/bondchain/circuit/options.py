@@ -1,8 +1,11 @@
 """What a caller may choose about compiling. Imports no Qiskit."""
 
 from pathlib import Path
+from typing import Any, Self
 
 from msgspec import Struct
+
+from bondchain.readout.request import Request
 
 
 class CompileOptions(Struct, frozen=True, kw_only=True):
@@ -14,6 +17,14 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
+
+    @classmethod
+    def to_read(cls, request: Request, **others: Any) -> Self:
+        """Those that let the state be read wherever the request asks."""
+        may_stop = request.stop_below_fidelity is not None
+        return cls(
+            keep_barriers=request.at_barriers, every_layers=request.every_layers, may_stop=may_stop, **others
+        )
 
     @property
     def counts_layers(self) -> bool:

@@ -50,7 +50,10 @@ _job_parameters = [_as_parameter(option, panel) for panel, options in _PANELS.it
 
 
 def _make_job(
-    circuit: Annotated[Path, Argument(help="OpenQASM 2, OpenQASM 3 or QPY.")],
+    circuits: Annotated[
+        list[Path],
+        Argument(metavar="CIRCUIT...", help="OpenQASM 2, OpenQASM 3 or QPY. Several run as one list."),
+    ],
     max_bond: Annotated[
         str,
         Option(
@@ -73,7 +76,8 @@ def _make_job(
         raise BadInput(
             f"the bond cap cannot be {max_bond[:60]!r}.", "give a whole number, or several as in 64,128,256."
         ) from None
-    return make_job(circuit, caps, [*(observe or ()), *_read_observables(observables)], **options)
+    job = make_job(circuits[0], caps, [*(observe or ()), *_read_observables(observables)], **options)
+    return job.for_each(circuits) if len(circuits) > 1 else job
 
 
 def _make_tuning(

@@ -30,6 +30,10 @@ def report(
     check_writable(out)
     found = [_find(source, folder, config_file) for source in sources or ()]
     result = as_ladder(found or [_newest_in(folder, config_file)])
+    if result.members:
+        raise BadInput(
+            "a report is about one circuit, and this is a list.", "in Python, save one: result[0].save(path)."
+        )
     from bondchain.report.figures import plates  # Matplotlib takes longer to load than a small run does.
     from bondchain.report.page import page
 

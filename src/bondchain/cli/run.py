@@ -22,9 +22,9 @@ def run(
 ) -> None:
     """Start a cluster on this host, run a circuit on it, and stop it. A tiny circuit needs none."""
     with options.Terminal(out) as terminal:
-        execution = Execution([replace(job, save_state=save_state)], terminal, tuning, terminal.print_points)
+        execution = Execution(replace(job, save_state=save_state), terminal, tuning, terminal.print_points)
         try:
-            (result,) = execution.on_this_host(replace(host, folder=folder))
+            result = execution.on_this_host(replace(host, folder=folder))
         except KeyboardInterrupt:
             advice = "The same command resumes it" if folder else "With --dir, a run can be resumed"
             terminal.say(f"Interrupted. {advice} from its last checkpoint.")
@@ -44,8 +44,8 @@ def reference(
     """Run a circuit in one process, with a plain loop. `run` gives the same bits."""
     with options.Terminal(out) as terminal:
         job = replace(job, save_state=save_state)
-        execution = Execution([job], terminal, on_points=terminal.print_points)
-        (result,) = execution.in_this_process(until)
+        execution = Execution(job, terminal, on_points=terminal.print_points)
+        result = execution.in_this_process(until)
     terminal.print_result(result)
 
 

@@ -2,7 +2,7 @@
 
 import math
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import timedelta
 from importlib import import_module
@@ -57,34 +57,27 @@ class Display:
         yield
         self._live.update("")
 
-    def show(self, *statuses: Status, others: tuple[int, int] = (0, 0)) -> None:
-        """One bar for all. `others` is the gates done, and the gates in all, of runs that are not listed."""
-        self._tell_news(statuses)
-        done_by_others, total_of_others = others
-        done = done_by_others + sum(status.gates_done for status in statuses)
-        total = total_of_others + sum(status.gate_count for status in statuses)
-        main = max(statuses, key=lambda status: status.max_bond)
-        is_alone = len(statuses) == 1 and not total_of_others  # The leader's time left is that of one run.
-        outlook = describe_phase(main) if is_alone else None
-        note, picture = _describe_placement(main, statuses), _draw_bonds(main, self._width)
-        self.update(done, total, main.largest_bond, main.truncation_error, note, picture, outlook)
-        if done < total and not main.ladder:
-            self.warn_of_truncation(main.log_fidelity_pessimistic or 0.0)
+    def show(self, status: Status) -> None:
+        self._tell_news(status)
+        done, total, outlook = status.gates_done, status.gate_count, describe_phase(status)
+        note, picture = _describe_placement(status), _draw_bonds(status, self._width)
+        self.update(done, total, status.largest_bond, status.truncation_error, note, picture, outlook)
+        if done < total and not status.ladder:
+            self.warn_of_truncation(status.log_fidelity_pessimistic or 0.0)
 
-    def _tell_news(self, statuses: Sequence[Status]) -> None:
+    def _tell_news(self, status: Status) -> None:
         """Each restart, and each warning or reason to wait when it first appears."""
-        news = {f"warning: {warning}" for status in statuses for warning in status.warnings}
-        is_any_running = any(status.state == "running" for status in statuses)
-        for status in statuses:
-            is_held = status.state == "paused" or (status.state == "queued" and not is_any_running)
-            # Every run waits for a moment at its start, and a ladder does so before each rung.
-            was_interrupted = status.attempt and not status.ladder
-            if is_held and (was_interrupted or time.time() - status.submitted_at > QUIET_START_S):
-                news.add(f"{status.state}: {status.reason}")
-            self.tell_of_climb(status.run, status.ladder, status.climb)
-            if status.restart_count:
-                line = f"resumed from gate {status.saved_gate_index or 0:,}"
-                self._say_once((status.run, status.restart_count), line, "yellow")
+        news = {f"warning: {warning}" for warning in status.warnings}
+        # Every run waits for a moment at its start, and a job with members does so before each of them.
+        was_interrupted = status.attempt and not (status.ladder or status.member_count)
+        has_waited = was_interrupted or time.time() - status.submitted_at > QUIET_START_S
+        if status.state in ("paused", "queued") and has_waited:
+            news.add(f"{status.state}: {status.reason}")
+        self.tell_of_climb(status.run, status.ladder, status.climb)
+        if status.restart_count:
+            saved = f"gate {status.saved_gate_index or 0:,}"
+            line = f"resumed from {f'{status.members_done:,} members' if status.member_count else saved}"
+            self._say_once((status.run, status.restart_count), line, "yellow")
         for line in sorted(news - self._news):
             self.say(line, "yellow")
         self._news = news
@@ -158,16 +151,15 @@ class Display:
             self._cell = import_module("IPython.display").display(grid, display_id=True)
 
 
-def _describe_placement(main: Status, statuses: Sequence[Status]) -> str:
+def _describe_placement(status: Status) -> str:
     """Such as "4 nodes, gate 8,000 saved on two machines"."""
-    node_count = len({node for status in statuses for node in status.nodes})
-    parts = [{0: main.state, 1: "1 node"}.get(node_count, f"{node_count} nodes")]
-    if main.ladder:
-        parts.append(f"cap {main.max_bond}")
-    if len(statuses) > 1:
-        parts.append(f"{len(statuses)} runs")
-    elif main.saved_gate_index is not None:
-        parts.append(f"gate {main.saved_gate_index:,} saved on {where_saved(main)}")
+    parts = [{0: status.state, 1: "1 node"}.get(len(status.nodes), f"{len(status.nodes)} nodes")]
+    if status.ladder:
+        parts.append(f"cap {status.max_bond}")
+    if status.member_count:
+        parts.append(f"{status.members_done:,} of {status.member_count:,} members saved")
+    elif status.saved_gate_index is not None:
+        parts.append(f"gate {status.saved_gate_index:,} saved on {where_saved(status)}")
     return ", ".join(parts)
 
 

@@ -1,8 +1,9 @@
-"""Running jobs: in this process, on a cluster that is started for them, or on a shared one.
+"""Running a job: in this process, on a cluster that is started for it, or on a shared one.
 
 The bits are the same in all three, so where a job runs is only a question of speed.
 """
 
+import io
 import math
 import secrets
 import tempfile
@@ -10,7 +11,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
 from functools import cache, partial
 from importlib.metadata import version
 from pathlib import Path
@@ -20,18 +20,19 @@ from msgspec.structs import replace
 from bondchain.client import Client
 from bondchain.errors import BadInput, RunFailed, Unreachable
 from bondchain.frontend.display import Display
-from bondchain.frontend.job import Compiled, JobDescription, compile_job
+from bondchain.frontend.job import JobDescription, compile_job
 from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.reference.loop import is_users_state, run_job
+from bondchain.reference.loop import OnGate, is_users_state, run_job
+from bondchain.reference.members import run_member
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import Decision, policy_for
-from bondchain.results.result import Frame, Origin, Result
+from bondchain.results.result import Origin, Result, result_of_list
 from bondchain.schemas.status import Status
-from bondchain.schemas.submission import Tuning
+from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
 
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
@@ -39,7 +40,7 @@ CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in jour
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
-RUNS_AT_ONCE = 32  # Of a sweep. More would only wait in the queue.
+UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 
 OnPoints = Callable[[Result], object]
@@ -117,215 +118,196 @@ class _Patience:
         self._was_slow = is_slow
 
 
-@dataclass(eq=False)
-class _JobUnderWay:
-    description: JobDescription
-    compiled: Compiled
-    feed: SeriesFeed
-    run: str = ""  # Its id on the cluster, for as long as it has one.
-    result: Result | None = None
-
-
 class Execution:
-    """Some jobs, to be run once. `on_points` gets the result so far whenever a job's series has grown."""
+    """A job, to be run once. `on_points` gets the result so far whenever its series has grown."""
 
     def __init__(
         self,
-        jobs: Sequence[JobDescription],
+        job: JobDescription,
         display: Display,
         tuning: Tuning | None = None,
         on_points: OnPoints | None = None,
+        cancelled: threading.Event | None = None,
     ) -> None:
-        self._descriptions, self._display, self._on_points = jobs, display, on_points
-        self._tuning = tuning or Tuning()
-        self._began_s = time.monotonic()
-        self._jobs: list[_JobUnderWay] = []
-        self._cancelled = threading.Event()
-        self._has_own_cluster = False  # Which then runs the same release, and need not check our programs.
+        """Any thread may set `cancelled`."""
+        self._job, self._display, self._tuning = job, display, tuning or Tuning()
+        self._feed = SeriesFeed(on_points if job.request.wants_series else None)
+        self._began_s = self._shown_s = time.monotonic()
+        self._run = ""  # Its id on the cluster, once it has one.
+        self._cancelled = cancelled or threading.Event()
 
-    def cancel(self) -> None:
-        """From any thread."""
-        self._cancelled.set()
+    def in_this_process(self, until: int | None = None) -> Result:
+        with self._compiling():
+            return self._finished(self._run_here(math.inf, until))
 
-    def in_this_process(self, until: int | None = None) -> list[Result]:
-        with self._programs():
-            for job in self._jobs:
-                self._run_here(job, math.inf, until)
-        return self._finished()
-
-    def on_this_host(self, host: HostOptions) -> list[Result]:
-        """Unless a cluster was asked for, jobs run in this process for as long as that looks quicker."""
-        wants_cluster = host != HostOptions() or self._tuning != Tuning()
-        needs_cluster = wants_cluster or any(job.is_large for job in self._descriptions)
+    def on_this_host(self, host: HostOptions) -> Result:
+        """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
+        needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
         with ExitStack() as stack:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
-            stack.enter_context(self._programs(cluster.identity if cluster else None))
+            stack.enter_context(self._compiling(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
-                    for done_count, job in enumerate(self._jobs):
-                        share_of_start_s = CLUSTER_START_S / (len(self._jobs) - done_count)
-                        self._run_here(job, patience_s=CLUSTER_RUN_S + share_of_start_s)
-                    return self._finished()
+                    return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
                 cluster = stack.enter_context(HostCluster(host))
-            self._has_own_cluster = True
             cluster.wait_for_nodes()
+            # Our own cluster runs the same release, and need not check our programs.
+            submission = self._job.submission("run", self._tuning, freshly_compiled=True)
             try:
-                self._run_on(cluster.client, "run", cluster.check_arithmetic, cluster.check_alive)
+                found = self._run_on(
+                    cluster.client, submission, cluster.check_arithmetic, cluster.check_alive
+                )
             except KeyboardInterrupt:
                 if host.folder:
                     self._display.say("Taking a checkpoint. Interrupt again to stop without it.")
                     cluster.save_and_stop()
                 raise
-        results = self._finished()
+        result = self._finished(found)
         if host.folder:
             with suppress(OSError):  # It is only a copy: the same command would make it again.
                 (host.folder / RESULT_FILE).touch(0o600)
-                results[-1].save(host.folder / RESULT_FILE)
-        return results
+                result.save(host.folder / RESULT_FILE)
+        return result
 
-    def on_server(self, client: Client, keep: bool = True) -> list[Result]:
-        """Runs that are kept go on whatever happens here. Others are deleted once nobody waits for them."""
+    def on_server(self, client: Client, keep: bool = True) -> Result:
+        """A run that is kept goes on whatever happens here. Another is deleted once nobody waits for it."""
 
         def on_submitted(run: str) -> None:
             if keep:
                 self._display.say(f"submitted as {run}")
 
         def on_outage(error: Unreachable) -> None:
-            if not any(job.run or job.result for job in self._jobs):
+            if not self._run:
                 raise error
             self._display.say(f"still waiting: {error}", "yellow")
 
         try:
-            with self._programs():
-                self._run_on(client, secrets.token_hex(12), on_submitted, on_outage, keep)
+            with self._compiling():
+                submission = self._job.submission(secrets.token_hex(12), self._tuning)
+                return self._finished(self._run_on(client, submission, on_submitted, on_outage))
         finally:
-            abandoned = [job.run for job in self._jobs if job.run and not keep]
-            with suppress(Unreachable):
-                for run in abandoned:
+            if self._run and not keep:
+                with suppress(Unreachable):
                     with suppress(BadInput):  # It has ended already.
-                        client.cancel(run)
-                    client.delete(run)
-        return self._finished()
+                        client.cancel(self._run)
+                    client.delete(self._run)
 
     @contextmanager
-    def _programs(self, identity: str | None = None) -> Iterator[None]:
-        """Jobs that can be resumed have an `identity`, so that they choose the same seed again."""
-        identity = identity or secrets.token_hex()
+    def _compiling(self, identity: str | None = None) -> Iterator[None]:
+        """A job that can be resumed has an `identity`, so that it chooses the same seed again."""
+        self._job = self._job.seeded(identity or secrets.token_hex())
         with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
             with self._display.compiling():
-                for number, given in enumerate(self._descriptions):
-                    job = given.seeded(identity)
-                    feed = SeriesFeed(self._on_points if job.request.wants_series else None)
-                    self._jobs.append(_JobUnderWay(job, compile_job(job, Path(scratch, str(number))), feed))
+                self._compiled = compile_job(self._job, Path(scratch, "program"))
             yield
 
-    def _run_here(self, job: _JobUnderWay, patience_s: float, until: int | None = None) -> None:
+    def _run_here(self, patience_s: float, until: int | None = None) -> Result:
         """Give up once the gates or the readings that are left would take longer than `patience_s`."""
-        asked, header = job.description, job.compiled.header
-        gate_count = header.gate_count if until is None else until
-        for_gates, for_readings, shown_s = _Patience(patience_s), _Patience(patience_s), time.monotonic()
+        job, listed, for_gates = self._job, self._compiled.listed, _Patience(patience_s)
+        gate_count, gates_before = self._compiled.gate_count if until is None else until, 0
 
-        def on_gate(done: int, sites: Sequence[Site]) -> None:
-            nonlocal shown_s
-            for_gates.check(gate_count - done)
-            if time.monotonic() - shown_s > SHOW_EVERY_S:
-                shown_s = time.monotonic()
+        def on_gate(own_done: int, sites: Sequence[Site]) -> None:
+            for_gates.check(gate_count - gates_before - own_done)
+            if time.monotonic() - self._shown_s > SHOW_EVERY_S:
                 self._check_cancelled()
-                self._show_sites(job, done, gate_count, sites)
+                self._show_sites(gates_before + own_done, gate_count, sites)
+
+        with self._compiled.path.open("rb") as file:
+            if listed is None:
+                return self._run_chain(job, Program(file), on_gate, _Patience(patience_s), until)
+            if until is not None:
+                raise BadInput(
+                    "a gate index belongs to one circuit, and this is a list.", "give only that one."
+                )
+            results = []
+            for asked, member, circuit in zip(
+                job.members, listed.members, listed.circuits(file), strict=True
+            ):
+                if member.cost_s < UNWATCHED_S and patience_s < math.inf:
+                    result = run_member(circuit, job.truncation)
+                else:
+                    result = self._run_chain(
+                        asked, Program(io.BytesIO(circuit.data)), on_gate, _Patience(patience_s)
+                    )
+                results.append(result.with_origin(Origin(member.name)))
+                gates_before += member.gate_count
+                on_gate(0, ())
+        return result_of_list(results)
+
+    def _run_chain(
+        self,
+        asked: JobDescription,
+        program: Program,
+        on_gate: OnGate,
+        patience: _Patience,
+        until: int | None = None,
+    ) -> Result:
+        """One circuit, with the reference's loop. `patience` is for its readings."""
 
         def on_reading(left: float) -> None:
             self._check_cancelled()
-            for_readings.check(left)
+            patience.check(left)
 
         def on_point(member: int, decision: Decision, so_far: Callable[[], Result]) -> None:
-            self._display.tell_of_climb("", asked.ladder, decision.climb)
+            self._display.tell_of_climb("", self._job.ladder, decision.climb)
             # A ladder's largest cap goes first here, so its points would have no bars yet.
-            if not asked.ladder and job.feed.is_due:
-                job.feed.fetch(so_far)
+            if not asked.ladder and self._feed.is_due:
+                self._feed.fetch(so_far)
 
         self._check_cancelled()
-        start = load_state(asked.start_state, header) if asked.start_state else None
-        with job.compiled.path.open("rb") as file:
-            program = Program(file)
-            needs_users_state = asked.save_state or asked.ladder
-            if needs_users_state and until is not None and not is_users_state(program, until):
-                raise BadInput(
-                    f"the circuit never has the state at gate index {until:,}, so there is none to save or "
-                    "to give error bars for: the compiler fuses and moves gates.",
-                    "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
-                )
-            run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
-            policy = policy_for(asked.ladder, asked.truncation)
-            result, sites = run(program, policy, asked.request, start=start, until=until)
+        start = load_state(asked.start_state, program.header) if asked.start_state else None
+        needs_users_state = asked.save_state or asked.ladder
+        if needs_users_state and until is not None and not is_users_state(program, until):
+            raise BadInput(
+                f"the circuit never has the state at gate index {until:,}, so there is none to save or "
+                "to give error bars for: the compiler fuses and moves gates.",
+                "end the circuit where you want it, or give a gate index of a series by --at-barriers.",
+            )
+        run = partial(run_job, on_gate=on_gate, on_reading=on_reading, on_point=on_point)
+        policy = policy_for(asked.ladder, asked.truncation)
+        result, sites = run(program, policy, asked.request, start=start, until=until)
         if asked.save_state:
             save_state(asked.save_state, sites)
-        self._finish(job, result)
+        return result
 
-    def _show_sites(self, job: _JobUnderWay, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
-        others_done, others_count = self._gates_apart_from([job])
-        largest_bond, error = max(len(site.schmidt) for site in sites), sum(site.discarded for site in sites)
-        self._display.update(others_done + gates_done, others_count + gate_count, largest_bond, error)
-        if not job.description.ladder:
+    def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
+        self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=1)
+        self._display.update(gates_done, gate_count, largest_bond, sum(site.discarded for site in sites))
+        if not (self._job.ladder or self._job.members):
             self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
 
     def _run_on(
         self,
         client: Client,
-        key: str,
+        submission: Submission,
         on_submitted: Callable[[str], None],
         on_outage: Callable[[Unreachable], None],
-        keep: bool = True,
-    ) -> None:
-        """Submit the jobs that are left, and follow them side by side."""
-        while left := [job for job in self._jobs if job.result is None][:RUNS_AT_ONCE]:
+    ) -> Result:
+        job, compiled = self._job, self._compiled
+        while True:
+            self._check_cancelled()
             try:
-                for job in left:
-                    self._check_cancelled()
-                    if not job.run:
-                        job.run = self._submit(job, client, key)
-                        on_submitted(job.run)
-                statuses = [client.status(job.run, wait_s=POLL_S if job is left[0] else 0.0) for job in left]
-                self._display.show(*statuses, others=self._gates_apart_from(left))
-                for job, status in zip(left, statuses, strict=True):
-                    self._follow(job, client, status)
-                    if job.result and not keep:
-                        run, job.run = job.run, ""
-                        client.delete(run)
+                if not self._run:
+                    self._run = client.submit(compiled.path, submission, job.start_state, compiled.listed)
+                    on_submitted(self._run)
+                self._display.show(status := client.status(self._run, wait_s=POLL_S))
+                self._feed.follow(client, status)
+                if result := client.outcome(status):
+                    if job.save_state:
+                        client.save_state(self._run, job.save_state)
+                    return replace(result, timeline=tuple(client.timeline(self._run)))
             except Unreachable as error:
                 on_outage(error)
-
-    def _submit(self, job: _JobUnderWay, client: Client, key: str) -> str:
-        asked, place = job.description, self._jobs.index(job)
-        key = f"{key}-{place + 1}" if place else key
-        submission = asked.submission(key, self._tuning, freshly_compiled=self._has_own_cluster)
-        return client.submit(job.compiled.path, submission, asked.start_state)
-
-    def _follow(self, job: _JobUnderWay, client: Client, status: Status) -> None:
-        job.feed.follow(client, status)
-        if result := client.outcome(status):
-            timeline = client.timeline(job.run)
-            if folder := job.description.save_state:
-                client.save_state(job.run, folder)
-            self._finish(job, result, timeline)
-
-    def _finish(self, job: _JobUnderWay, result: Result, timeline: Sequence[Frame] = ()) -> None:
-        origin = Origin(job.description.name, str(job.description.start_state or ""), library_versions())
-        timing = replace(result.timing, compile_s=job.compiled.compile_s)
-        job.result = replace(result, timing=timing).with_origin(origin, timeline)
-        job.feed.tell(result)
-
-    def _gates_apart_from(self, running: list[_JobUnderWay]) -> tuple[int, int]:
-        """How many gates the other jobs have had, and how many they have in all."""
-        others = [job for job in self._jobs if job not in running]
-        done_count = sum(job.compiled.header.gate_count for job in others if job.result)
-        return done_count, sum(job.compiled.header.gate_count for job in others)
 
     def _check_cancelled(self) -> None:
         if self._cancelled.is_set():
             raise RunFailed("the run was cancelled")
 
-    def _finished(self) -> list[Result]:
+    def _finished(self, result: Result) -> Result:
+        self._feed.tell(result)
         self._display.finish()
-        wall_s, results = time.monotonic() - self._began_s, [job.result for job in self._jobs if job.result]
-        return [replace(result, timing=replace(result.timing, wall_s=wall_s)) for result in results]
+        origin = Origin(self._job.name, str(self._job.start_state or ""), library_versions())
+        wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
+        timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
+        return replace(result, timing=timing).with_origin(origin, result.timeline)

@@ -1,6 +1,7 @@
 """What to run. Everything that can be wrong with a job is found here, before any gate is applied."""
 
 import time
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
@@ -11,11 +12,12 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Header, Program
+from bondchain.mps.program import Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.state import check_destination, check_needs_no_state, start_axes, stream_state
 from bondchain.results.ladder import Ladder
+from bondchain.results.members import MOST_MEMBERS, ListedCircuit, MemberList, write_list
 from bondchain.schemas.submission import Submission, Tuning
 
 if TYPE_CHECKING:
@@ -34,8 +36,24 @@ class JobDescription:
     save_state: Path | None = None
     warn_of_layout: bool = True  # Qiskit's primitives expect operators on a transpiled circuit's own qubits.
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
+    members: "tuple[JobDescription, ...]" = ()  # If it is a list. Its own circuit is then the first's.
+
+    @classmethod
+    def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
+        """They must all have one truncation."""
+        if not 0 < len(members) <= MOST_MEMBERS:
+            raise BadInput(f"a list cannot have {len(members):,} circuits.", f"give 1 to {MOST_MEMBERS:,}.")
+        return cls(members[0].circuit, members[0].truncation, members=tuple(members))
+
+    def for_each(self, circuits: "Iterable[Path | QuantumCircuit]") -> "JobDescription":
+        """The list that does this for each of these circuits."""
+        return self.of_list([replace(self, circuit=circuit) for circuit in circuits])
 
     def __post_init__(self) -> None:
+        if self.members and (self.save_state or any(member.start_state for member in self.members)):
+            raise BadInput(
+                "a list of circuits can neither start from a state nor save one.", "run them one by one."
+            )
         self.submission("", Tuning())  # Making one checks the settings, wherever the job will run.
         if self.request.start_bits and self.start_state:
             raise BadInput("a run cannot start from both a bit string and a saved state.", "give only one.")
@@ -44,7 +62,8 @@ class JobDescription:
 
     @property
     def name(self) -> str:
-        return str(self.circuit.name) or "circuit"
+        others = f" and {len(self.members) - 1:,} more" if len(self.members) > 1 else ""
+        return (str(self.circuit.name) or "circuit") + others
 
     @property
     def is_large(self) -> bool:
@@ -55,7 +74,8 @@ class JobDescription:
 
     def seeded(self, identity: str) -> Self:
         """If it wants samples and names no seed, it gets one that follows from the identity."""
-        return replace(self, request=self.request.seeded(identity))
+        members = tuple(member.seeded(f"{identity} {at}") for at, member in enumerate(self.members))
+        return replace(self, request=self.request.seeded(identity), members=members)
 
     def submission(self, key: str, tuning: Tuning, **overrides: Any) -> Submission:
         fields = {"name": self.name, "keep_state": bool(self.save_state), "ladder": self.ladder, **overrides}
@@ -65,17 +85,21 @@ class JobDescription:
 @dataclass(frozen=True)
 class Compiled:
     path: Path
-    header: Header
+    gate_count: int
     compile_s: float
+    listed: MemberList | None = None  # If the file has the programs of a list.
 
 
 def compile_job(job: JobDescription, path: Path) -> Compiled:
-    """Write the job's program to `path`."""
+    """Write the job's program to `path`, or else those of its members."""
     began_s = time.monotonic()
-    options = CompileOptions(
-        keep_barriers=job.request.at_barriers,
-        every_layers=job.request.every_layers,
-        may_stop=job.request.stop_below_fidelity is not None,
+    if job.members:
+        scratch = path.with_suffix(".member")
+        listed = write_members(job, path, lambda member: compile_job(member, scratch).path, job.truncation)
+        gate_count = sum(member.gate_count for member in listed.members)
+        return Compiled(path, gate_count, time.monotonic() - began_s, listed)
+    options = CompileOptions.to_read(
+        job.request,
         start_axes=start_axes(job.start_state.glob("*.npz")) if job.start_state else (),
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
@@ -97,4 +121,20 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
             pass
     else:
         check_needs_no_state(header)
-    return Compiled(path, header, compile_s)
+    return Compiled(path, header.gate_count, compile_s)
+
+
+def write_members(
+    job: JobDescription, path: Path, file_of: Callable[[JobDescription], Path], truncation: Truncation | None
+) -> MemberList:
+    """As `write_list`, with a file for each member."""
+
+    def listed(member: JobDescription) -> ListedCircuit:
+        source = file_of(member)
+        try:
+            return ListedCircuit(member.name, member.request, member.ladder, source.read_bytes())
+        except OSError as error:
+            raise BadInput(f"{source}: cannot read it: {error.strerror}.") from None
+
+    with path.open("wb") as file:
+        return write_list(file, map(listed, job.members), truncation)

@@ -7,7 +7,7 @@ from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
-from bondchain.frontend.job import JobDescription, compile_job
+from bondchain.frontend.job import JobDescription, compile_job, write_members
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -17,12 +17,15 @@ COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluste
 
 def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller."""
-    path = Path(job.circuit)
+    path, members = Path(job.circuit), None
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-        if path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
+        if job.members:
+            path = Path(scratch, "circuits")
+            members = write_members(job, path, lambda member: Path(member.circuit), truncation=None)
+        elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
             path = compile_job(job.seeded(submission.key), Path(scratch, "program")).path
         try:
-            return client.submit(path, submission, job.start_state)
+            return client.submit(path, submission, job.start_state, members)
         except Unreachable as error:
             raise Unreachable(
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from bondchain.client import Client
@@ -28,7 +29,7 @@ PathLike = str | os.PathLike[str]
 
 
 def run(
-    circuit: "QuantumCircuit | PathLike",
+    circuit: "QuantumCircuit | PathLike | Sequence[QuantumCircuit | PathLike]",
     max_bond: int | Iterable[int],
     observables: Any = None,
     *,
@@ -48,7 +49,8 @@ def run(
     and i+1. Where an option takes a list, one item will do.
 
     Args:
-        circuit: A Qiskit circuit, or the path of an OpenQASM 2, OpenQASM 3 or QPY file.
+        circuit: A Qiskit circuit, or the path of an OpenQASM 2, OpenQASM 3 or QPY file. A list of them
+            is one job, whose result has one for each: see `Result.members`.
         max_bond: The bond cap. Several make a ladder, which gives error bars: see `Result.ladder`.
         observables: A string such as "X10 Y11" or "0.5 Z0 Z1 - X3", a `Pauli` or a `SparsePauliOp`; a list
             of them; or a dictionary that names them. By default, Z on every qubit.
@@ -62,12 +64,18 @@ def run(
         token: For the server. By default BONDCHAIN_TOKEN.
         progress: Show progress, on stderr or in the notebook.
     """
-    source = _circuit_or_path(circuit)
-    texts = observable_texts(observables, getattr(source, "num_qubits", None))
-    job = make_job(source, max_bond, texts, **options)
+    is_list = isinstance(circuit, list | tuple | np.ndarray)
+    given: Any = circuit if is_list else [circuit]
+    sources = list(map(_circuit_or_path, given))
+    widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
+    texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
+    job = make_job(next(iter(sources), Path()), max_bond, texts, **options)
+    job = job.for_each(sources) if is_list else job
     job = dataclasses.replace(job, save_state=_optional_path(save_state))
     if on_series and not job.request.wants_series:
-        raise BadInput("on_series would never be called.", "also give every_layers or at_barriers.")
+        raise BadInput(
+            "on_series would never be called.", "give one circuit, and every_layers or at_barriers."
+        )
     runner = choose_runner(HostOptions(nodes, threads, folder=_optional_path(dir)), server, token)
 
     def on_points(so_far: Result) -> None:
@@ -75,7 +83,7 @@ def run(
             on_series(so_far.series)
 
     with Display(quiet=not progress) as display:
-        (result,) = runner(Execution([job], display, on_points=on_points if on_series else None))
+        result = runner(Execution(job, display, on_points=on_points if on_series else None))
     for warning in result.warnings:
         warnings.warn(warning, stacklevel=2)
     return result
@@ -114,7 +122,7 @@ def as_ladder(rungs: Sequence[Result]) -> Result:
 
 def choose_runner(
     host: HostOptions, server: str | None, token: str | None, keep: bool = True
-) -> Callable[[Execution], list[Result]]:
+) -> Callable[[Execution], Result]:
     """Jobs run on a shared cluster if one is named and nothing is asked of this host."""
     if server and host != HostOptions():
         raise BadInput("nodes, threads and dir are for this host, but a server is named.", "drop either.")

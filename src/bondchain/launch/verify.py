@@ -1,5 +1,7 @@
 """Holding a one-host cluster's history and files to the promises. It changes nothing."""
 
+import io
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass, field
@@ -17,6 +19,7 @@ from bondchain.protocol.ledger import Job, Manifest, Run, Saved, files_of
 from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
+from bondchain.results.members import ListOutline, decode_list
 from bondchain.runtime.store.store import Read, read_history, read_ledger
 from bondchain.schemas.shards import fits_name
 
@@ -138,10 +141,19 @@ def _check_checkpoint(event: HistoryEntry, site_count: int) -> Iterator[str]:
 
 
 def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: CheckResult) -> None:
-    with _open(sound.get(run.input_names[0])) as program_file:
-        if program_file is None:
+    if run.spec.outline:
+        check_result.breaches += _check_batches(run, saved, run.spec.outline)
+        return
+    with (
+        _open(sound.get(run.input_names[0])) as program_file,
+        _open(sound.get(run.input_names[1])) as list_file,
+    ):
+        if program_file is None or list_file is None:
             return
-        program = Program(program_file)
+        if (member := run.spec.inputs.member) is None:
+            program = Program(program_file)
+        else:
+            program = Program(io.BytesIO(decode_list(list_file.read()).circuit(member, program_file).data))
         for manifest in saved.manifests:
             check_result.checkpoint_count += 1
             check_result.breaches += _check_manifest(manifest, program, sound)
@@ -152,6 +164,16 @@ def _check_files(run: Run, saved: Saved, sound: dict[str, Path], check_result: C
                 check_result.breaches.append(f"{point.file} was not read at layer {point.layer}")
     if run.phase == "done" and not (saved.points and saved.points[-1].final):
         check_result.breaches.append("the run is done, but its result is not saved")
+
+
+def _check_batches(run: Run, saved: Saved, outline: ListOutline) -> Iterator[str]:
+    counts = Counter(member for each in saved.batches for member in range(*each.batch))
+    if doubled := [member for member, count in counts.items() if count > 1]:
+        yield f"members {name_sites(doubled)} are saved more than once"
+    if run.phase == "done" and (
+        missing := set(range(outline.member_count)).difference(counts, outline.large)
+    ):
+        yield f"the run is done, but members {name_sites(missing)} are not saved"
 
 
 def _check_copies(

@@ -103,15 +103,17 @@ class TileLoop:
         kernel.call_back(self._address, sites.start, min(sites.stop, self._program.site_count), thread_count)
 
 
-def run_to_end(program: Program, sites: Sequence[Site], truncation: Truncation, pace: TilePace) -> list[Site]:
-    """All the gates that these sites have left, on this thread alone."""
+def run_to_end(
+    program: Program, sites: Sequence[Site], truncation: Truncation, pace: TilePace, layer: int = sys.maxsize
+) -> list[Site]:
+    """All the gates that these sites have left below this layer, on this thread alone."""
     loop, finished, never = TileLoop(program, truncation, 1), list[Site](), sys.maxsize
     while len(finished) < program.site_count:
         for site in sites:
-            if site.clock == program.step_counts[site.index]:
+            if program.next_step(site)[0] >= min(layer, program.depth):
                 finished.append(site)
             else:
-                loop.put(site, never, never, never, 0)
+                loop.put(site, layer, layer, never, 0)
         sites = loop.advance(pace, Spent(), never)
     return sorted(finished, key=lambda site: site.index)
 

@@ -31,7 +31,7 @@ class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
     """The piece of a run that one task works on: a rectangle of sites and layers, both ends included."""
 
     run: str
-    work: str  # The task's label: "gates", "reading" or "load".
+    work: str  # The task's label: "gates", "reading", "load", or "member", whose number is the layer.
     first_site: int
     last_site: int
     first_layer: int
@@ -52,6 +52,8 @@ class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
         return self.work == other.work and shares_site and shares_layer
 
     def __str__(self) -> str:
+        if self.work == "member":
+            return f"member {self.first_layer} of the list"
         if self.work == "load":
             return f"loading the state at layer {self.first_layer}"
         return f"the {self.work} of sites {self.first_site}-{self.last_site} at layer {self.first_layer}"

@@ -1,7 +1,7 @@
 """What the store holds. Only the leader changes it, and nothing takes effect until it is committed.
 
     ledger/run/r7       a Run: what it computes, its phase, and its present attempt
-    ledger/saved/r7     what that run has Saved: checkpoints, points, and the machines that hold them
+    ledger/saved/r7     what that run has Saved: checkpoints, points or batches, and who holds them
     ledger/job/r7       a Job, but only if it may have several members. Their runs are r7, r7_64, ...
     ledger/cluster      the last id given out, and what the operator has declared about machines
     ledger/note/NAME    notes of the service, such as tokens
@@ -15,7 +15,7 @@ A field that is given a `name` is stored under that one, so that older stores ca
 from collections import Counter
 from collections.abc import Iterable, Mapping
 from itertools import chain
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec import Struct, field
@@ -26,7 +26,8 @@ from bondchain.protocol.failures import FailureHistory
 from bondchain.protocol.files import input_name, job_of, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Ladder
-from bondchain.results.policies import Decision, Policy, policy_for
+from bondchain.results.members import SMALL_MEMBERS, ListOutline
+from bondchain.results.policies import CircuitList, Decision, Policy, policy_for
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
@@ -58,6 +59,12 @@ class Inputs(Struct, frozen=True):
     truncation: Truncation
     start: tuple[Shard, ...] = ()  # A saved state to start from; |0...0> if there is none.
     probes: bool = False  # Read them whatever the request says, as the rungs of a ladder do.
+    # If set, the two files are those of a list (results/members.py), and the run computes this member of it.
+    member: int | None = None
+
+    @property
+    def is_in_batches(self) -> bool:
+        return self.member == SMALL_MEMBERS
 
     def contents(self) -> list[str]:
         return [self.program, self.request, *(shard.file for shard in self.start)]
@@ -76,6 +83,19 @@ class Spec(Struct, frozen=True):
     keep_state: bool = False
     compile_s: float = 0.0
     ladder: Ladder | None = None  # Only a job has one. Its largest cap is that of `inputs`.
+    outline: ListOutline | None = None  # If it is a list of circuits, or the small members of one.
+
+    @property
+    def policy(self) -> Policy:
+        truncation = self.inputs.truncation
+        return CircuitList(self.outline, truncation) if self.outline else policy_for(self.ladder, truncation)
+
+
+class Batch(NamedTuple):
+    """The small members of a list from `first` up to, but not including, `stop`."""
+
+    first: int
+    stop: int
 
 
 class Participant(Struct, frozen=True):
@@ -86,6 +106,7 @@ class Participant(Struct, frozen=True):
     joined: int  # The plan version that added it.
     loads: tuple[int, int] = (0, 0)  # The sites that it brings into the attempt.
     left: int | None = None  # The version since which it owns nothing. It stays until it has handed all on.
+    batches: tuple[Batch, ...] = ()  # In place of sites, those that it is to run, oldest first.
 
     @property
     def brings_sites(self) -> bool:
@@ -155,7 +176,7 @@ class LedgerEntry(Struct, frozen=True):
 
     @property
     def policy(self) -> Policy:
-        return policy_for(self.spec.ladder, self.spec.inputs.truncation)
+        return self.spec.policy
 
 
 class Run(LedgerEntry, frozen=True):
@@ -197,16 +218,23 @@ class SavedPoint(Struct, frozen=True):
     final: bool
 
 
+class SavedBatch(Struct, frozen=True, order=True, array_like=True):
+    batch: Batch
+    file: str  # A result for each member in the range, or nil for a large one.
+
+
 class Saved(Struct, frozen=True):
     """What a run has confirmed as durable."""
 
     manifests: tuple[Manifest, ...] = ()  # Newest first.
     points: tuple[SavedPoint, ...] = ()  # In order, with no gap.
     copies: Copies = {}  # Of their files, and of the inputs.
+    batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
 
     @property
     def point_files(self) -> list[str]:
-        return [point.file for point in self.points]
+        """Those of batches count as such."""
+        return [point.file for point in self.points] + [each.file for each in self.batches]
 
     @property
     def size_bytes(self) -> int:

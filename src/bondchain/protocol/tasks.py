@@ -4,6 +4,7 @@ A state machine never waits. It returns one of these among its effects, runtime/
 another thread, and the event `TaskDone` brings back what that returned or raised. Each docstring says what.
 """
 
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from msgspec import Struct
@@ -14,10 +15,11 @@ from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
 from bondchain.protocol.failures import ProgramPlace
 from bondchain.protocol.files import Listing, Transfer
-from bondchain.protocol.ledger import Inputs, Job, SavedPoint
+from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import Step
+from bondchain.results.members import ListedCircuit, MemberList
 from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
 
@@ -76,11 +78,29 @@ class RunReadingStep(ComputeTask):
     threads: int
 
 
+class OpenList(NamedTuple):
+    """The inputs of a list of circuits. Like a `Program`, it is shared by all threads of the node."""
+
+    listed: MemberList
+    circuit: Callable[[int], ListedCircuit]  # Reads the member with this number.
+
+
+class RunMember(ComputeTask):
+    """Run one small member of a list from start to end. Gives its `Result`, encoded."""
+
+    opened: OpenList
+    number: int
+    truncation: Truncation
+
+
 # Loading and saving a run's state.
 
 
 class LoadSites(Task):
-    """Open the run's program, and read these sites from the shards, or make them anew. Gives `Loaded`."""
+    """Open the run's program, and read these sites from the shards, or make them anew. Gives `Loaded`.
+
+    For a run in batches, it gives an `OpenList`.
+    """
 
     inputs: Inputs
     shards: tuple[Shard, ...]  # With none, the sites are those of the start.
@@ -105,6 +125,13 @@ class WritePoint(Task):
     """Gives the file's name."""
 
     point: Point
+
+
+class WriteBatch(Task):
+    """Gives the file's name."""
+
+    batch: Batch
+    results: list[bytes | None]
 
 
 # Looking after a machine's files.
@@ -144,10 +171,10 @@ class CheckFiles(Task):
 
 
 class OpenProgram(Task):
-    """Gives the `Program` and the `Request` in these two files."""
+    """Gives the `Program` and the `Request` in these two files. For a run in batches, the `MemberList`."""
 
     names: list[str]
-    probes: bool
+    inputs: Inputs
 
 
 class Consultation(NamedTuple):

@@ -1,8 +1,8 @@
 """Policies: which members a job has, and how their results become one.
 
-A *job* is one submission, one place in the queue and one result. A *member* is one run of its program, with
-settings that never change. A member is known by a number, whose meaning is up to the policy: here it is the
-bond cap. A *policy* is two pure functions:
+A *job* is one submission, one place in the queue and one result. A *member* is one run of one program, with
+settings that never change. A member is known by a number, whose meaning is up to the policy: in a ladder
+it is the bond cap, and in a list of circuits the place in the list. A *policy* is two pure functions:
 
     next(points so far)   ->  the members that the job needs, and whether that is the last word
     combine(results)      ->  the job's result
@@ -14,6 +14,7 @@ must never overturn a decision, because a leader may ask late, and a new leader 
 
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
+from itertools import takewhile
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -24,8 +25,11 @@ from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.error_bars import ladder_with_error_bars, with_error_bars
 from bondchain.results.ladder import Climb, Ladder
-from bondchain.results.result import Result, Rung
+from bondchain.results.members import SMALL_MEMBERS, ListOutline
+from bondchain.results.result import Result, Rung, result_of_list
 from bondchain.results.tolerance import CapSearch, why_not_met
+
+LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.
 
 PointsByMember = Mapping[int, Sequence[Point]]  # In the order in which each member read them.
 
@@ -139,6 +143,27 @@ class Tolerance(_LadderPolicy):
                 result = with_error_bars(results[rung.compared_with], result)
             rungs.append(replace(result, probes=[]))
         return self._join(climb, rungs)
+
+
+class CircuitList(Policy):
+    """One run for all the small members, which holds the job's place in the queue, and one for each other."""
+
+    def __init__(self, outline: ListOutline, truncation: Truncation) -> None:
+        super().__init__(truncation)
+        self._outline = outline
+
+    def truncation_of(self, member: int) -> Truncation:
+        return self._truncation
+
+    def next(self, points: PointsByMember) -> Decision:
+        finished = [member for member in self._outline.large if _is_finished(points, member)]
+        others = [member for member in self._outline.large if not _is_finished(points, member)]
+        return Decision((SMALL_MEMBERS, *sorted(finished + others[:LARGE_MEMBERS_AT_ONCE])), not others)
+
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        """The best so far ends before the first member that has not finished, so that numbers hold."""
+        finished = takewhile(results.__contains__, range(self._outline.member_count))
+        return result_of_list([results[member] for member in finished])
 
 
 def _is_finished(points: PointsByMember, member: int) -> bool:

@@ -12,11 +12,13 @@ import os
 from collections.abc import Callable, Mapping, Sequence
 from functools import cached_property
 from itertools import zip_longest
+from operator import attrgetter
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import msgspec
 import numpy as np
+from blake3 import blake3
 from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
@@ -37,6 +39,7 @@ Bar = float | None  # An error bar. None means not converged: no honest one can 
 Floats = NDArray[np.float64]
 T = TypeVar("T")
 
+_GATE_COUNTS = "block_gates", "single_precision_gates", "warm_gates"
 _NOTHING_READ = Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
 
 
@@ -192,7 +195,10 @@ class Series(Struct, frozen=True, dict=True, rename=_json_key):
 
 
 class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
-    """What a run has found. With several bond caps it is the largest cap's, and `ladder` has them all."""
+    """What a run has found. With several bond caps it is the largest cap's, and `ladder` has them all.
+
+    That of a list of circuits has one result for each in `members`, and itself only totals and worst cases.
+    """
 
     observables: dict[str, float]
     error_bars: dict[str, Bar] = {}  # This and the next two take a second bond cap: see error_bars.py.
@@ -236,6 +242,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     counts: Counts
     ladder: "tuple[Result, ...]" = ()  # One for each bond cap, smallest first. Empty if there was only one.
     rungs: tuple[Rung, ...] = ()  # How each ended, with those that were given up and so have no result.
+    members: "tuple[Result, ...]" = ()  # `result[3]` and `for member in result` read these too.
     origin: Origin = Origin()
     timeline: tuple[Frame, ...] = ()  # The client fetches it apart from the rest.
 
@@ -247,13 +254,13 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
 
     @cached_property
     def values(self) -> Floats:
-        """One for each observable, in the order given."""
-        return self._in_order_given(self.observables)
+        """One for each observable, in the order given. Of a list of circuits: [member, observable]."""
+        return self._stacked("values") if self.members else self._in_order_given(self.observables)
 
     @cached_property
     def errors(self) -> Floats:
         """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
-        return self._in_order_given(self.error_bars)
+        return self._stacked("errors") if self.members else self._in_order_given(self.error_bars)
 
     @cached_property
     def drift(self) -> Floats:
@@ -321,6 +328,11 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
         """Write the JSON that `--out` writes, for `bondchain.load` and `bondchain report`."""
         Path(path).write_bytes(msgspec.json.format(msgspec.json.encode(self), indent=1) + b"\n")
 
+    def __getitem__(self, number: int) -> "Result":
+        if not self.members:
+            raise TypeError("only the result of a list of circuits has members")
+        return self.members[number]
+
     def __repr__(self) -> str:
         from bondchain.results.tables import describe  # That module imports this one.
 
@@ -331,6 +343,11 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
         from bondchain.results.tables import describe_in_html
 
         return describe_in_html(self, SHOWN_ROWS)
+
+    def _stacked(self, name: str) -> Floats:
+        """Members that read fewer observables than others are padded with NaN."""
+        rows = [getattr(member, name) for member in self.members]
+        return _floats(list(zip_longest(*rows, fillvalue=math.nan))).T
 
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         names = _observable_names(self.settings.request, self.observables)
@@ -385,6 +402,50 @@ def assemble(
             single_precision_gates=last.single_precision_gates,
             warm_gates=last.warm_gates,
         ),
+    )
+
+
+def result_of_list(members: Sequence[Result]) -> Result:
+    """It has the least fidelity of any member, and the warnings of that one."""
+    worst = min(members, key=lambda each: (not each.wiped_out, not each.warnings, each.fidelity_pessimistic))
+    warned_count = sum(bool(member.warnings) for member in members)
+    of_others = f" ({warned_count:,} members have warnings.)" if warned_count > 1 else ""
+    least_faithful = min(members, key=lambda each: each.fidelity_pessimistic)
+    nothing_read = {field: getattr(_NOTHING_READ, name) for field, name in _namesakes(Result, Point)}
+
+    def total(name: str) -> Any:
+        return sum(map(attrgetter(name), members))
+
+    def digest(name: str) -> str:
+        return blake3(" ".join(map(attrgetter(name), members)).encode()).hexdigest()
+
+    empty = Result(
+        **nothing_read,
+        warnings=[f"Member {members.index(worst)}: {text}{of_others}" for text in worst.warnings],
+        qubit_count=max(member.qubit_count for member in members),
+        gate_count=total("gate_count"),
+        swap_count=total("swap_count"),
+        depth=max(member.depth for member in members),
+        plain_series=None,
+        arithmetic=worst.arithmetic,
+        program_digest=digest("program_digest"),
+        settings=replace(max(members, key=attrgetter("max_bond")).settings, request=Request()),
+        timing=Timing(
+            kernel_cpu_s=total("timing.kernel_cpu_s"),
+            critical_path_s=max(member.timing.critical_path_s for member in members),
+            reading_cpu_s=total("timing.reading_cpu_s"),
+        ),
+        counts=Counts(**{name: total(f"counts.{name}") for name in _GATE_COUNTS}),
+        members=tuple(members),
+    )
+    return replace(
+        empty,
+        truncation_error=max(member.truncation_error for member in members),
+        log_fidelity_estimate=min(member.log_fidelity_estimate for member in members),
+        log_fidelity_pessimistic=least_faithful.log_fidelity_pessimistic,
+        wiped_out=worst.wiped_out,
+        gate_index=total("gate_index"),
+        state_digest=digest("state_digest"),
     )
 
 

@@ -63,6 +63,8 @@ def describe_in_html(result: Result, most_rows: int) -> str:
 
 def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
     """The observables and the totals come last, since a terminal shows the end of what it is given."""
+    if result.members:
+        return [_member_table(result.members, most_rows)]
     entropies = [[str(bond), f"{bits:.10f}"] for bond, bits in enumerate(result.entropies)]
     spectra = [
         [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
@@ -77,6 +79,22 @@ def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
         value_table(result, result.observables),
     ]
     return [table.cut(most_rows) for table in tables if table.rows] + _totals(result)
+
+
+def _member_table(members: Sequence[Result], most_rows: int | None) -> TextTable:
+    """A row for each member of a list, with the first few observables of the first member."""
+    names = list(members[0].observables)[:SERIES_COLUMNS]
+
+    def row(number: int, member: Result) -> list[str]:
+        values = [
+            _number(member.observables[name], 10) if name in member.observables else "" for name in names
+        ]
+        bond = max(member.plain_bond_dimensions, default=1)
+        return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
+
+    rows = [row(number, member) for number, member in enumerate(members[:most_rows])]
+    heading = ["member", "circuit", *(f" {name[:14]}" for name in names), "largest bond", "truncation"]
+    return TextTable(rows, heading, left_out=len(members) - len(rows))
 
 
 def value_table(result: Result, names: Iterable[str]) -> TextTable:

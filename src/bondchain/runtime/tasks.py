@@ -1,5 +1,7 @@
 """Carrying out what protocol/tasks.py describes. Nodes, coordinators and the fault simulator all use this."""
 
+import io
+import threading
 from collections.abc import Sequence
 from functools import partial
 
@@ -14,9 +16,12 @@ from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import Listing, checkpoint_folder, work_name
+from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
+from bondchain.reference.members import run_member
+from bondchain.results.members import ListedCircuit, MemberList
 from bondchain.runtime.disk import Disk
 from bondchain.schemas.shards import content_of
 
@@ -34,6 +39,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([new_left, new_right], Spent(modelled_s, cpu_s, gate_count=1))
         case tasks.RunReadingStep(reader, step, threads):
             return reader.run(step, threads)
+        case tasks.RunMember(opened, number, truncation):
+            return msgspec.msgpack.encode(run_member(opened.circuit(number), truncation))
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
@@ -41,6 +48,9 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.WritePoint(point):
             data = msgspec.msgpack.encode(point)
             return disk.write(f"{task.run}/points", ".point", lambda file: file.write(data))
+        case tasks.WriteBatch(batch, results):
+            data = msgspec.msgpack.encode((batch, [each and msgspec.Raw(each) for each in results]))
+            return disk.write(f"{task.run}/points", ".batch", lambda file: file.write(data))
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -51,8 +61,10 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             disk.delete(folder)
         case tasks.CheckFiles(names):
             _check_files(names, disk)
-        case tasks.OpenProgram([program_name, request_name], probes):
-            return _open_program(program_name, request_name, probes, disk)
+        case tasks.OpenProgram([_, list_name], inputs) if inputs.is_in_batches:
+            return _read_list(list_name, disk)
+        case tasks.OpenProgram(names, inputs):
+            return _open_program(names, inputs, disk)
         case tasks.ConsultPolicy():
             return _consult_policy(task, disk)
         case _:
@@ -60,18 +72,37 @@ def perform(task: tasks.Task, disk: Disk) -> object:
     return None
 
 
-def _open_program(program_name: str, request_name: str, probes: bool, disk: Disk) -> tuple[Program, Request]:
+def _read_list(name: str, disk: Disk) -> MemberList:
+    with disk.open(name) as file:
+        return msgspec.msgpack.decode(file.read(), type=MemberList)
+
+
+def _open_list(program_name: str, list_name: str, disk: Disk) -> tasks.OpenList:
+    listed, file, lock = _read_list(list_name, disk), disk.open(program_name), threading.Lock()
+
+    def circuit(number: int) -> ListedCircuit:
+        with lock:
+            return listed.circuit(number, file)
+
+    return tasks.OpenList(listed, circuit)
+
+
+def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Program, Request]:
+    program_name, request_name = names
+    if inputs.member is not None:
+        circuit = _open_list(program_name, request_name, disk).circuit(inputs.member)
+        return Program(io.BytesIO(circuit.data)), circuit.request
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)
-    return Program(disk.open(program_name)), replace(request, probes=request.probes or probes)
+    return Program(disk.open(program_name)), replace(request, probes=request.probes or inputs.probes)
 
 
 def _consult_policy(task: tasks.ConsultPolicy, disk: Disk) -> tasks.Consultation:
     job, earlier = task.job, task.earlier
     policy, read = (earlier.policy, earlier.read) if earlier else (job.policy, {})
     if earlier is None:
-        program_name, request_name = job.program_and_request
-        program, request = _open_program(program_name, request_name, policy.needs_probes, disk)
+        inputs = replace(job.spec.inputs, probes=policy.needs_probes)
+        program, request = _open_program(job.program_and_request, inputs, disk)
         policy.study(program.header, request)
     for name in sorted({point.file for own in task.saved.values() for point in own} - read.keys()):
         with disk.open(work_name(job.id, content_of(name))) as file:
@@ -80,9 +111,11 @@ def _consult_policy(task: tasks.ConsultPolicy, disk: Disk) -> tasks.Consultation
     return tasks.Consultation(policy.next(points), task.saved, policy, read)
 
 
-def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded:
+def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenList:
     names = work_name(task.run, task.inputs.program), work_name(task.run, task.inputs.request)
-    program, request = _open_program(*names, task.inputs.probes, disk)
+    if task.inputs.is_in_batches:
+        return _open_list(*names, disk)
+    program, request = _open_program(names, task.inputs, disk)
     reader = Reader(program, request)
     sites = [] if task.shards else [zero_site(index, reader.request.start_bits) for index in task.wanted]
     for shard in task.shards:

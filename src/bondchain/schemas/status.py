@@ -62,6 +62,8 @@ class Status(Struct, frozen=True, kw_only=True):
     climb: Climb | None = None
     nodes_reason: str = ""  # Why it has that many nodes.
     swings: tuple[int, ...] = ()  # For each cut, over how many sites it swings.
+    member_count: int = 0  # Of a list of circuits,
+    members_done: int = 0  # and how many of their results are saved.
 
 
 class NodeStatus(Struct, frozen=True):

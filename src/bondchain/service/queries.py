@@ -6,26 +6,29 @@ The API and its messages call a job a run, as most jobs are one.
 import io
 import time
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from typing import IO
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, job_of, run_of, size_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
 from bondchain.protocol.leader.status import job_status, machine_statuses, on_one_file_system, with_duties
-from bondchain.protocol.ledger import Ledger, Run, Saved, timeline_key
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.ledger import Batch, Job, Ledger, Run, Saved, timeline_key
+from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
-from bondchain.results.result import Counts, Frame, Result, Timing, assemble
+from bondchain.results.members import MemberList
+from bondchain.results.policies import Decision
+from bondchain.results.result import Counts, Frame, Origin, Result, Timing, assemble
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
     StoreError,
@@ -195,8 +198,6 @@ class Queries:
         if not ledger.saved[name].copies.keys() >= set(job.program_and_request):
             raise Refused(f"the circuit of run {name} is not saved, so there is nothing to read")
         program_name, request_name = job.program_and_request
-        header = self._program_header(program_name)
-        request = msgspec.msgpack.decode(self._load(request_name), type=Request)
         now, compile_s = time.time(), job.spec.compile_s
         timing = Timing(compile_s + (job.ended_at or now) - job.submitted_at, compile_s)
         counts = Counts(
@@ -205,7 +206,7 @@ class Queries:
             layout_epochs=sum(run.epoch for run in runs),
         )
 
-        def result_of(run: Run) -> Result:
+        def result_of(run: Run, header: Header, request: Request) -> Result:
             inputs, ended_at = run.spec.inputs, run.ended_at or now
             gates_done_at = run.gates_done_at or ended_at
             gates_s = gates_done_at - (run.started_at or gates_done_at)
@@ -219,11 +220,44 @@ class Queries:
                 counts,
             )
 
+        if job.spec.outline:
+            whole = self._result_of_list(ledger, job, result_of)
+            gates_s = (job.ended_at or now) - (runs[0].started_at or job.submitted_at)
+            of_members = {name: value for name, value in asdict(whole.timing).items() if value}
+            counts = replace(whole.counts, checkpoints=counts.checkpoints, restarts=counts.restarts)
+            return replace(whole, timing=replace(timing, gates_s=gates_s, **of_members), counts=counts)
+        with self._open(program_name) as file:
+            header = Program(file).header
+        request = msgspec.msgpack.decode(self._load(request_name), type=Request)
         if isinstance(job, Run):
-            return result_of(job)
+            return result_of(job, header, request)
         begun = [member for member in job.decision.members if member in job.runs]
-        results = {member: result_of(ledger.runs[job.runs[member]]) for member in begun}
-        return job.policy.combine(job.decision, results) if results else result_of(runs[0])
+        results = {member: result_of(ledger.runs[job.runs[member]], header, request) for member in begun}
+        return job.policy.combine(job.decision, results) if results else result_of(runs[0], header, request)
+
+    def _result_of_list(
+        self, ledger: Ledger, job: Job | Run, result_of: Callable[[Run, Header, Request], Result]
+    ) -> Result:
+        """The small members' results are in the files of their batches. A large one's is that of its run."""
+        program_name, list_name = job.program_and_request
+        listed, results = msgspec.msgpack.decode(self._load(list_name), type=MemberList), dict[int, Result]()
+        with ThreadPoolExecutor(PARALLEL_READS, "result") as readers:
+            for data in readers.map(self._load, ledger.saved[job.id].point_files):
+                batch, own = msgspec.msgpack.decode(data, type=tuple[Batch, list[Result | None]])
+                results |= {number: each for number, each in zip(range(*batch), own, strict=True) if each}
+        if large := [run for run in ledger.runs_in(job.id)[1:] if run.phase == "done"]:
+            with self._open(program_name) as file:
+                for run in large:
+                    number = run.spec.inputs.member
+                    assert number is not None
+                    circuit = listed.circuit(number, file)
+                    results[number] = result_of(
+                        run, Program(io.BytesIO(circuit.data)).header, circuit.request
+                    )
+        if 0 not in results:
+            raise Refused(f"the first member of run {job.id} has no result yet")
+        named = {at: result.with_origin(Origin(listed.members[at].name)) for at, result in results.items()}
+        return job.policy.combine(job.decision if isinstance(job, Job) else Decision(()), named)
 
     def state(self, caller: Caller, name: str) -> tuple[Shard, ...]:
         ledger = self._ledger_of(caller, name)
@@ -254,10 +288,9 @@ class Queries:
     def _load(self, name: str) -> bytes:
         return self._process.disk.load(self._sources(name))
 
-    def _program_header(self, name: str) -> Header:
+    def _open(self, name: str) -> IO[bytes]:
         is_small = size_of(name) <= PROGRAM_IN_MEMORY_BYTES
-        with io.BytesIO(self._load(name)) if is_small else self._process.disk.open(self._bring(name)) as file:
-            return Program(file).header
+        return io.BytesIO(self._load(name)) if is_small else self._process.disk.open(self._bring(name))
 
     def _bring(self, name: str) -> str:
         if (self._process.disk_root / name).exists():
@@ -307,7 +340,7 @@ def _check_access(ledger: Ledger, caller: Caller, job: str) -> None:
         raise Forbidden(f"run {job} belongs to somebody else")
 
 
-def _summarise(ledger: Ledger, job: str, roster: Roster, controllers: Mapping[str, RunController]) -> Summary:
+def _summarise(ledger: Ledger, job: str, roster: Roster, controllers: Mapping[str, Controller]) -> Summary:
     status = job_status(ledger, job, roster, controllers, detail=False)
     shared = {name: getattr(status, name) for name in Summary.__struct_fields__ if hasattr(status, name)}
     kept_bytes = sum(ledger.saved[run.id].size_bytes for run in ledger.runs_in(job))

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from starlette.requests import Request
 
 from bondchain.circuit import options
-from bondchain.circuit.sandbox.parent import check_state, compile_file, find_start_axes, warm_up
+from bondchain.circuit.sandbox.parent import check_state, compile_file, compile_list, find_start_axes, warm_up
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
@@ -27,6 +27,8 @@ from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.request import MAX_TEXT
 from bondchain.reference.state import check_needs_no_state
+from bondchain.results.ladder import MOST_RESULTS
+from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.schemas.answers import Caller
 from bondchain.schemas.refusals import Busy, DiskTrouble, NotLeader, Refused
@@ -36,8 +38,9 @@ from bondchain.service.http.routing import decode
 from bondchain.service.phases import Phases
 from bondchain.service.upload import DiskShare, Upload, check_size, receive
 
-FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes]}
+FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "members": bytes | None}
 UNDER_WAY_PER_USER = 16
+MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
 
 
@@ -154,6 +157,9 @@ class Submissions:
             folder=bytes(upload.folder.absolute()),
         )
         is_trusted = submission.freshly_compiled and caller.operator
+        if "members" in upload.parts:
+            spec = self._prepare_list(caller, upload, submission, folder, limits)
+            return replace(spec, compile_s=time.monotonic() - began_s)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header = header or self._compile(upload, path, submission, limits)
         program = self._keep(path, folder, ".program")
@@ -173,6 +179,38 @@ class Submissions:
             keep_state=submission.keep_state,
             compile_s=time.monotonic() - began_s,
             ladder=submission.ladder,
+        )
+
+    def _prepare_list(
+        self,
+        caller: Caller,
+        upload: Upload,
+        submission: Submission,
+        folder: str,
+        limits: options.CompileLimits,
+    ) -> Spec:
+        if submission.ladder or submission.keep_state or "state" in upload.parts:
+            raise BadInput(
+                "a list has no ladder or saved state of its own.", "submit such a circuit by itself."
+            )
+        programs, members, truncation = upload.only("circuit"), upload.only("members"), submission.truncation
+        if submission.freshly_compiled and caller.operator:
+            outline = ListOutline.of(decode_list(members.read_bytes()))
+        else:
+            check_size(members.stat().st_size, MOST_LIST_BYTES)
+            sources, programs = programs, upload.folder / "program"
+            outline = compile_list(sources, members, programs, truncation, submission.key, limits)
+        if outline.result_share > MOST_RESULTS and not caller.operator:  # The leader puts them together.
+            most_count = int(outline.member_count * MOST_RESULTS / outline.result_share)
+            raise BadInput(
+                "the results of the list's circuits would be too large together.",
+                f"submit about {most_count:,} at a time, or ask for fewer shots or values.",
+            )
+        files = self._keep(programs, folder, ".program"), self._keep(members, folder, ".request")
+        inputs = Inputs(content_of(files[0]), content_of(files[1]), truncation, member=SMALL_MEMBERS)
+        sizes = outline.site_count, outline.gate_count
+        return Spec(
+            caller.user, submission.key, submission.name, inputs, *sizes, submission.tuning, outline=outline
         )
 
     def _check_quota(self, user: str, key: str) -> None:
@@ -195,10 +233,8 @@ class Submissions:
     ) -> Header:
         """A program too is checked and written afresh, even an operator's: its file may be from anywhere."""
         circuit = upload.only("circuit")
-        chosen = options.CompileOptions(
-            keep_barriers=submission.request.at_barriers,
-            every_layers=submission.request.every_layers,
-            may_stop=submission.request.stop_below_fidelity is not None,
+        chosen = options.CompileOptions.to_read(
+            submission.request,
             start_axes=find_start_axes(circuit, upload.parts.get("state", []), limits),
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,

@@ -20,8 +20,10 @@ from msgspec import Struct
 from bondchain.circuit.options import CompileLimits, CompileOptions, partial_path
 from bondchain.errors import BadInput
 from bondchain.mps.basis import Axis
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.readout.request import Request
+from bondchain.results.members import ListOutline
 from bondchain.system import children
 
 START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
@@ -59,6 +61,21 @@ def compile_file(
     finally:
         partial_path(out).unlink(missing_ok=True)
     return msgspec.convert(_answer(reply, name, out, limits), Header)
+
+
+def compile_list(
+    sources: Path, members: Path, out: Path, truncation: Truncation, key: str, limits: CompileLimits
+) -> ListOutline:
+    """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
+
+    Their programs go to `out`, and `members` is written afresh to describe those.
+    """
+    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, key
+    try:
+        reply = _ask("compile_list", arguments, limits, CIRCUIT)
+    except TimeoutError:
+        raise BadInput(f"compiling the list took more than {limits.time_s:g} s.", "split it.") from None
+    return msgspec.convert(_answer(reply, "the list", out, limits), ListOutline, str_keys=True)
 
 
 def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> list[tuple[int, ...]]:

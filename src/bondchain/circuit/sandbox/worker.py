@@ -9,20 +9,24 @@ import signal
 import socket
 import traceback
 from collections.abc import Callable
+from itertools import starmap
 from pathlib import Path
 
 import msgspec
 import psutil
+from msgspec.structs import replace
 
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, Reply
 from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.state import rewrite_shards, start_axes
+from bondchain.reference.state import check_needs_no_state, rewrite_shards, start_axes
+from bondchain.results.members import ListedCircuit, ListOutline, decode_list, write_list
 from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
 
@@ -35,8 +39,32 @@ def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | 
     return header
 
 
+def _compile_list(sources: Path, members: Path, out: Path, truncation: Truncation, key: str) -> ListOutline:
+    source, program = out.with_suffix(".source"), out.with_suffix(".member")
+
+    def compiled(number: int, circuit: ListedCircuit) -> ListedCircuit:
+        request, ladder = circuit.request.seeded(f"{key} {number}"), circuit.ladder
+        if ladder:
+            ladder.check(truncation, request)
+        name, max_bond = f"member {number} ({circuit.name!r})", None if ladder else truncation.max_bond
+        options = CompileOptions.to_read(request, max_bond=max_bond, name=name, allow_includes=False)
+        source.write_bytes(circuit.data)
+        header = _compile(source, program, options, replace(request, probes=True) if ladder else request)
+        check_needs_no_state(header)
+        if ladder:
+            ladder.check_size(request, header)
+        return circuit._replace(request=request, data=program.read_bytes())
+
+    given = decode_list(members.read_bytes())
+    with sources.open("rb") as file, out.open("wb") as programs:
+        listed = write_list(programs, starmap(compiled, enumerate(given.circuits(file))), truncation)
+    members.write_bytes(msgspec.msgpack.encode(listed))
+    return ListOutline.of(listed)
+
+
 TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
+    "compile_list": _compile_list,
     "rewrite_shards": rewrite_shards,
     "start_axes": start_axes,
 }

@@ -262,7 +262,7 @@ def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
 
 
 def _give_up(draft: Draft, lost: set[str]) -> None:
-    """Points and checkpoints can be computed again, from what is left. Inputs cannot."""
+    """Points, batches and checkpoints can be computed again, from what is left. Inputs cannot."""
     run, saved = draft.run, draft.saved
     first_lost = next((point.layer for point in saved.points if point.file in lost), None)
     points = tuple(point for point in saved.points if first_lost is None or point.layer < first_lost)
@@ -279,6 +279,12 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
     for manifest in filter(fault, saved.manifests):
         draft.record("retired", gate_index=manifest.gate_index, reason=fault(manifest))
     draft.save(manifests=tuple(each for each in saved.manifests if not fault(each)), points=points)
+    for each in saved.batches:
+        if each.file in lost:
+            draft.save(batches=tuple(other for other in draft.saved.batches if other != each))
+            draft.record(
+                "lost", **each.batch._asdict(), reason="every copy of this batch is gone; it will run again"
+            )
     if first_lost is not None:
         reason = "every copy of this reading is gone; it will be made again"
         draft.record("lost", layer=first_lost, reason=reason)

@@ -10,7 +10,6 @@ from bondchain.protocol.leader.jobs import member_spec
 from bondchain.protocol.ledger import UNFINISHED, Changes, Job, Ledger, Run, Saved, Spec, note_key
 from bondchain.results.error_bars import smaller_cap
 from bondchain.results.ladder import Ladder
-from bondchain.results.policies import policy_for
 from bondchain.schemas.refusals import Refused
 from bondchain.schemas.shards import is_old_name
 from bondchain.schemas.status import MachineState
@@ -133,9 +132,9 @@ def _set_tuning(draft: Draft | JobDraft, tuning: Tuning) -> None:
 
 def _new_job(name: str, spec: Spec, wall_s: float) -> Draft | JobDraft:
     """It begins with the run of its main member alone, which holds its place in the queue."""
-    if spec.ladder is None:
+    if spec.ladder is None and not (spec.outline and spec.outline.large):
         return Draft(Run(name, spec, wall_s), Saved(), wall_s)
-    decision = policy_for(spec.ladder, spec.inputs.truncation).next({})
+    decision = spec.policy.next({})
     draft = JobDraft(Job(name, spec, wall_s, runs={}, decision=decision), [], wall_s)
     draft.add(decision.main, Run(name, member_spec(draft.entry, decision.main), wall_s))
     return draft
@@ -162,7 +161,7 @@ def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
     if isinstance(draft, Draft):
         draft = JobDraft(Job.of(draft.run), [(draft.run, draft.saved)], draft.wall_s)
     assert spec.ladder is not None
-    draft.update(spec=spec, decision=policy_for(spec.ladder, spec.inputs.truncation).next({}))
+    draft.update(spec=spec, decision=spec.policy.next({}))
     draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
     if draft.entry.phase == "done":
         draft.reopen()

@@ -8,7 +8,7 @@ about any of them, it brings their job up to date in the same commit:
 3. Once the policy has had its last word and those runs are done, the job is done.
 
 The policy sees only points that are saved, so a new leader comes to the same decisions. A plain job needs
-none of this, since it ends with its only run.
+none of this, since it ends with its only run. Nor does a list whose members all go out in batches.
 """
 
 import msgspec
@@ -23,6 +23,7 @@ from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.ledger import Job, Run, SavedPoint, Spec
 from bondchain.protocol.tasks import Consultation, ConsultPolicy, Task
 from bondchain.readout.point import Point
+from bondchain.results.members import SMALL_MEMBERS
 from bondchain.results.policies import Decision
 from bondchain.schemas.shards import content_of
 
@@ -34,6 +35,13 @@ SavedPoints = dict[int, tuple[SavedPoint, ...]]  # By member.
 
 def member_spec(job: Job, member: int) -> Spec:
     policy, spec = job.policy, job.spec
+    if spec.outline and member == SMALL_MEMBERS:
+        return replace(
+            spec, gate_count=spec.gate_count - sum(gates for _, gates in spec.outline.large.values())
+        )
+    if spec.outline:
+        (site_count, gate_count), inputs = spec.outline.large[member], replace(spec.inputs, member=member)
+        return replace(spec, inputs=inputs, site_count=site_count, gate_count=gate_count, outline=None)
     inputs = replace(spec.inputs, truncation=policy.truncation_of(member), probes=policy.needs_probes)
     keep_state = spec.keep_state and member == job.decision.main
     return replace(spec, inputs=inputs, keep_state=keep_state, ladder=None)
@@ -128,7 +136,7 @@ def _carry_out(draft: JobDraft, decision: Decision) -> None:
         _tell_of_ended_rungs(draft, decision)
         draft.update(decision=decision)
     for member, each in draft.members.items():
-        if member not in decision.members and each.run.phase == "active":
+        if each.run.phase == "active" and member not in decision.members:
             each.end("cancelled")  # It keeps its points, which show the policy why it was given up.
     for member in decision.members:
         _start_if_needed(draft, member)

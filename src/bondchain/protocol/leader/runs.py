@@ -22,11 +22,13 @@ from bondchain.protocol.leader.upkeep import Upkeep, copying_s
 from bondchain.protocol.ledger import Run, timeline_key
 from bondchain.protocol.placement.scheduler import Scheduler
 from bondchain.protocol.placement.speeds import Worker
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.batches import BatchController
+from bondchain.protocol.run.controller import Controller, RunController
 from bondchain.protocol.run.state import RunState
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.protocol.tasks import OpenProgram, Task
 from bondchain.readout.request import Request
+from bondchain.results.members import MemberList
 
 OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's machine.
 CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its controller.
@@ -47,7 +49,7 @@ class ActiveRuns:
         self._scheduler = Scheduler()
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
         self.opening: dict[str, _Opening] = {}
-        self.controllers: dict[str, RunController] = {}
+        self.controllers: dict[str, Controller] = {}
         self._had_nodes_s: dict[str, float] = {}  # When each run that has a controller last had nodes.
 
     def note_change(self, name: str, run: Run | None) -> None:
@@ -72,16 +74,18 @@ class ActiveRuns:
             with self.guard(name):
                 controller.observe(self._ledger.runs[name], self._ledger.saved[name])
 
-    def finish_read(self, task: Task, result: tuple[Program, Request]) -> None:
+    def finish_read(self, task: Task, result: tuple[Program, Request] | MemberList) -> None:
         """Give the run a controller, now that its program has been read."""
         name, opening = task.run, self.opening.get(task.run)
         if opening and opening.reading.finish(task, result):
             del self.opening[name]
             self._waiting.remove(name)
-            program, request = result
             run, saved = self._ledger.runs[name], self._ledger.saved[name]
             timeline = Timeline(self._timelines.pop(timeline_key(name), None))
-            self.controllers[name] = RunController(run, saved, program, request, timeline, self._roster)
+            if isinstance(result, MemberList):
+                self.controllers[name] = BatchController(run, saved, result, self._roster)
+            else:
+                self.controllers[name] = RunController(run, saved, *result, timeline, self._roster)
 
     def grant_nodes(self) -> dict[str, list[Worker]]:
         """Ask the scheduler. Waiting runs that are granted nodes begin to be opened."""
@@ -140,7 +144,7 @@ class ActiveRuns:
         if not reading.may_begin:
             return
         if all(roster.has(roster.own_machine, name) for name in run.program_and_request):
-            reading.begin(OpenProgram(run.program_and_request, run.spec.inputs.probes, run=run.id))
+            reading.begin(OpenProgram(run.program_and_request, run.spec.inputs, run=run.id))
         elif not run.plan and not self._can_get_program(run):
             del self.opening[run.id]
 

@@ -1,5 +1,6 @@
 """What people are told about jobs, their runs, and machines."""
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
 from itertools import chain
@@ -12,12 +13,13 @@ from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.queue import estimate_claim
 from bondchain.protocol.ledger import Job, Ledger, Run, Saved
-from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
 from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
 from bondchain.protocol.run.timeline import cuts_of, profile
+from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
 from bondchain.schemas.status import MachineStatus, NodeStatus, Process, State, Status
 
@@ -35,19 +37,27 @@ def job_status(
     ledger: Ledger,
     name: str,
     roster: Roster,
-    controllers: Mapping[str, RunController],
+    controllers: Mapping[str, Controller],
     stale: str = "",
     detail: bool = True,
 ) -> Status:
     """That of its main member's run, with the state, the nodes and the time left of the job as a whole."""
-    job = ledger.job(name)
+    job, runs = ledger.job(name), ledger.runs_in(name)
+    # A list may have a thousand large members. Those that are done add only to its counts.
+    done_members = [run for run in runs[1:] if job.spec.outline and run.phase == "done"]
     statuses = {
         run.id: run_status(run, ledger.saved[run.id], roster, controllers.get(run.id), stale, detail)
-        for run in ledger.runs_in(name)
+        for run in runs
+        if run.id == name or not (job.spec.outline and run.phase == "done")
     }
     main = statuses[ledger.main_run(name).id]
     if isinstance(job, Run):
         return main
+    if job.spec.outline:
+        gates_done = sum(run.spec.gate_count for run in done_members)
+        gates_done += sum(each.gates_done for each in statuses.values())
+        members_done = main.members_done + len(done_members)
+        main = replace(main, gates_done=gates_done, gate_count=job.spec.gate_count, members_done=members_done)
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
     state, reason = _job_state(job, unfinished, stale)
@@ -67,8 +77,8 @@ def job_status(
         unreachable=_union(each.unreachable for each in unfinished),
         warnings=_union(warnings),
         nodes=_union(each.nodes for each in (main, *unfinished)),
-        checkpoint_count=sum(each.checkpoint_count for each in statuses.values()),
-        restart_count=sum(each.restart_count for each in statuses.values()),
+        checkpoint_count=sum(run.checkpoint_count for run in runs),
+        restart_count=sum(run.restart_count for run in runs),
         started_at=statuses[name].started_at,
         ended_at=job.ended_at,
         ladder=job.spec.ladder,
@@ -110,7 +120,7 @@ def run_status(
     run: Run,
     saved: Saved,
     roster: Roster,
-    controller: RunController | None,
+    controller: Controller | None,
     stale: str = "",
     detail: bool = True,
 ) -> Status:
@@ -132,6 +142,8 @@ def run_status(
     unreachable_without_a_stall = silent if stale else ()
     may_warn = detail and run.phase == "active"
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
+    outline = run.spec.outline
+    layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
     return Status(
         run=run.id,
         name=run.spec.name,
@@ -157,8 +169,8 @@ def run_status(
         largest_bond=int(progress.bonds.max()),
         truncation_error=float(progress.discarded.sum()),
         log_fidelity_pessimistic=progress.log_fidelity_pessimistic,
-        bonds=profile(progress.bonds) if plan and detail else (),
-        cuts=cuts_of(plan.layout) if plan and detail else (),
+        bonds=profile(progress.bonds) if layout else (),
+        cuts=cuts_of(layout) if layout else (),
         nodes=tuple(plan.layout.by_node) if plan else (),
         point_count=len(saved.points),
         attempt=run.attempt,
@@ -168,8 +180,18 @@ def run_status(
         started_at=run.started_at,
         ended_at=run.ended_at,
         restart_count=run.restart_count,
-        nodes_reason=controller.balancer.nodes_reason if controller and plan else "",
-        swings=tuple(cut.swing for cut in plan.layout.cuts) if plan and detail else (),
+        nodes_reason=controller.nodes_reason if controller and plan else "",
+        swings=tuple(cut.swing for cut in layout.cuts) if layout else (),
+        member_count=outline.member_count if outline else 0,
+        members_done=_count_small_members(saved, outline) if outline else 0,
+    )
+
+
+def _count_small_members(saved: Saved, outline: ListOutline) -> int:
+    """Of those that are saved. A batch's range may include large ones."""
+    large, batches = sorted(outline.large), [each.batch for each in saved.batches]
+    return sum(
+        stop - first - (bisect_left(large, stop) - bisect_left(large, first)) for first, stop in batches
     )
 
 
@@ -296,7 +318,7 @@ def _why_not_begun(run: Run, roster: Roster, silent: tuple[str, ...]) -> Stall |
     )
 
 
-def _warnings(run: Run, saved: Saved, roster: Roster, controller: RunController | None) -> tuple[str, ...]:
+def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | None) -> tuple[str, ...]:
     warnings = [
         warning.format(machine=name, detail=detail)
         for why, warning in _WARNINGS_OF_MACHINES.items()

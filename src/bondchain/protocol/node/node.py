@@ -9,10 +9,10 @@ from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import LogBug, NodeEffect, Quit, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.messages import Assignment, Envelope, Identity, Message, Orders, Ping, Report
+from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.context import NodeContext
 from bondchain.protocol.node.file_keeper import FileKeeper
 from bondchain.protocol.node.share import RunShare
-from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.tasks import Advanced, ComputeTask, LoadSites, Task, TaskDone
 from bondchain.protocol.timings import CoreShare, Stopwatch
 
@@ -111,7 +111,8 @@ class Node:
             return None
         if present and present.joined == participant.joined:
             return present
-        return RunShare(self._context, assignment)
+        kind = BatchShare if assignment.inputs and assignment.inputs.is_in_batches else RunShare
+        return kind(self._context, assignment)
 
     def _open(self, envelope: Envelope, arrived_s: float) -> None:
         share = self.run_shares.get(envelope.run)
@@ -132,18 +133,18 @@ class Node:
         threads = self.identity.threads
         may_wait = threads > 1 and len(self.run_shares) == 1  # A waiting thread would keep other runs out.
         while len(self._running) < threads:
-            ready = [share for share in self.run_shares.values() if share.sites and share.sites.ready_count]
+            ready = [share for share in self.run_shares.values() if share.ready_count]
             if not ready:
                 return
             self._turn += 1
             share = ready[self._turn % len(ready)]
-            self._guarded(share, self._give_thread, share.sites, may_wait)
+            self._guarded(share, self._give_thread, share, may_wait)
         for share in self.run_shares.values():
             if share.sites:
                 share.sites.call_back_threads()
 
-    def _give_thread(self, sites: NodeSites, may_wait: bool) -> None:
-        if task := sites.next_task(may_wait):
+    def _give_thread(self, share: RunShare, may_wait: bool) -> None:
+        if task := share.next_task(may_wait):
             self._start(task)
 
     def _start(self, task: Task) -> None:

@@ -18,7 +18,7 @@ from bondchain.protocol.messages import Assignment, Envelope, RunReport, Tracked
 from bondchain.protocol.node.context import AttemptContext, NodeContext
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.sites import NodeSites
-from bondchain.protocol.tasks import Loaded, LoadSites, Task
+from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, Task
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
 NARROW_SITES = 256  # Up to so many sites are described afresh in every report.
@@ -64,6 +64,14 @@ class RunShare:
         if self.sites:
             self.sites.tick()
             self.links.tick()
+
+    @property
+    def ready_count(self) -> int:
+        """How many more compute tasks could start now."""
+        return self.sites.ready_count if self.sites else 0
+
+    def next_task(self, may_wait: bool) -> ComputeTask | None:
+        return self.sites.next_task(may_wait) if self.sites else None
 
     def finish(self, task: Task, result: object) -> None:
         match task, result:

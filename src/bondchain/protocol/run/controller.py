@@ -10,9 +10,11 @@ Every decision goes into a draft of the store. Nodes hear of it only after the s
 the controller holds in memory may be lost at any time: a new one begins from the store and the reports.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from bondchain.mps.program import Program
 from bondchain.protocol.cluster.backoff import Why
@@ -45,16 +47,15 @@ RECONSIDER_SIZE_S = 0.25  # Working out how many threads would help is too dear 
 COMMIT_WORK_CLOCK_EVERY_S = 30.0  # A new leader takes the clock up from the store, so it loses at most this.
 
 
-class RunController:
-    def __init__(
-        self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
-    ) -> None:
-        self._program, self.timeline, self._roster = program, timeline, roster
+class Controller(ABC):
+    """How attempts begin and end, both for a run of one chain and for a run in batches (batches.py)."""
+
+    progress: Progress
+
+    def __init__(self, run: Run, timeline: Timeline, roster: Roster) -> None:
+        self.timeline, self._roster = timeline, roster
         self.replicator = Replicator(roster)
         self.health = HealthCheck(run.id, roster)
-        self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
-        self._run_ahead = RunAhead(run.spec, roster)
-        self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._failure_tracker = FailureTracker(roster)
 
         self.state = stored_state(run)
@@ -64,6 +65,167 @@ class RunController:
 
         self._granted = tuple(run.plan.layout.by_node) if run.plan else ()
         self._started_on = self._granted  # The nodes that the attempt could use when it began.
+
+    @abstractmethod
+    def observe(self, run: Run, saved: Saved) -> None: ...
+
+    @abstractmethod
+    def claim(self, run: Run) -> Claim: ...
+
+    def decide(self, draft: Draft, workers: list[Worker]) -> None:
+        """Draft the run's next step, now that the scheduler has granted it these workers."""
+        self.replicator.begin()
+        self._granted = tuple(worker.name for worker in workers)
+        workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
+
+        stall = None
+        if draft.run.plan:
+            stall = self._manage_attempt(draft, draft.run.plan, workers)
+        elif self.state in IN_ATTEMPT:  # It was ended elsewhere, as when every copy of a reading is lost.
+            self._step(RunEvent.ATTEMPT_LOST)
+
+        # A lost attempt may quarantine the run. So the next one waits a tick, for a grant that knows of that.
+        was_just_given_up = stall is not None
+        if self.state is RunState.WAITING:
+            if self._has_result(draft):
+                self._finish(draft)
+            elif not was_just_given_up:
+                stall = self._try_to_start(draft, workers)
+
+        if self.state not in (RunState.DONE, RunState.FAILED):
+            self._tell_of(draft, stall)
+
+    # What orders and status ask.
+
+    @abstractmethod
+    def assignment(self, run: Run, saved: Saved) -> Assignment: ...
+
+    @abstractmethod
+    def stage(self, run: Run, saved: Saved) -> Stage: ...
+
+    @property
+    def nodes_reason(self) -> str:
+        return ""
+
+    def unsaved_s(self, run: Run, saved: Saved) -> float:
+        return 0.0
+
+    def why_unsaved(self, run: Run, saved: Saved) -> str:
+        return ""
+
+    # What each kind of run does in its own way.
+
+    @abstractmethod
+    def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None: ...
+
+    @abstractmethod
+    def _manage_attempt(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> Stall | None: ...
+
+    @abstractmethod
+    def _has_result(self, draft: Draft) -> bool: ...
+
+    @abstractmethod
+    def _layers_reached(self, saved: Saved) -> LayersReached: ...
+
+    # Starting an attempt.
+
+    def _claim(self, run: Run, useful_threads: int, work_left_s: float) -> Claim:
+        in_use = run.plan.layout.by_node if run.plan else self._granted
+        return Claim(
+            run=run.id,
+            owner=run.spec.owner,
+            priority=run.spec.tuning.priority,
+            submitted_s=run.submitted_at,
+            arithmetic=run.arithmetic,
+            useful_threads=useful_threads,
+            state_bytes=self.progress.state_bytes,
+            state_bytes_bound=0,
+            nodes=self._granted,
+            quarantine=self._failure_tracker.quarantine(run),
+            work_left_s=work_left_s,
+            unused=frozenset(self._granted).difference(in_use),
+        )
+
+    def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Stall | None:
+        run, roster = draft.run, self._roster
+        if roster.backoff.holds(run.id, Why.MAY_FAIL_AGAIN):
+            return Stall(f"waiting to try again, after {why_quarantined(run.failure_history)}")
+        lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
+        if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.state_bytes):
+            return None  # Other runs have yet to leave some of its nodes.
+        if not workers:
+            return why_no_node_can_run(run, roster)
+        return self._begin_attempt(draft, workers)
+
+    def _note_start(self, workers: list[Worker]) -> None:
+        self._step(RunEvent.STARTED)
+        self._started_on = tuple(worker.name for worker in workers)
+        self._failure_tracker.see_start()
+
+    def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
+        """Bring files to the participants that are still loading. False if those files no longer exist."""
+        run, nodes = draft.run, self._roster.nodes
+        for name, participant in still_loading(plan, reports).items():
+            if name not in nodes:
+                continue
+            shards = starting_shards(run, draft.saved, plan.start) if participant.brings_sites else ()
+            if shards is None:
+                return False
+            files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
+            files += [shard.file for shard in shards_for(participant, shards)]
+            for file in files:
+                self.replicator.supply(file, nodes[name].identity.machine)
+        return True
+
+    # Ending an attempt.
+
+    def _finish(self, draft: Draft) -> None:
+        self._tell_of(draft, None)
+        draft.update(gates_done_at=draft.run.gates_done_at or draft.wall_s)
+        draft.end("done")
+        self._step(RunEvent.FINISHED)
+
+    def _give_up(self, draft: Draft, stall: Stall) -> None:
+        """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
+        self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
+        if stall.loss:
+            had_throughout = tuple(name for name in self._started_on if name in self._granted)
+            reached = self._layers_reached(draft.saved)
+            self._failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
+            if draft.run.phase == "failed":
+                self._step(RunEvent.CANNOT_GO_ON)
+
+    def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
+        self._step(event)
+        self._restart_reason = restart_reason
+        draft.update(plan=None)
+
+    def _step(self, event: RunEvent) -> None:
+        self.state = TRANSITIONS[self.state][event]
+
+    def _tell_of(self, draft: Draft, stall: Stall | None) -> None:
+        """Status shows a stall at once. The history tells of it as a pause, once it has lasted."""
+        now_s = self._roster.clock.now_s
+        if stall and not self.stall:
+            self._stalled_since_s = now_s
+        self.stall = stall
+        if stall is None:
+            draft.tell_of_pause("")
+        elif now_s - self._stalled_since_s >= TELL_OF_PAUSE_AFTER_S:
+            draft.tell_of_pause(stall.reason)
+
+
+class RunController(Controller):
+    """Of a run of one chain."""
+
+    def __init__(
+        self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
+    ) -> None:
+        super().__init__(run, timeline, roster)
+        self._program = program
+        self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
+        self._run_ahead = RunAhead(run.spec, roster)
+        self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
         self._useful_threads, self._sized_s = 1, -RECONSIDER_SIZE_S
         self._state_bytes_bound = most_state_bytes(program.site_count, run.spec.inputs.truncation.max_bond)
 
@@ -103,47 +265,17 @@ class RunController:
         now_s = self._roster.clock.now_s
         if now_s - self._sized_s >= RECONSIDER_SIZE_S:
             self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
-        in_use = run.plan.layout.by_node if run.plan else self._granted
-        return Claim(
-            run=run.id,
-            owner=run.spec.owner,
-            priority=run.spec.tuning.priority,
-            submitted_s=run.submitted_at,
-            arithmetic=run.arithmetic,
-            useful_threads=self._useful_threads,
-            state_bytes=self.progress.state_bytes,
+        return replace(
+            self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
-            nodes=self._granted,
-            quarantine=self._failure_tracker.quarantine(run),
             is_reading=run.plan is not None and self.balancer.is_reading(self.progress.chain()),
-            work_left_s=self.balancer.work_left_s,
-            unused=frozenset(self._granted).difference(in_use),
         )
 
-    def decide(self, draft: Draft, workers: list[Worker]) -> None:
-        """Draft the run's next step, now that the scheduler has granted it these workers."""
-        self.replicator.begin()
-        self._granted = tuple(worker.name for worker in workers)
-        workers = usable_workers(draft.run, workers, self.progress.state_bytes, self._roster)
-
-        stall = None
-        if draft.run.plan:
-            stall = self._manage_attempt(draft, draft.run.plan, workers)
-        elif self.state in IN_ATTEMPT:  # It was ended elsewhere, as when every copy of a reading is lost.
-            self._step(RunEvent.ATTEMPT_LOST)
-
-        # A lost attempt may quarantine the run. So the next one waits a tick, for a grant that knows of that.
-        was_just_given_up = stall is not None
-        if self.state is RunState.WAITING:
-            if draft.saved.is_read and not self._owes_final_state(draft):
-                self._finish(draft)
-            elif not was_just_given_up:
-                stall = self._try_to_start(draft, workers)
-
-        if self.state not in (RunState.DONE, RunState.FAILED):
-            self._tell_of(draft, stall)
-
     # What orders and status ask.
+
+    @property
+    def nodes_reason(self) -> str:
+        return self.balancer.nodes_reason
 
     def assignment(self, run: Run, saved: Saved) -> Assignment:
         """What each participant is told again and again."""
@@ -171,16 +303,8 @@ class RunController:
 
     # Starting an attempt.
 
-    def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Stall | None:
+    def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
         run, roster = draft.run, self._roster
-        if roster.backoff.holds(run.id, Why.MAY_FAIL_AGAIN):
-            return Stall(f"waiting to try again, after {why_quarantined(run.failure_history)}")
-        lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
-        if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.state_bytes):
-            return None  # Other runs have yet to leave some of its nodes.
-        if not workers:
-            return why_no_node_can_run(run, roster)
-
         fallback = find_fallback(run, draft.saved, roster, sum(worker.threads for worker in workers))
         if fallback and retire_if_overdue(draft, roster, fallback):
             self._restart_reason = "a newer checkpoint was out of reach"
@@ -201,10 +325,8 @@ class RunController:
         assert run.arithmetic in (None, arithmetic), "a run is bound to one arithmetic"
 
         attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
-        self._step(RunEvent.STARTED)
+        self._note_start(workers)
         self._track(attempt, start.layer, shards, start.computed_s)
-        self._started_on = tuple(worker.name for worker in workers)
-        self._failure_tracker.see_start()
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
 
         move = self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, None)
@@ -234,21 +356,6 @@ class RunController:
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
         self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
         self._time_left = TimeLeft(self._program.step_counts, self.progress)
-
-    def _supply_files(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> bool:
-        """Bring files to the participants that are still loading. False if those files no longer exist."""
-        run, nodes = draft.run, self._roster.nodes
-        for name, participant in still_loading(plan, reports).items():
-            if name not in nodes:
-                continue
-            shards = starting_shards(run, draft.saved, plan.start) if participant.brings_sites else ()
-            if shards is None:
-                return False
-            files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
-            files += [shard.file for shard in shards_for(participant, shards)]
-            for file in files:
-                self.replicator.supply(file, nodes[name].identity.machine)
-        return True
 
     # While an attempt is under way.
 
@@ -335,6 +442,13 @@ class RunController:
         if are_gates_being_timed and self.progress.slowest == self._program.depth:
             draft.update(gates_done_at=draft.wall_s)
 
+    def _has_result(self, draft: Draft) -> bool:
+        return draft.saved.is_read and not self._owes_final_state(draft)
+
+    def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
+        self.balancer.previous_layout = draft.plan.layout
+        super()._end_attempt(draft, event, restart_reason)
+
     def _owes_final_state(self, draft: Draft) -> bool:
         """The last point is saved, but the state that was to be kept is not yet."""
         saved, depth = draft.saved, self._program.depth
@@ -344,43 +458,6 @@ class RunController:
     def _layers_reached(self, saved: Saved) -> LayersReached:
         next_reading = self._checkpoints.unsaved_readings(saved)[:1]
         return LayersReached(min([self.progress.slowest, *next_reading]), self.progress.front)
-
-    # Ending an attempt.
-
-    def _finish(self, draft: Draft) -> None:
-        self._tell_of(draft, None)
-        draft.update(gates_done_at=draft.run.gates_done_at or draft.wall_s)
-        draft.end("done")
-        self._step(RunEvent.FINISHED)
-
-    def _give_up(self, draft: Draft, stall: Stall) -> None:
-        """End the attempt. If the run may be to blame, this can also quarantine it or fail it."""
-        self._end_attempt(draft, RunEvent.ATTEMPT_LOST, stall.reason)
-        if stall.loss:
-            had_throughout = tuple(name for name in self._started_on if name in self._granted)
-            reached = self._layers_reached(draft.saved)
-            self._failure_tracker.see_loss(draft, stall.loss, reached, had_throughout)
-            if draft.run.phase == "failed":
-                self._step(RunEvent.CANNOT_GO_ON)
-
-    def _end_attempt(self, draft: Draft, event: RunEvent, restart_reason: str) -> None:
-        self._step(event)
-        self._restart_reason, self.balancer.previous_layout = restart_reason, draft.plan.layout
-        draft.update(plan=None)
-
-    def _step(self, event: RunEvent) -> None:
-        self.state = TRANSITIONS[self.state][event]
-
-    def _tell_of(self, draft: Draft, stall: Stall | None) -> None:
-        """Status shows a stall at once. The history tells of it as a pause, once it has lasted."""
-        now_s = self._roster.clock.now_s
-        if stall and not self.stall:
-            self._stalled_since_s = now_s
-        self.stall = stall
-        if stall is None:
-            draft.tell_of_pause("")
-        elif now_s - self._stalled_since_s >= TELL_OF_PAUSE_AFTER_S:
-            draft.tell_of_pause(stall.reason)
 
 
 def _record_layout(draft: Draft, move: Move) -> None:

@@ -224,10 +224,10 @@ class HealthCheck:
         elif suspects := tuple(name for name, report in reports.items() if report.is_writing_point):
             idle_s -= self._await("a disk", step_s)
             reason, extra_s = f"a reading waits for the disk of {self._name_machines(suspects)}", moving_s
-        elif suspects := tuple(name for name, report in reports.items() if report.points):
+        elif suspects := tuple(name for name, report in reports.items() if report.unsaved_files):
             idle_s -= self._await("a copy", step_s)
             reason = f"a reading on {self._name_machines(suspects)} waits for another machine to fetch a copy"
-            size_bytes = max(size_of(point.file) for name in suspects for point in reports[name].points)
+            size_bytes = max(size_of(file) for name in suspects for file in reports[name].unsaved_files)
             extra_s = COPY_PATIENCES * (self.patience_s + size_bytes / SLOWEST_COPY_BYTES_PER_S)
         else:
             idle_s -= self._await("anything else", step_s)

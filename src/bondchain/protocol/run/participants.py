@@ -49,9 +49,7 @@ def shards_for(participant: Participant, shards: Sequence[Shard]) -> tuple[Shard
 
 def at_start(layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
     """The first participants of an attempt. Each loads the sites of its own range."""
-    return {
-        each.node: _joining(each.node, version, roster, (each.start, each.stop)) for each in layout.ranges
-    }
+    return {each.node: joining(each.node, version, roster, (each.start, each.stop)) for each in layout.ranges}
 
 
 def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) -> dict[str, Participant]:
@@ -61,7 +59,7 @@ def after_move(plan: AttemptPlan, layout: Layout, version: int, roster: Roster) 
         name: replace(each, left=None if name in owners else each.left or version)
         for name, each in plan.participants.items()
     }
-    return present | {name: _joining(name, version, roster) for name in owners if name not in present}
+    return present | {name: joining(name, version, roster) for name in owners if name not in present}
 
 
 def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
@@ -75,6 +73,6 @@ def may_go(name: str, plan: AttemptPlan, reports: Reports) -> bool:
     return will_get_no_more and has_received_all and own.empty
 
 
-def _joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0, 0)) -> Participant:
+def joining(name: str, version: int, roster: Roster, loads: tuple[int, int] = (0, 0)) -> Participant:
     identity = roster.nodes[name].identity
     return Participant(identity.incarnation, identity.files_address, version, loads)

@@ -199,12 +199,12 @@ def _describe_responses(endpoint: Endpoint, schema: Schema) -> dict[str, Any]:
 
 def _describe_form(form: Mapping[str, Any], schema: Schema) -> dict[str, Any]:
     file = {"type": "string", "format": "binary"}
-    files = {bytes: file, list[bytes]: {"type": "array", "items": file}}
+    files = {bytes: file, bytes | None: file, list[bytes]: {"type": "array", "items": file}}
     return {
         "schema": {
             "type": "object",
             "properties": {name: files.get(kind) or schema(kind) for name, kind in form.items()},
-            "required": [name for name, kind in form.items() if kind != list[bytes]],
+            "required": [name for name, kind in form.items() if kind not in (bytes | None, list[bytes])],
             "additionalProperties": False,
         },
         "encoding": {name: {"contentType": JSON} for name, kind in form.items() if kind not in files},

@@ -1,0 +1,216 @@
+"""The leader's decisions about the small members of a list, which together are one run.
+
+That run claims nodes and has attempts as any other. But its participants own no sites. Each is dealt a few
+*batches*, which are ranges of members, and writes one file of results for each:
+
+    members   0                                                            9999
+              |== saved ==|== saved ==|-- n0 --|== saved ==|-- n1 --|. . . . . |
+
+One commit saves the batches that are on two machines, and deals out more. The members that are neither saved
+nor dealt are worked out afresh from the ledger each time. So there is no queue to lose, and whatever an
+attempt leaves unsaved, or a disk loses, is simply dealt again. A member cannot count twice, since a batch is
+saved only while the plan names it, and leaves the plan in the same commit.
+"""
+
+from collections.abc import Iterable
+from itertools import chain
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.protocol.cluster.replication import describe_copies
+from bondchain.protocol.cluster.roster import FileCopy, Roster
+from bondchain.protocol.drafts import Draft
+from bondchain.protocol.layout import Layout, Range
+from bondchain.protocol.ledger import AttemptPlan, Batch, Participant, Run, Saved
+from bondchain.protocol.messages import Assignment
+from bondchain.protocol.placement.shares import Claim
+from bondchain.protocol.placement.speeds import Worker, total_threads
+from bondchain.protocol.run.controller import Controller
+from bondchain.protocol.run.participants import Reports, joining, reports_on
+from bondchain.protocol.run.progress import Progress, Stage
+from bondchain.protocol.run.quarantine import LayersReached
+from bondchain.protocol.run.stalls import Stall, why_nothing_is_saved
+from bondchain.protocol.run.state import RunEvent
+from bondchain.protocol.run.timeline import Timeline
+from bondchain.results.members import MemberList
+from bondchain.system.rate import MovingRate
+
+BATCHES_PER_NODE = 3  # One runs, one is being saved, and one waits, so that no thread waits for the leader.
+# A batch's work for each thread of its node, by the cost model. Batches shrink as the end comes near.
+SHORTEST_BATCH_S, LONGEST_BATCH_S = 0.05, 2.0
+MOST_BATCHES = 1024  # Roughly. Every commit writes the whole list of those that are saved.
+PACE_WINDOW_S = 30.0
+
+
+class BatchController(Controller):
+    def __init__(self, run: Run, saved: Saved, listed: MemberList, roster: Roster) -> None:
+        super().__init__(run, Timeline(None), roster)
+        # Running totals over the members, to which the large ones add nothing.
+        rows = [(0, 0, 0) if each.is_large else (1, each.cost_s, each.gate_count) for each in listed.members]
+        self._counts, self._costs_s, self._gate_counts = np.cumsum([(0, 0, 0), *rows], axis=0, dtype=float).T
+        self._member_count = len(listed.members)
+        self.progress = Progress(2, 0, (), roster.clock.now_s)  # Of this, only the count of gates is used.
+        self._pace, self._observed = MovingRate(PACE_WINDOW_S), Saved()
+        self._unsaved = self._gaps([])
+        self.observe(run, saved)
+        if run.plan:
+            self._step(RunEvent.LOADED)
+
+    def observe(self, run: Run, saved: Saved) -> None:
+        if saved is not self._observed:
+            self._observed, self._unsaved = saved, self._gaps(each.batch for each in saved.batches)
+            self.progress.clocks[:] = self._gate_counts[-1] - _total(self._gate_counts, self._unsaved)
+            self._pace.add(self._roster.clock.now_s, -_total(self._costs_s, self._unsaved))
+
+    def claim(self, run: Run) -> Claim:
+        work_left_s = _total(self._costs_s, self._unsaved)
+        useful_threads = min(_total(self._counts, self._unsaved), work_left_s / SHORTEST_BATCH_S)
+        return self._claim(run, max(1, int(useful_threads)), work_left_s)
+
+    def assignment(self, run: Run, saved: Saved) -> Assignment:
+        return Assignment(run.id, 0, saved.read_through, self.health.patience_s)
+
+    def stage(self, run: Run, saved: Saved) -> Stage:
+        if run.plan is None:
+            return Stage()
+        left_s = _total(self._costs_s, self._unsaved)
+        return Stage("gates", float(1 - left_s / self._costs_s[-1]), self._pace.time_for_s(left_s))
+
+    def _has_result(self, draft: Draft) -> bool:
+        """Even with no small member it waits for nodes once, as the large ones take its arithmetic."""
+        return draft.run.arithmetic is not None and not self._gaps(each.batch for each in draft.saved.batches)
+
+    def _layers_reached(self, saved: Saved) -> LayersReached:
+        """To the rules of quarantine, a member's number is a layer."""
+        gaps = self._gaps(each.batch for each in saved.batches)
+        first_unsaved = gaps[0].first if gaps else self._member_count
+        return LayersReached(first_unsaved, first_unsaved)
+
+    def _begin_attempt(self, draft: Draft, workers: list[Worker]) -> Stall | None:
+        run = draft.run
+        draft.update(arithmetic=workers[0].arithmetic)
+        if dealt := self._deal(draft, {}, workers):
+            self._note_start(workers)
+            self._step(RunEvent.LOADED)  # It has no sites to wait for.
+            attempt, version, epoch = run.attempt + 1, run.version + 1, run.epoch + 1
+            plan = AttemptPlan(attempt, version, 0, 0, -1, epoch, _stand_in_layout(dealt), dealt)
+            draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
+            draft.update(started_at=run.started_at or draft.wall_s, gates_done_at=None)
+            if attempt > 1:
+                gate_index, reason = self.progress.gates_done, self._restart_reason
+                draft.record("restart", attempt=attempt, gate_index=gate_index, reason=reason)
+            self._supply_files(draft, plan, {})
+        return None
+
+    def _manage_attempt(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> Stall | None:
+        roster, reports = self._roster, reports_on(draft.run, self._roster)
+        participants = self._save_batches(draft, plan, reports)
+        if self._has_result(draft):
+            self._finish(draft)
+            return None
+        working_disks = [machine for machine in roster.storage_machines() if not roster.is_excluded(machine)]
+        lacks_disks = len(working_disks) < roster.copy_count
+        stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
+        if stall and stall.give_up:
+            self._give_up(draft, stall)
+            return stall
+
+        self._failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
+        participants = self._deal(draft, self._without_leavers(participants, workers), workers)
+        if not participants:
+            self._step(RunEvent.NODES_TAKEN)
+            self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
+            draft.record("suspended")
+            return None
+        if participants != plan.participants:
+            draft.update(epoch=draft.run.epoch + (list(participants) != list(plan.participants)))
+            draft.replan(
+                epoch=draft.run.epoch, layout=_stand_in_layout(participants), participants=participants
+            )
+        self._supply_files(draft, draft.plan, reports)
+        waits_for_disks = lacks_disks and any(report.batches for report in reports.values())
+        return stall or (Stall(why_nothing_is_saved(roster)) if waits_for_disks else None)
+
+    def _save_batches(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> dict[str, Participant]:
+        """Save those that are on enough machines, and return the participants without them."""
+        participants, roster = dict(plan.participants), self._roster
+        for name, report in reports.items():
+            for written in report.batches:
+                batch, file, own = written.batch, written.file, participants[name]
+                if batch not in own.batches:
+                    continue
+                if machines := self.replicator.secure(
+                    file, batch.first, FileCopy(roster.machine_of(name), file)
+                ):
+                    participants[name] = replace(own, batches=tuple(b for b in own.batches if b != batch))
+                    draft.save({file: machines}, batches=tuple(sorted([*draft.saved.batches, written])))
+                    draft.record(
+                        "batch", **batch._asdict(), node=name, **describe_copies(roster, file, machines)
+                    )
+                    self.health.shorten_patience()
+        return participants
+
+    def _without_leavers(
+        self, present: dict[str, Participant], workers: list[Worker]
+    ) -> dict[str, Participant]:
+        """A node that is no longer granted finishes its oldest batch, if it can save it.
+
+        A silent one keeps all of them until the attempt is given up. It may have died of a member, and only
+        a participant's death is held against the run.
+        """
+        roster, granted, staying = self._roster, {worker.name for worker in workers}, {}
+        for name, participant in present.items():
+            if name in granted or not roster.responsive(name):
+                staying[name] = participant
+            elif participant.batches and not roster.is_excluded(roster.machine_of(name)):
+                staying[name] = replace(participant, batches=participant.batches[:1])
+        return staying
+
+    def _deal(
+        self, draft: Draft, present: dict[str, Participant], workers: list[Worker]
+    ) -> dict[str, Participant]:
+        """Fill the workers' hands, a batch each in turn. A participant that has none left is dropped."""
+        hands = {name: list(participant.batches) for name, participant in present.items()}
+        gaps = self._gaps(chain((each.batch for each in draft.saved.batches), *hands.values()))
+        for count in range(BATCHES_PER_NODE):
+            for worker in workers:
+                if gaps and len(hands.setdefault(worker.name, [])) == count:
+                    hands[worker.name].append(self._cut_batch(gaps, worker.threads, total_threads(workers)))
+        version = draft.run.version + 1
+        return {
+            name: replace(present.get(name) or joining(name, version, self._roster), batches=tuple(hand))
+            for name, hand in hands.items()
+            if hand
+        }
+
+    def _cut_batch(self, gaps: list[Batch], threads: int, all_threads: int) -> Batch:
+        """Take it off the first gap. It leaves enough for the others, so that all end at about one time."""
+        (first, stop), costs_s = gaps[0], self._costs_s
+        fair_s = _total(costs_s, gaps) / all_threads / BATCHES_PER_NODE
+        work_s = threads * min(max(fair_s, SHORTEST_BATCH_S), LONGEST_BATCH_S)
+        least_count = max(threads, self._counts[-1] // MOST_BATCHES)
+        by_work = np.searchsorted(costs_s, costs_s[first] + work_s)
+        by_count = np.searchsorted(self._counts, self._counts[first] + least_count)
+        cut = min(stop, int(max(by_work, by_count)))
+        gaps[:1] = [Batch(cut, stop)] if self._counts[stop] > self._counts[cut] else []
+        return Batch(first, cut)
+
+    def _gaps(self, taken: Iterable[Batch]) -> list[Batch]:
+        """The ranges between these batches, if they have a small member."""
+        gaps, reached = [], 0
+        for first, stop in [*sorted(taken), Batch(self._member_count, self._member_count)]:
+            assert first >= reached, f"member {first} is in two batches"
+            if first > reached and self._counts[first] > self._counts[reached]:
+                gaps.append(Batch(reached, first))
+            reached = stop
+        return gaps
+
+
+def _total(running_totals: np.ndarray, batches: Iterable[Batch]) -> float:
+    return float(sum(running_totals[stop] - running_totals[first] for first, stop in batches))
+
+
+def _stand_in_layout(nodes: Iterable[str]) -> Layout:
+    """The scheduler and status learn a run's nodes from its layout. So each is given a site in name only."""
+    return Layout(tuple(Range(node, at, at + 1) for at, node in enumerate(nodes)))
