@@ -194,3 +194,14 @@ The rungs of a ladder are now separate runs, which share no checkpoints, and eve
 | A finished ladder had the points of every rung | It has them in the commit that ends it. Afterwards only a fault may take those of a rung that was given up, and a new planted bug drops them |
 | Each point of a ladder had its copies on record at every commit. The check of plain runs looked only at new points | Each point of every run has, at every commit |
 | Seeds 10¹⁵ + 1,286 and 10¹⁵ + 2,203 were kept for ladders that were submitted once | They also run with no ladder extended |
+
+## Lists of circuits (not yet checked)
+No limit, timing or seed of an existing test was changed. Seeds 0 to 59, 20 ladder seeds and 30 with small limits have the same hashes of their stories as before.
+
+| Where | Change, and why it is as strict |
+|---|---|
+| Simulator: seeds from 10**17, `promises/lists.py`, `test_lists.py`, four planted bugs; `scenes/test_lists.py` and the trap `member` | New |
+| The observer | A run in batches has no sites, so it is exempt from the census, from "one owner" of the chain and from the count of points. `promises/lists.py` checks its members instead. Every other run is checked as before |
+| The researcher, the workloads and the kept runs | They can also submit, read and copy a list. Only a step of a reading is quick, where it was every task but gates: the same for all tasks that there were |
+| The planted bug "a restart from an older manifest" | Planted in `RunController._begin_attempt`, to which its line has moved |
+| `tests/frontend/test_execution.py` | It ran two caps as two jobs of one `Execution`, which now has one job. It now runs the larger cap alone, at which all its blows were aimed, with the same checks of it. The unharmed neighbour at cap 6 is gone |

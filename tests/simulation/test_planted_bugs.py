@@ -12,6 +12,7 @@ from bondchain.protocol.drafts import JobDraft
 from bondchain.protocol.leader import jobs, status
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.node import gates
+from bondchain.protocol.node.batches import BatchShare
 from bondchain.protocol.node.gates import GateQueue
 from bondchain.protocol.node.link import Link, Links
 from bondchain.protocol.node.node import Node
@@ -19,11 +20,13 @@ from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.node.saving import Saver
 from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.run import fallback
+from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.quarantine import FailureTracker
+from bondchain.results.policies import CircuitList
 from bondchain.runtime.disk import Disk
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.simulation import LADDERS_FROM, node_count_of, simulate
+from tests.simulation.harness.simulation import LADDERS_FROM, LISTS_FROM, node_count_of, simulate
 from tests.simulation.harness.store import Store
 from tests.simulation.harness.world import Breach
 from tests.simulation.test_saving import holders_without_the_leader, switch_off
@@ -32,6 +35,30 @@ MOST_SEEDS = 400
 
 # The promise that must be found broken, the function, and the text in it that is replaced.
 BUGS = {
+    "a list's batch is lost: the gap that it leaves is overlooked": (
+        "no member is lost",
+        BatchController._gaps,
+        "if first > reached and",
+        "if first == self._member_count and",
+    ),
+    "a list's batch stays in the plan once it is saved, to be counted twice": (
+        "each member once",
+        BatchController._manage_attempt,
+        "if participants != plan.participants:",
+        "if list(participants) != list(plan.participants):",
+    ),
+    "a list's results are filed in the wrong order": (
+        "right answer",
+        BatchShare._write_what_is_due,
+        "list(held.results.values())",
+        "list(held.results.values())[::-1]",
+    ),
+    "a list ends before its last large member has begun": (
+        "no member is lost",
+        CircuitList.next,
+        "others[:LARGE_MEMBERS_AT_ONCE])), not others)",
+        "others[: not finished])), True)",
+    ),
     "a gate applied twice, with clocks and histories that count it once": (
         "exactly once",
         gates._take_from,
@@ -202,7 +229,7 @@ def test_a_retirement_that_comes_too_soon_is_caught_in_a_scripted_story(monkeypa
 def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)
-    first = LADDERS_FROM if "ladder" in bug else 0
+    first = LADDERS_FROM if "ladder" in bug else LISTS_FROM if bug.startswith("a list") else 0
     for seed in (seed for seed in range(first, first + MOST_SEEDS) if not node_count_of(seed)):
         try:
             simulate(seed)

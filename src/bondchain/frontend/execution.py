@@ -26,11 +26,11 @@ from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.reference.loop import OnGate, is_users_state, run_job
-from bondchain.reference.members import run_member
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import Decision, policy_for
 from bondchain.results.result import Origin, Result, result_of_list
+from bondchain.runtime.members import run_member
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate

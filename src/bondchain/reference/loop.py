@@ -18,7 +18,6 @@ from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, zero_site
-from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
@@ -30,10 +29,11 @@ from bondchain.system.memory import ensure_room
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
 TINY_BYTES = 4 * 2**20  # A run that needs no more never looks: a look takes a tenth of such a run's time.
-TILE_PACE = TilePace(1.0, 1.0, 1.0, 1.0, 0)  # No other thread waits for these sites.
-
 OnGate = Callable[[int, Sequence[Site]], None]
 OnReading = Callable[[float], None]
+RunLayers = Callable[
+    [Program, Sequence[Site], Truncation, int], list[Site]
+]  # Applies all gates below a layer.
 
 own_arithmetic = cache(fingerprint)  # The self-test takes longer than a tiny run.
 
@@ -49,7 +49,7 @@ def run_reference(
     on_reading: OnReading | None = None,
     on_point: Callable[[Point], None] | None = None,
     goes_on: Callable[[list[Point], Callable[[], Result]], bool] | None = None,
-    in_tiles: bool = False,
+    run_layers: RunLayers | None = None,
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
@@ -58,8 +58,7 @@ def run_reference(
     `on_gate` gets the number of gates done and the sites, still in their bases, after every gate.
     `on_reading` gets how many readings are left, fractions too, after every step of one.
     `goes_on` is asked after every point. It gets those so far, and a way to the result that they make.
-    With `in_tiles`, the gates between two readings go through the native loop, and neither `until` nor
-    `on_gate` may be given. The bits are the same.
+    `run_layers` takes the place of the loop over gates. Then neither `until` nor `on_gate` may be given.
     """
     began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
     check_truncation(truncation)
@@ -83,11 +82,8 @@ def run_reference(
 
     for reading, whole_layers, gate_index in stops:
         with single_threaded():
-            if in_tiles:
-                sites, gates_done = (
-                    run_to_end(program, sites, truncation, TILE_PACE, whole_layers),
-                    gate_index,
-                )
+            if run_layers:
+                sites, gates_done = run_layers(program, sites, truncation, whole_layers), gate_index
             for layer, bond, matrix in islice(gates, gate_index - gates_done):
                 left, right = sites[bond], sites[bond + 1]
                 memory.before_gate(left, right)
@@ -124,7 +120,7 @@ def run_job(
     on_gate: OnGate | None = None,
     on_reading: OnReading | None = None,
     on_point: Callable[[int, Decision, Callable[[], Result]], None] | None = None,
-    in_tiles: bool = False,
+    run_layers: RunLayers | None = None,
 ) -> tuple[Result, list[Site]]:
     """The same for each member that the policy asks for, in turn. The sites are the main member's.
 
@@ -137,7 +133,7 @@ def run_job(
     results: dict[int, Result] = {}
     decision = policy.next(points)
     run = partial(
-        run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading, in_tiles=in_tiles
+        run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading, run_layers=run_layers
     )
 
     def is_still_wanted(own_points: list[Point], result_so_far: Callable[[], Result]) -> bool:

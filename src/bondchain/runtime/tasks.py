@@ -20,9 +20,9 @@ from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.members import run_member
 from bondchain.results.members import ListedCircuit, MemberList
 from bondchain.runtime.disk import Disk
+from bondchain.runtime.members import run_member
 from bondchain.schemas.shards import content_of
 
 

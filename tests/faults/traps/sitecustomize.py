@@ -190,6 +190,16 @@ def migration(adopt, node_sites):
         reach("migration")
 
 
+@wrap("bondchain.runtime.tasks", "perform")
+def member(perform, task, disk):
+    """A small member of a list is about to begin. `hold` takes its number for a layer."""
+    if task.place and task.place.work == "member":
+        while (hold := setting("hold")) and task.number >= hold["layer"]:
+            time.sleep(0.05)
+        reach("member", f"member={task.number},")
+    return perform(task, disk)
+
+
 @wrap("bondchain.runtime.tasks", "read_sites")
 def restart(read_sites, *args, **kwargs):
     reach("load")

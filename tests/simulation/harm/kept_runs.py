@@ -30,9 +30,10 @@ def fail_over_with_kept_runs(cluster, original, count=KEPT_RUN_COUNT):
         for run in ledger.runs_in(original):
             saved = ledger.saved[run.id]
             points = tuple(replace(point, file=renamed(point.file)) for point in saved.points)
+            batches = tuple(replace(each, file=renamed(each.file)) for each in saved.batches)
             copies = {renamed(file): each for file, each in saved.copies.items() if "checkpoint" not in file}
             keys[run_key(renamed(run.id))] = msgspec.msgpack.encode(copy_of(run))
-            keys[saved_key(renamed(run.id))] = msgspec.msgpack.encode(Saved((), points, copies))
+            keys[saved_key(renamed(run.id))] = msgspec.msgpack.encode(Saved((), points, copies, batches))
             for file, machines in copies.items():
                 for volume in (cluster.machines[machine].volume for machine in machines):
                     inode = Inode(cluster.written[file.rpartition("/")[2]], synced=True)

@@ -58,6 +58,15 @@ DRAWN = {
     79: ("FRAMES", [3, 6]),
 }
 
+# Each seed with lists takes one value of each. A simulated member costs about 2 ms by the model.
+OF_BATCHES = {
+    "SHORTEST_BATCH_S": [1e-9, 0.005, 0.05],
+    "LONGEST_BATCH_S": [1e-9, 0.005, 0.02],
+    "BATCHES_PER_NODE": [1, 2, 3],
+    "MOST_BATCHES": [8, 1024, 1024],
+    "LARGE_MEMBERS_AT_ONCE": [1, 2, 32],
+}
+
 # These decide the bits of a result or of a program, so all seeds with small limits have the same values, and
 # so have their references.
 FIXED = {
@@ -81,7 +90,12 @@ SHORT_STRETCHES = {
 # Seeds take these in turn, as the most sites in one step of a reading.
 WINDOW_SITES = (1, 64, 2, 3, 1, 5, 64, 2, 1, 4, 64)
 
-SIMULATED_PACKAGES = tuple(f"bondchain.{name}." for name in ("protocol", "mps", "readout"))
+SIMULATED_PACKAGES = (
+    "bondchain.protocol.",
+    "bondchain.mps.",
+    "bondchain.readout.",
+    "bondchain.results.policies",
+)
 
 
 def draw_small_limits(world):

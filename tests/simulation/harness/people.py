@@ -10,11 +10,12 @@ from bondchain.protocol.leader.commands import Cancel, Delete, Retune, Submit
 from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.point import Point
+from bondchain.results.members import SMALL_MEMBERS
 from bondchain.runtime.coordinator import ANSWER_WITHIN_S
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harness.workloads import untimed
+from tests.simulation.harness.workloads import results_in, untimed
 from tests.simulation.harness.world import Killed, require
 
 POLL_S = 0.1
@@ -50,7 +51,11 @@ class Researcher:
 
     def __init__(self, cluster, workload, owner="ada", tuning=None, keep_state=False):
         self._cluster, self._world, self._workload = cluster, cluster.world, workload
-        self._owner, self._tuning, self._keep_state = owner, tuning or Tuning(), keep_state
+        self._owner, self._tuning, self._keep_state = (
+            owner,
+            tuning or Tuning(),
+            keep_state and not workload.outline,
+        )
         self._key = f"key{len(cluster.observer.workloads)}"
         cluster.observer.workloads[self._key] = workload
         self._ladder = workload.first_ladder or workload.ladder
@@ -126,7 +131,7 @@ class Researcher:
         truncation = (
             replace(work.truncation, max_bond=self._ladder.max_bond) if self._ladder else work.truncation
         )
-        inputs = Inputs(program, request, truncation, start)
+        inputs = Inputs(program, request, truncation, start, member=SMALL_MEMBERS if work.outline else None)
         sizes = work.site_count, work.gate_count
         return Spec(
             self._owner,
@@ -137,6 +142,7 @@ class Researcher:
             self._tuning,
             self._keep_state,
             ladder=self._ladder,
+            outline=work.outline,
         )
 
     def _await_result(self):
@@ -150,6 +156,9 @@ class Researcher:
                 job := ledger.job(self.run)
             ).phase == "failed":  # The observer has made sure that faults took all copies of an input.
                 yield from self._submit()
+            elif job.phase == "done" and job.spec.outline:
+                if self._has_read_list(process, job, ledger):
+                    return
             elif job.phase == "done" and (points := self._read_result(process, job, ledger)):
                 require(points == self._workload.points, "right answer", self.run)
                 self._world.say(self._owner, f"has the right answer to {self.run}")
@@ -165,6 +174,25 @@ class Researcher:
             return [msgspec.msgpack.decode(data, type=Point) for data in files[2:]]
 
         return [untimed(point) for point in self._on_disk(process, read) or ()]
+
+    def _has_read_list(self, process, job, ledger):
+        def read(disk):
+            return {
+                run.spec.inputs.member: [
+                    disk.load(process.core.roster.sources(name, ledger.saved[run.id].copies[name]))
+                    for name in ledger.saved[run.id].point_files
+                ]
+                for run in ledger.runs_in(job.id)
+            }
+
+        if files := self._on_disk(process, read):
+            results = [item for data in files[SMALL_MEMBERS] for item in results_in(data).items()]
+            require(results == list(self._workload.results.items()), "right answer", self.run)
+            for number in job.spec.outline.large:
+                points = [untimed(msgspec.msgpack.decode(data, type=Point)) for data in files[number]]
+                require(points == self._workload.members[number].points, "right answer", self.run)
+            self._world.say(self._owner, f"has the right answer to {self.run}")
+        return bool(files)
 
     def _on_disk(self, process, work):
         try:

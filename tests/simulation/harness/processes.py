@@ -223,7 +223,7 @@ class NodeProcess(Process):
         self._computing += trouble != "hangs"
         self.tasks_under_way[effect] = None
         if trouble in (None, "fails", "raises"):
-            typical_s = self.cluster.shape.gate_s if effect.place.work == "gates" else READING_S
+            typical_s = READING_S if effect.place.work == "reading" else self.cluster.shape.gate_s
             took_s = typical_s * self.machine.slowness * self.machine.starvation * self.world.between(0.3, 3)
             self.after(took_s, self._finish_task, effect, took_s, trouble)
 

@@ -14,6 +14,7 @@ from tests.simulation.harm.handicaps import impose_handicap
 from tests.simulation.harness.cluster import Cluster, Shape
 from tests.simulation.harness.limits import (
     DRAWN_BY_ALL,
+    OF_BATCHES,
     SHORT_STRETCHES,
     WINDOW_SITES,
     draw_small_limits,
@@ -22,6 +23,7 @@ from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (
     draw_ladder_workload,
+    draw_list_workload,
     draw_single_precision_workload,
     draw_symmetric_workload,
     draw_workload,
@@ -41,7 +43,8 @@ SYMMETRIC_FROM = 10**6  # their sites are in blocks;
 STRETCHES_FROM = 10**8  # they are read in many stretches;
 SINGLE_PRECISION_FROM = 10**12  # their bonds are also wide enough for single precision;
 LADDERS_FROM = 10**15  # they have a tolerance or several caps;
-SMALL_LIMITS_FROM = 10**18  # they are of any of these kinds, and meet all the limits of limits.py.
+LISTS_FROM = 10**17  # they are lists of circuits;
+SMALL_LIMITS_FROM = 10**18  # they are of any kind but lists, and meet all the limits of limits.py.
 
 
 def node_count_of(seed):
@@ -103,6 +106,11 @@ def _workloads_and_limits(world):
         in_stretches = world.separate_stream("stretches").random() < 0.5
         limits |= draw_small_limits(world) | (SHORT_STRETCHES if in_stretches else {})
         return partial(draw_workload_for_small_limits, in_stretches=in_stretches), limits
+    if seed >= LISTS_FROM:
+        random = world.separate_stream("batches")
+        return draw_list_workload, limits | {
+            name: random.choice(values) for name, values in OF_BATCHES.items()
+        }
     if seed >= LADDERS_FROM:
         return draw_ladder_workload, limits | SHORT_STRETCHES
     if seed >= SINGLE_PRECISION_FROM:

@@ -18,7 +18,9 @@ from bondchain.mps.native import single_threaded
 from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.runtime.members import run_member
 from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.workloads import untimed_result
 
 # The real ones would make a seed wait for too long.
 SHORT_WAITS = {"STAGING_LIMIT_S": 60.0, "HUNG_AFTER_S": 15.0, "SCRUB_EVERY_S": 5.0}
@@ -59,6 +61,7 @@ def substitutes(world, limits=None, moves_per_s=None):
     constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
     changes = {
         "runtime.tasks.advance": seeded_advance,
+        "runtime.tasks.run_member": lambda *arguments: untimed_result(run_member(*arguments)),
         "protocol.node.gates.TileLoop": SeededLoop,
         "readout.reading.kernel.cpu_s": lambda: 0.0,
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),

@@ -14,11 +14,14 @@ from msgspec.structs import replace
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program, write_program
 from bondchain.mps.site import Site, write_sites, zero_site
+from bondchain.protocol.ledger import Batch
 from bondchain.readout.local import site_digest
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
+from bondchain.results.members import ListedCircuit, ListOutline, write_list
 from bondchain.results.policies import policy_for
+from bondchain.results.result import Result, Timing
 from tests.mps.symmetries import KINDS, symmetric_matrix
 
 
@@ -47,7 +50,7 @@ SHAPES = [brickwork] * 7 + [_staircase] * 4 + [_idle_stretches] * 4 + [_empty]
 class Workload:
     """What a researcher submits, and the reference's value of every site after each of its gates."""
 
-    ladder = first_ladder = None
+    ladder = first_ladder = outline = None
 
     def __init__(
         self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=(), symmetry=None
@@ -75,7 +78,7 @@ class Workload:
                 self.digests[index].append(site_digest(sites[index]))
                 self._gate_indices[index].append(gates_done - 1)
 
-        _, self.final_sites = run_reference(
+        self.result, self.final_sites = run_reference(
             program, self.truncation, request, start=start, on_gate=on_gate, on_point=self.points.append
         )
         if self.points[-1].gate_index < self.gate_count:  # It stopped early, but nodes may run ahead of that.
@@ -102,6 +105,8 @@ class LadderWorkload:
     With a `first_ladder`, that is submitted first, and the job is later extended to `ladder`.
     """
 
+    outline = None
+
     def __init__(self, ladder, qubit_count, places, request, seed=0, first_ladder=None):
         probed = replace(request, probes=True)
         self.at = cache(lambda cap: Workload(qubit_count, places, probed, cap, seed))
@@ -116,6 +121,34 @@ class LadderWorkload:
             for each in filter(None, [first_ladder, ladder])
         }
         self.points = self.at(self.results[ladder].settings.max_bond).points
+
+
+class ListWorkload:
+    """A list of workloads with one cap. The yardstick for each member is its run alone."""
+
+    ladder = first_ladder = None
+    start_shards = ()
+
+    def __init__(self, members, large=()):
+        self.members, self.truncation, file = members, members[0].truncation, io.BytesIO()
+        circuits = (ListedCircuit("", each.request, None, each.program_bytes) for each in members)
+        listed = write_list(file, circuits, self.truncation)
+        marked = (replace(each, is_large=number in large) for number, each in enumerate(listed.members))
+        listed = replace(listed, members=tuple(marked))
+        self.program_bytes, self.request_bytes = file.getvalue(), msgspec.msgpack.encode(listed)
+        self.outline = ListOutline.of(listed)
+        self.site_count, self.gate_count = self.outline.site_count, self.outline.gate_count
+        # Of the small members alone.
+        self.results = {at: untimed_result(each.result) for at, each in enumerate(members) if at not in large}
+
+
+def results_in(batch_file):
+    batch, results = msgspec.msgpack.decode(batch_file, type=tuple[Batch, list[Result | None]])
+    return {number: each for number, each in zip(range(*batch), results, strict=True) if each}
+
+
+def untimed_result(result):
+    return replace(result, timing=Timing())
 
 
 def untimed(point):
@@ -197,6 +230,31 @@ def draw_ladder_workload(number):
         ladder = Ladder((random.choice([4, 12, 48, 64]),), random.choice([0.3, 0.03, 1e-6, 1e-13]))
     first_ladder = _lesser(ladder, random) if random.random() < 0.3 else None
     return LadderWorkload(ladder, qubit_count, places, request, number, first_ladder)
+
+
+@cache
+def draw_list_workload(number):
+    """One in five is a plain run, so that lists meet those too. Of the others, half have large members."""
+    random = Random(f"list {number}")
+    if number % 5 == 0:
+        return draw_workload(number)
+    members = [_draw_member(random.randrange(64)) for _ in range(random.choice([1, 2, 5, 20, 40, 60]))]
+    large_count = min(len(members), random.choice([0, 0, 0, 1, 2, 4]))
+    return ListWorkload(members, random.sample(range(len(members)), large_count))
+
+
+@cache
+def _draw_member(number):
+    random = Random(f"member {number}")
+    qubit_count = random.randint(1, 7)
+    places = random.choice(SHAPES)(qubit_count, random.randint(4, 16), random)
+    request = Request(
+        shots=random.choice([0, 0, 3]),
+        seed=number,
+        every_layers=random.choice([None, None, 5]),
+        stop_below_fidelity=random.choice([None] * 5 + [0.5]),
+    )
+    return Workload(qubit_count, places, request, 3, number)
 
 
 def _lesser(ladder, random):

@@ -11,7 +11,8 @@ from collections import defaultdict
 import msgspec
 
 from bondchain.mps.site import read_sites
-from bondchain.protocol.effects import LogBug, Send, Tick
+from bondchain.protocol.cluster.roster import Roster
+from bondchain.protocol.effects import Clock, LogBug, Send, Tick
 from bondchain.protocol.failures import classify
 from bondchain.protocol.files import job_of
 from bondchain.protocol.leader.status import job_status
@@ -23,6 +24,7 @@ from tests.simulation.harness.trace import short
 from tests.simulation.harness.workloads import untimed
 from tests.simulation.harness.world import Breach, require
 from tests.simulation.promises.census import Census
+from tests.simulation.promises.lists import check_batches, check_list
 from tests.simulation.promises.waits import Waits, run_told_of
 
 REPORT_PAUSE_WITHIN_S = 3.5
@@ -131,7 +133,9 @@ class Observer:
         entries = (key.rpartition("/")[2] for key in changes if key.startswith("ledger/"))
         for name in sorted(set(map(job_of, entries)) & ledger.runs.keys()):
             self._check_phase(jobs.get(name), ledger.job(name), saved.get(name, Saved()))
-            if name in ledger.jobs:
+            if ledger.job(name).spec.outline:
+                check_list(ledger, ledger.job(name), Roster(Clock(), grace_s=1.0, copy_count=1))
+            elif name in ledger.jobs:
                 self._check_rungs(jobs.get(name), ledger.jobs[name])
         for name in runs.keys() - ledger.runs.keys():
             was_active = jobs[job_of(name)].phase == "active"
@@ -140,12 +144,15 @@ class Observer:
             self._ids.pop(runs[name].spec.key, None)
 
     def _workload_of(self, run):
-        return self.workloads[run.spec.key].at(run.max_bond)
+        workload, inputs = self.workloads[run.spec.key], run.spec.inputs
+        if inputs.member is None:
+            return workload.at(run.max_bond)
+        return workload if inputs.is_in_batches else workload.members[inputs.member]
 
     def _check_run(self, before, run):
         is_unchanged = before is None or before.spec.inputs == run.spec.inputs
         require(is_unchanged, "right answer", f"the inputs of {run.id} were changed")
-        if run.phase == "done":
+        if run.phase == "done" and not run.spec.outline:
             saved, workload = self.ledger.saved[run.id], self._workload_of(run)
             require(len(saved.points) == len(workload.points), "right answer", "a point is missing")
 
@@ -217,6 +224,8 @@ class Observer:
                 read = untimed(msgspec.msgpack.decode(self._read(point.file), type=Point))
                 require([read] == workload.points[number : number + 1], "right answer", f"point {number}")
         self._check_losses(run, before, saved, events)
+        if run.spec.outline:
+            check_batches(run, before, saved, workload, self._read, self._is_gone)
 
     def _check_losses(self, run, before, saved, events):
         """Only what a fault has destroyed may be given up, or a checkpoint that was waited for enough."""
@@ -271,10 +280,12 @@ class Observer:
         if pending and pending.from_retained and pending.serial > before.checkpoint_serial:
             self._world.tally["checkpoints named at a layer of retained values"] += 1
         owned = [site for part in plan.layout.ranges for site in range(part.start, part.stop)]
-        require(owned == list(range(workload.site_count)), "one owner", plan.layout)
+        require(run.spec.outline or owned == list(range(workload.site_count)), "one owner", plan.layout)
         require(self._layouts.setdefault((run.id, plan.epoch), plan.layout) == plan.layout, "one owner", plan)
         kinds = {self._cluster.machine_of[name].arithmetic for name in plan.participants}
         require(kinds == {run.arithmetic}, "one arithmetic", kinds)
+        if run.spec.outline:
+            return  # It has no sites to keep track of.
         if plan.attempt > before.attempt:
             layer, gate_index = max(((m.layer, m.gate_index) for m in saved.manifests), default=(0, 0))
             require(plan.start_layer == layer, "newest manifest", f"began at {plan.start_layer}, not {layer}")

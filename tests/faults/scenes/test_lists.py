@@ -1,0 +1,59 @@
+"""A list of circuits ends with each member saved once, whoever dies in the middle of it."""
+
+import json
+from pathlib import Path
+
+from tests.command import bondchain, result_of
+from tests.faults.jobs import Job
+from tests.faults.scene import IMPATIENT_S, JOB, Scene
+from tests.faults.scenes.test_ladders import environment_for
+
+SETTINGS = "--max-bond", 16, "--shots", 5, "--seed", 1
+SAME = "observables", "samples", "state_digest"
+MEMBER_COUNT = 300
+
+
+def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path) -> None:
+    circuits = [tmp_path / f"{seed}.qasm" for seed in range(MEMBER_COUNT)]
+    for seed, path in enumerate(circuits):
+        path.write_text(Job("lab", qubits=10, layers=12, max_bond=16, seed=seed).qasm())
+    bondchain("reference", *circuits, *SETTINGS, "--out", tmp_path / "plain.json", check=True)
+    expected = json.loads((tmp_path / "plain.json").read_text())["members"]
+    assert (
+        expected[7]["state_digest"]
+        == result_of("reference", circuits[7], tmp_path, *SETTINGS)["state_digest"]
+    )
+    s = Scene(tmp_path, IMPATIENT_S, 3, JOB)
+    cluster, environment = s.cluster, environment_for(s.cluster)
+    try:
+        s.allow(60)
+        cluster.start(*cluster.hosts)
+        s.wait_for_machines()
+        s.run = bondchain("submit", *circuits, *SETTINGS, env=environment, check=True).stdout.strip()
+        s.wait_for_event("batch")
+
+        s.traps.arm("member", "kill", where="member=70,")
+        s.allow(140)
+        s.traps.wait("member")
+        assert s.wait_for_event("restart")["gate_index"] > 0
+
+        for moment, layer in ("before commit", 200), ("after commit", 280):
+            s.traps.arm(moment, "kill", where='"event":"batch"')
+            s.allow(layer)
+            s.traps.wait(moment)
+
+        status = s.wait_for_status("nodes", lambda status: status["nodes"])
+        cluster.kill(next(each["machine"] for each in status["processes"] if each["name"] in status["nodes"]))
+        result = s.finish()
+
+        assert [[each[key] for key in SAME] for each in result["members"]] == [
+            [each[key] for key in SAME] for each in expected
+        ]
+        saved = sorted(
+            number for event in s.events("batch") for number in range(event["first"], event["stop"])
+        )
+        assert saved == list(range(MEMBER_COUNT))
+        assert len({event["node"] for event in s.events("batch")}) > 1
+        assert [run["run"] for run in s.settled(s.operator.runs)] == [s.run] and not cluster.crashes()
+    finally:
+        cluster.kill(*cluster.hosts)

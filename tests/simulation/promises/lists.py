@@ -1,0 +1,45 @@
+"""The promises about a list of circuits. A large member's run is checked as any other, by the observer."""
+
+from collections import Counter
+
+from bondchain.protocol.leader.status import job_status
+from tests.simulation.harness.workloads import results_in
+from tests.simulation.harness.world import require
+
+
+def check_batches(run, before, saved, workload, read, is_gone):
+    """`before` and `saved` are what the run had saved, and has now."""
+    for each in set(saved.batches) - set(before.batches):
+        require(each.file in saved.copies, "two copies", each.file)
+        expected = {
+            number: workload.results[number] for number in range(*each.batch) if number in workload.results
+        }
+        require(results_in(read(each.file)) == expected, "right answer", f"members {each.batch}")
+    for each in set(before.batches) - set(saved.batches):
+        require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.batch} was given up")
+
+    batches = [each.batch for each in saved.batches]
+    batches += [
+        batch for each in (run.plan.participants.values() if run.plan else ()) for batch in each.batches
+    ]
+    counts = Counter(number for batch in batches for number in range(*batch))
+    require(
+        max(counts.values(), default=1) == 1, "each member once", f"{run.id} has saved or dealt {batches}"
+    )
+    if run.phase == "done":
+        missing = workload.results.keys() - counts.keys()
+        require(not missing, "no member is lost", f"{run.id} is done without {sorted(missing)}")
+
+
+def check_list(ledger, job, roster):
+    runs = ledger.runs_in(job.id)
+    require(len({run.arithmetic for run in runs}) == 1, "one arithmetic", job.id)
+    if job.phase in ("done", "failed", "cancelled"):
+        left = [run.id for run in runs if run.phase == "active"]
+        require(not left, "cancelled for good", f"{left} go on, though their job is {job.phase}")
+    if job.phase == "done":
+        done = {run.spec.inputs.member for run in runs[1:] if run.phase == "done"}
+        require(done == job.spec.outline.large.keys(), "no member is lost", f"{job.id} has only {done}")
+        status = job_status(ledger, job.id, roster, {})
+        counts = status.members_done, status.gates_done
+        require(counts == (status.member_count, job.spec.gate_count), "each member once", counts)

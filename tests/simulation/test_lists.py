@@ -1,0 +1,89 @@
+"""Under every fault, each member of a list is saved once, with the bits that it would have alone."""
+
+from collections import Counter
+from dataclasses import dataclass
+
+import pytest
+
+from bondchain.protocol.leader.commands import Retune
+from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.simulation import LISTS_FROM, simulate
+from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
+
+SHORT_LIST = [Workload(3, brickwork(3, 4), Request(), seed=seed) for seed in range(8)]
+
+
+@pytest.mark.parametrize("first_seed", range(LISTS_FROM, LISTS_FROM + 60, 20))
+def test_faults_change_only_the_speed_of_a_list(first_seed):
+    tally = sum(map(simulate, range(first_seed, first_seed + 20)), Counter())
+    assert tally["history: batch"] > 100 and tally["history: member_started"] and tally["history: restart"]
+
+
+@pytest.fixture
+def cluster():
+    """It is in the middle of a list that has one member in each batch."""
+    with scene(machine_count=3, coordinator_count=3) as cluster, constants_set_to({"LONGEST_BATCH_S": 1e-9}):
+        cluster.submit_workload(ListWorkload(SHORT_LIST * 30), Tuning())
+        cluster.until(lambda: cluster.saved and len(cluster.saved.batches) >= 30)
+        yield cluster
+
+
+def test_a_new_leader_adopts_the_batches_under_way(cluster):
+    assert len(cluster.run.plan.participants) == 3
+    cluster.crash(cluster.leader())
+    cluster.finish()
+    assert cluster.run.attempt == 1
+
+
+def test_a_finished_list_runs_again_only_the_batch_that_is_lost(cluster):
+    cluster.finish()
+    before = set(cluster.saved.batches)
+    lost = cluster.saved.batches[0]
+    for machine, name in cluster.files(lost.file):
+        machine.volume.rot(name)
+    cluster.until(lambda: cluster.run.plan, within_s=600)
+    assert [each.batches for each in cluster.run.plan.participants.values()] == [(lost.batch,)]
+    cluster.finish()
+    assert set(cluster.saved.batches) == before
+
+
+def test_a_suspended_list_gives_up_its_nodes_and_goes_on_where_it_was(cluster):
+    cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+    cluster.until(lambda: not cluster.run.plan)
+    status = cluster.status()
+    assert status.state == "paused" and 30 <= status.members_done < status.member_count == 240
+    cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
+    cluster.finish()
+
+
+def test_a_second_owner_gets_a_share_of_the_nodes(cluster):
+    other = Researcher(cluster, ListWorkload(SHORT_LIST * 3), "bo")
+    cluster.world.spawn(other.story())
+    cluster.until(lambda: other.is_content)
+    assert cluster.run.phase == "active"
+    cluster.finish()
+
+
+@dataclass
+class HarmfulMember:
+    harm: str
+    reason: str
+
+    def is_met_by(self, task, result):
+        return task.place.work == "member" and task.number == 100
+
+
+@pytest.mark.parametrize(
+    "poison", [HarmfulMember("crashes", "it kills its nodes"), HarmfulMember("raises", "it fails")]
+)
+def test_a_harmful_member_quarantines_its_list_and_then_fails_it_by_name(cluster, poison):
+    cluster.observer.poisons[cluster.run.spec.key] = poison
+    cluster.until(lambda: cluster.run.failure_history.is_quarantined)
+    cluster.until(lambda: cluster.run.phase == "failed", within_s=600)
+    assert cluster.run.reason.startswith(poison.reason) and "member 100 of the list" in cluster.run.reason
+    del cluster.observer.poisons[cluster.run.spec.key]
+    cluster.finish()  # The researcher submits it again, and it keeps what was saved.
