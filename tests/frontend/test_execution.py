@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from bondchain.client import Client
 from bondchain.frontend.display import Display
@@ -48,8 +49,8 @@ def kill(victim: str, folder, client: Client) -> None:
 
 def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     circuit, folder = workload("lab", tmp_path, 24, STRIDE * (len(VICTIMS) + 1)), tmp_path / "run"
-    job = JobDescription(circuit, Truncation(12), REQUEST, ladder=Ladder((6, 12)))
-    expected = Execution(job, Display(quiet=True)).in_this_process().ladder
+    job = JobDescription(circuit, Truncation(12), replace(REQUEST, probes=True))
+    expected = Execution(job, Display(quiet=True)).in_this_process()
     traps, victims, seen = Traps(tmp_path / "traps"), list(VICTIMS), []
     for setting in traps.launcher[1:]:
         monkeypatch.setenv(*setting.split("=", 1))
@@ -57,14 +58,13 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     traps.put("hold", layer=STRIDE)
 
     def strike(so_far: Result) -> None:
-        if so_far.settings.max_bond == 12:
-            seen.append(so_far.series)
-            held_at = STRIDE * (len(VICTIMS) - len(victims) + 1)
-            if victims and so_far.series.layers[-1] >= held_at - STRIDE / 2:
-                kill(victim := victims.pop(0), folder, Client.as_operator(one_host.load_config(folder), 240))
-                traps.put("hold", layer=held_at + STRIDE)
-                if victim == "everything":
-                    raise PowerCut
+        seen.append(so_far.series)
+        held_at = STRIDE * (len(VICTIMS) - len(victims) + 1)
+        if victims and so_far.series.layers[-1] >= held_at - STRIDE / 2:
+            kill(victim := victims.pop(0), folder, Client.as_operator(one_host.load_config(folder), 240))
+            traps.put("hold", layer=held_at + STRIDE)
+            if victim == "everything":
+                raise PowerCut
 
     def run(nodes: int):
         execution = Execution(job, Display(), Tuning(checkpoint_every_s=0), strike)
@@ -72,16 +72,15 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
 
     with pytest.raises(PowerCut):
         run(nodes=4)
-    before_cut, records = len(seen), run(nodes=3).ladder
+    before_cut, result = len(seen), run(nodes=3)
 
     history = list(map(json.loads, bondchain("history", RUN, "--dir", folder).stdout.splitlines()))
     restarts = [event["gate_index"] for event in history if event["event"] == "restart"]
-    assert not victims and len(restarts) >= 4 and min(restarts) > 0 and records[1].counts.layout_epochs > 8
+    assert not victims and len(restarts) >= 4 and min(restarts) > 0 and result.counts.layout_epochs > 8
 
-    whole = expected[1].series
-    assert whole.layers.tolist() == list(range(0, expected[1].depth + 1, 10))
-    for ours, theirs in zip(records, expected, strict=True):
-        assert (ours.series, ours.state_digest) == (theirs.series, theirs.state_digest)
+    whole = expected.series
+    assert whole.layers.tolist() == list(range(0, expected.depth + 1, 10))
+    assert (result.series, result.state_digest) == (whole, expected.state_digest)
     counts = [len(series.layers) for series in seen]
     for series, count in zip(seen, counts, strict=True):
         assert series.plain_observables == {
