@@ -93,7 +93,7 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
 def test_no_point_of_a_ladder_is_told_before_the_smaller_cap_has_read_it(tmp_path):
     ladder, request = Ladder((2, 4)), Request(every_layers=2)
     job = JobDescription(workload("ising", tmp_path, 6, 4), Truncation(4), request, ladder=ladder)
-    (whole,) = Execution([job], Display(quiet=True)).in_this_process()
+    whole = Execution(job, Display(quiet=True)).in_this_process()
     smaller, larger = whole.ladder
     told = []
     feed = SeriesFeed(told.append)
