@@ -80,6 +80,30 @@ poor layout, once. **Modelled** seconds, one seed:
 
 The model favours moving, as it did for the real runs that lost, so the true cost is probably smaller.
 
+## On 1 to 24 machines
+We then measured that rule at f73cd07, on three fresh seeds, and on six for `disordered` on 24 machines. [docs/performance.md](../../docs/performance.md#more-machines) has the runs.
+No run restarted. This is the median time with balancing, divided by that with `--no-balance`:
+
+| Machines | `disordered` | `fsim` | `windows` | `hotspot` | `lab`, cap 8 | `regions` | `idle` | `staircase` |
+|---|---|---|---|---|---|---|---|---|
+| 3 | | 0.95 | 0.97 | 0.95 | 1.00 | | 0.71 | 0.93 |
+| 8 | 0.91 | 0.94 | 1.09 | 0.99 | 0.90 | 0.54 | 0.87 | 0.91 |
+| 24 | 0.96 | 0.90 | 0.94 | 0.94 | 0.71 | 0.64 | 0.94 | **1.10** |
+
+**The loss of 27 to 40% is gone.** On 8 and 24 machines, no run of `windows` or `hotspot` moved a cut.
+
+**`staircase` loses on 24 machines,** by 19, 9 and 7%. Each run moved once, after 1.7 to 1.9 s of its 4.2, expecting to save 45 to 49%. It narrowed the ranges in the first third of the chain,
+widened the very first, and left the last third alone. We think that the forecast, which looks only a little way ahead, fits the cuts to a wave of work that then moves on.
+The model loses 7% too, so a cure can be tried there. We have none yet. On 3 and 8 machines the same circuit gains.
+
+**`disordered` is slower on 24 machines than on 8,** 6.2 s against 5.1 over six seeds, though the bound halves. Even cuts are no better there, with 6.5 s. Both vary widely: 4.9 to 7.4 s, and
+4.3 to 7.5. So balancing lost three rounds, by 13 to 72%, and won three, by 16 to 34%. The four moves that we looked at all relieved one of the same two machines, as did two of `staircase`'s three.
+But those two were among the 8 as well. The model has 24 machines faster than 8, by 2.5 s against 3.1, so it lacks the cause, and we have not found it. At f33ae77, other machines took 4.0 s.
+
+**The driver favoured the second variant,** or seemed to. It always ran the default first, and on one machine, where both variants do the same, the default was the slower in seven rounds of nine.
+Variants now take turns to go first, so with these seeds `--no-balance` led in two rounds of three. Those nine rounds are published as they were. Nine like them on three machines were made again:
+in the old order, their ratios had been 1.14, 1.01 and 1.05, for `windows`, `hotspot` and `lab`.
+
 ## `front` on 32 nodes of one core
 It had become 9 to 14% slower than at 23a2faa. The planner counted 3 ms of handling for every crossing, so it gave the hot region ranges of 5 to 7 sites, where 23a2faa
 gave 3 or 4, and left the other nodes nearly idle. But a node of one thread that holds a few hot sites has no queue for its interpreter or its cores. Handling is now 0.5 ms
