@@ -14,7 +14,7 @@ runs took 3.8 GiB. So we went through everything that was done for each run or e
 | A waiting run | A run controller, with its program and tables | A claim estimated from its record. It is opened when granted nodes, and closed after 10 s without |
 | A tick | Every unfinished run, and every run's transfers | The runs under way, the first 8 of each owner's line, and 200 files of the others |
 | A commit, a submission | Went through all runs | Only the runs that they name |
-| A file keeper's inventory | All names, at every change | The changes. A new leader gets the rest in pages, newest runs first |
+| A file keeper's inventory | All names, at every change | The changes. A new leader gets the rest in pages, newest jobs first |
 | Dead folders | All names, twice a second | Only where a run or its files have changed |
 | A change of leader, on a file keeper | It started afresh, and synced every folder | It keeps what it knows |
 | The ledger at a failover | Read whole, and decoded twice | Followers keep a copy, and read what has changed |

@@ -181,6 +181,16 @@ The seed then failed on the wait for the copy itself. The reading was on the dis
 oldest. Ordered to fetch a file that it had, the file keeper did nothing, so the leader waited for the last page. With real limits that needs a long run and
 over half a million newer files. Such an order now brings the run's page forward (`test_file_keeper.py`).
 
+## Kept ladders that were listed a rung at a time
+
+Seed 10¹⁸ + 871,503, one of 2,000 fresh ones, still had a dead folder 600 s after the healing. A new leader was taking in 700 kept ladders, two files to
+a page, and the folder's job was the oldest. A page held whole runs, and since each rung has become a run, there were three or four times as many pages.
+The order was wrong too: a longer id counted as newer, so all further rungs came before any job's first run, which has the inputs. With real limits only
+the order mattered. A page now holds whole jobs, the newest first (`test_file_keeper.py`).
+
+A first fix listed the runs with working copies or checkpoints first. The seed passed, but 5 of 45 other seeds with kept runs and such small pages failed
+on the folders of a deleted job. All six seeds are kept.
+
 ## Still open
 
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did

@@ -91,6 +91,7 @@ as strict as before. New faults and new tests need no entry.
 | The simulator's last check of the disks (not listed when it was made) | A failed job may keep its folder `work` | All of a job's runs share that folder | As strict: a failed run could always keep any folder |
 | The traps, and the scenes of `test_blame.py` | Nodes pass for large, unless the trap `small nodes` is set. "Never failed" also runs with the kernel's kills of small nodes. The campaign's nodes load the traps `oom` | [Only the kill of a large node is evidence](../surviving/blame.md), and no test's node is large | The harmful run must fail as before. The new case fails if the size of a node is ignored. Its author and one other have read it |
 | The simulator's sick machines, its observer, `test_seeds.py`, `test_reasons.py`, `test_limits.py`, and one new planted bug | All that is called restored from "the simulator's harmful runs" on, and [below](#a-job-has-members). The observer also finds the changed jobs by itself, where it asked the ledger's code, and requires that no run is erased before its job | Made by two who checked those rows | Each only adds a condition or a case, except that a sick machine's kills are of another kind in two seeds of three. The second checker has read the first one's part. Not yet checked: the second one's, which is the two checks of points, and the seeds with one site at a time |
+| `test_seeds.py` | Six seeds from 10¹⁸ + 871,503 on are added to those that once failed | [They failed](bugs-found.md#kept-ladders-that-were-listed-a-rung-at-a-time) | It only adds seeds |
 
 ## The lost rack, reviewed
 

@@ -125,3 +125,13 @@ def test_a_file_that_is_ordered_and_already_here_is_on_the_next_page() -> None:
         node.clock.advance(Tick(now_s))
     keeper.follow(FileOrders((1, 1), first_page.serial, (Transfer(of_an_old_run, of_an_old_run, None),)))
     assert of_an_old_run in keeper.inventory().added
+
+
+def test_the_newest_jobs_are_listed_first_and_each_with_all_its_runs(monkeypatch) -> None:
+    monkeypatch.setattr("bondchain.protocol.node.file_keeper.PAGE_FILES", 1)
+    node, disk = NodeContext("n0", 1), Shelf(0, 700)
+    disk.names = {f"{run}/points/{0:032x}-700.point" for run in ("r9", "r9_128", "r10", "r10_4")}
+    keeper = FileKeeper(node, FileOrders((1, 1), 0))
+    keeper.work()
+    keeper.finish(scan := node.effects.pop(), perform(scan, disk))
+    assert [name.partition("/")[0] for name in keeper.inventory().added] == ["r10", "r10_4"]

@@ -19,6 +19,7 @@ from bondchain.protocol.files import (
     FetchError,
     Listing,
     Transfer,
+    job_of,
     run_of,
     size_of,
 )
@@ -64,7 +65,7 @@ class FileKeeper:
         # What the leader has been told.
         self._serial = 0  # Of the newest inventory.
         self._unheard: dict[str, int] = {}  # Files that came or went, and the first inventory to say so.
-        self._runs_to_list: list[str] = []  # The last is listed first. That is usually the newest.
+        self._jobs_to_list: dict[str, list[str]] = {}  # With their runs. The last is listed first.
         # What may start next.
         self._under_way: dict[Task, _UnderWay] = {}
         self._not_before_s: dict[str, float] = {}  # By key. "page" and the sources that failed have one too.
@@ -79,7 +80,7 @@ class FileKeeper:
         else:
             seen = file_orders.inventory_seen
             self._unheard = {name: serial for name, serial in self._unheard.items() if serial > seen}
-        self._list_needed_runs_next()
+        self._list_needed_jobs_next()
         self.work()
 
     def inventory(self) -> Inventory | None:
@@ -91,7 +92,7 @@ class FileKeeper:
             self._serial,
             added=tuple(name for name in self._unheard if name in self._checked_s),
             removed=tuple(name for name in self._unheard if name not in self._checked_s),
-            is_complete=self._is_current and not self._runs_to_list,
+            is_complete=self._is_current and not self._jobs_to_list,
             is_readable=self._is_readable,
         )
 
@@ -101,7 +102,7 @@ class FileKeeper:
             return
         now_s = self._clock.now_s
         self._not_before_s = {key: at_s for key, at_s in self._not_before_s.items() if at_s > now_s}
-        if self._runs_to_list and len(self._unheard) < PAGE_FILES and self._may("page"):
+        if self._jobs_to_list and len(self._unheard) < PAGE_FILES and self._may("page"):
             self._list_next_page()
         if self._is_readable and not self._is_current:
             self._not_before_s.pop("scan", None)  # A new leader is waiting for it.
@@ -172,19 +173,24 @@ class FileKeeper:
         self._node.has_news = True
 
     def _list_afresh(self) -> None:
-        # Ids are r1, r2 and so on, so a longer one is newer.
-        self._runs_to_list = sorted(self._files.runs(), key=lambda run: (len(run), run))
+        """The newest job comes first. Ids are r1, r2 and so on, so a longer one is newer."""
+        self._jobs_to_list = {}
+        for run in sorted(self._files.runs(), key=lambda run: (len(job_of(run)), job_of(run), run)):
+            self._jobs_to_list.setdefault(job_of(run), []).append(run)
         self._list_next_page()
 
-    def _list_needed_runs_next(self) -> None:
-        """An order to fetch a file that is already here shows that somebody waits for that run's page."""
-        here = (transfer.name for transfer in self._orders.transfers if transfer.name in self._files)
-        if needed := set(map(run_of, here)):
-            self._runs_to_list.sort(key=needed.__contains__)
+    def _list_needed_jobs_next(self) -> None:
+        """An order to fetch a file that is already here shows that somebody waits for that job's page."""
+        for transfer in self._orders.transfers:
+            job = job_of(run_of(transfer.name))
+            if job in self._jobs_to_list and transfer.name in self._files:
+                self._jobs_to_list[job] = self._jobs_to_list.pop(job)
 
     def _list_next_page(self) -> None:
-        while self._runs_to_list and len(self._unheard) < PAGE_FILES:
-            names = sorted(self._files.of_run(self._runs_to_list.pop()))
+        """A page holds whole jobs, since their runs share the inputs of the first."""
+        while self._jobs_to_list and len(self._unheard) < PAGE_FILES:
+            _, runs = self._jobs_to_list.popitem()
+            names = sorted(name for run in runs for name in self._files.of_run(run))
             self._unheard |= dict.fromkeys(names, self._serial + 1)
         self._not_before_s["page"] = self._clock.now_s + PAGE_EVERY_S
         self._announce()
