@@ -57,7 +57,6 @@ class Balancer:
         self.previous_layout: Layout | None = None
         self.nodes_reason = "" if balance else "balancing is off, so it uses all the nodes that it is given"
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
-        self._useful_threads, self._useful_at = 1, -1  # Its last answer, and the sum of the layers then.
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
         self._threads, self._link = 1.0, UNMEASURED_LINK  # Of a typical node.
@@ -71,17 +70,14 @@ class Balancer:
 
     def useful_threads(self, chain: ChainState) -> int:
         """How many cores would help the run now: those that it would keep busy if it had any number."""
-        if (progress := int(chain.layers.sum())) != self._useful_at:
-            unlimited = self._forecaster.forecast(chain, chain.bonds, 1e9, self._threads, self._link)
-            busy_cores = unlimited.work_s.sum() / unlimited.span_s
-            self.work_left_s, reading_s = self._forecaster.work_left_s(chain), chain.reading_costs_s
-            # Without this, the run would shrink to one node just before its last reading.
-            if reading_s.sum() > NOTICEABLE * self.work_left_s:
-                busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
-                self.work_left_s += reading_s.sum()
-            cores = min(busy_cores / BUSY_ENOUGH, self.work_left_s / LEAST_WORK_S)
-            self._useful_threads, self._useful_at = max(1, math.ceil(cores)), progress
-        return self._useful_threads
+        unlimited = self._forecaster.forecast(chain, chain.bonds, 1e9, self._threads, self._link)
+        busy_cores = unlimited.work_s.sum() / unlimited.span_s
+        self.work_left_s, reading_s = self._forecaster.work_left_s(chain), chain.reading_costs_s
+        # Without this, the run would shrink to one node just before its last reading.
+        if reading_s.sum() > NOTICEABLE * self.work_left_s:
+            busy_cores = max(busy_cores, reading_s.sum() / reading_s.max() / 2)
+            self.work_left_s += reading_s.sum()
+        return max(1, math.ceil(min(busy_cores / BUSY_ENOUGH, self.work_left_s / LEAST_WORK_S)))
 
     def propose(
         self, now_s: float, chain: ChainState, workers: Sequence[Worker], current: Layout | None
