@@ -1,4 +1,4 @@
-# Two rules of the balancer go, and the others show a gain
+# Three rules of the balancer go, and the others stay
 
 This continues [short-runs.md](short-runs.md). The balancer had gathered a rule for each thing that we had seen go wrong. We switched them off one at a time in
 `benchmarks/balance_model.py`, to see which still earn their lines. **All these seconds are modelled,** as means of three seeds, on machines of 8 cores.
@@ -39,3 +39,22 @@ By that table alone, all but the last could go, and we nearly removed five. The 
   or the other saves up to half of the travel, and real moves have [cost more](measured-links.md#what-real-runs-corrected) than modelled ones. Without both, `hotspot` took 6.0 s against 5.2 at 1 Gbit/s.
 
 The model cannot judge the rules for a node's first, erratic gates or for the last reading, so we left them. None of this was run on separate machines.
+
+## Five more rules
+Commit 0103c32 has them all. Each was switched off alone. These too are modelled seconds, with equal seeds in a column: three, or four where it has a star.
+Links have 2 Gbit/s and 1 ms between machines, and 8 Gbit/s and 0.1 ms between single cores.
+
+| Without | `jump` on 24 | `hotspot` on 24 | `staircase` on 24 | `front` on 32 single cores | The same* | `hotspot` on 96* |
+|---|---|---|---|---|---|---|
+| Nothing | 24.9 | 5.63 | 4.50 | 4.47 | 4.52 | 4.61 |
+| Expecting bonds that have had no gate to become like the others | 24.9 | 5.63 | 4.51 | 4.47 | | |
+| Sharing out the slack that greedy cuts leave | 23.0 | 6.06 | 4.65 | 4.82 | 4.60 | 4.62 |
+| Ignoring lag that a report's age explains | 23.7 | 5.72 | 4.69 | 4.11 | 4.38 | 4.60 |
+| Guessing the layers of sites that are in no report | 24.9 | 5.59 | 4.57 | 4.67 | 4.54 | 4.60 |
+| Guessing how full the blocks of small sites will be | 24.9 | 5.63 | 4.50 | 4.44 | | |
+
+- **The first is gone.** It was meant for staircases, and changed none by over 0.5%, also on 96 machines, on slow links and on single cores.
+- **The model misled us about the age of reports.** It showed no gain in any of 17 cases. But on two real nodes with an even load (`lab`, 120 qubits, 4,000 layers,
+  cap 32, four seeds), runs made 5 or 6 layouts without the rule and always 1 with it. They took as long, but between machines a move costs far more. It stays.
+- Sharing out the slack was ahead in most cases, by up to 8%, and stays. So do the two guesses. The model's reports seldom miss a site, and
+  [real ones do](measured-links.md#what-real-runs-corrected). On slow links, `fsim` took as long without the guess about blocks, but on 20 machines for 13.

@@ -214,10 +214,6 @@ class Forecaster:
         has_just_begun = done.sum() < np.count_nonzero(self._gate_counts)
         if has_just_begun:  # Little is known, and bonds usually grow fast.
             return np.asarray(np.maximum(dimensions, self._largest_dimensions))
-        has_started = np.pad(done >= 1, 1)
-        if has_started.any():  # Bonds that a front has yet to reach will be like those behind it.
-            typical = np.minimum(dimensions[has_started].mean(), self._largest_dimensions)
-            return np.where(has_started, dimensions, np.maximum(dimensions, typical))
         return dimensions
 
     def _gates_below(self, layers: Array) -> Array:
