@@ -196,7 +196,7 @@ The rungs of a ladder are now separate runs, which share no checkpoints, and eve
 | Each point of a ladder had its copies on record at every commit. The check of plain runs looked only at new points | Each point of every run has, at every commit |
 | Seeds 10¹⁵ + 1,286 and 10¹⁵ + 2,203 were kept for ladders that were submitted once | They also run with no ladder extended |
 
-## Lists of circuits (not yet checked)
+## Lists of circuits
 No limit, timing or seed of an existing test was changed. Seeds 0 to 59, 20 ladder seeds and 30 with small limits have the same hashes of their stories as before.
 
 | Where | Change, and why it is as strict |
@@ -206,3 +206,6 @@ No limit, timing or seed of an existing test was changed. Seeds 0 to 59, 20 ladd
 | The researcher, the workloads and the kept runs | They can also submit, read and copy a list. Only a step of a reading is quick, where it was every task but gates: the same for all tasks that there were |
 | The planted bug "a restart from an older manifest" | Planted in `RunController._begin_attempt`, to which its line has moved |
 | `tests/frontend/test_execution.py` | It ran two caps as two jobs of one `Execution`, which now has one job. It now runs the larger cap alone, at which all its blows were aimed, with the same checks of it. The unharmed neighbour at cap 6 is gone |
+
+**Checked: the simulator is as strict, and `test_execution.py` was weakened and is restored.** The neighbour was not unharmed: it shared the cluster
+whose processes were killed, and its series and state were compared. The test now also runs both caps as a ladder, and compares each. Nobody else has read that case yet.

@@ -47,9 +47,10 @@ def kill(victim: str, folder, client: Client) -> None:
         wait_for("a restart", lambda: client.status(RUN).attempt > status.attempt)
 
 
-def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
+@pytest.mark.parametrize("ladder", [None, Ladder((6, 12))], ids=["alone", "beside a smaller cap"])
+def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch, ladder):
     circuit, folder = workload("lab", tmp_path, 24, STRIDE * (len(VICTIMS) + 1)), tmp_path / "run"
-    job = JobDescription(circuit, Truncation(12), replace(REQUEST, probes=True))
+    job = JobDescription(circuit, Truncation(12), replace(REQUEST, probes=True), ladder=ladder)
     expected = Execution(job, Display(quiet=True)).in_this_process()
     traps, victims, seen = Traps(tmp_path / "traps"), list(VICTIMS), []
     for setting in traps.launcher[1:]:
@@ -75,12 +76,14 @@ def test_no_point_is_missing_or_doubled(tmp_path, monkeypatch):
     before_cut, result = len(seen), run(nodes=3)
 
     history = list(map(json.loads, bondchain("history", RUN, "--dir", folder).stdout.splitlines()))
-    restarts = [event["gate_index"] for event in history if event["event"] == "restart"]
+    own = (event for event in history if event.get("member", 12) == 12)
+    restarts = [event["gate_index"] for event in own if event["event"] == "restart"]
     assert not victims and len(restarts) >= 4 and min(restarts) > 0 and result.counts.layout_epochs > 8
 
     whole = expected.series
     assert whole.layers.tolist() == list(range(0, expected.depth + 1, 10))
-    assert (result.series, result.state_digest) == (whole, expected.state_digest)
+    for ours, theirs in zip([result, *result.ladder], [expected, *expected.ladder], strict=True):
+        assert (ours.series, ours.state_digest) == (theirs.series, theirs.state_digest)
     counts = [len(series.layers) for series in seen]
     for series, count in zip(seen, counts, strict=True):
         assert series.plain_observables == {
