@@ -6,7 +6,7 @@ a few layouts, some faster and some cheaper to reach (options.py).
 
 This file decides whether to move. The time that is lost by staying with a worse layout adds up as *regret*,
 and the cuts move once that is more than a move would cost (Nicol and Saltz 1988). That rule may move just
-before the run ends, and the price is then lost. So a run keeps its first layout until it is clearly long
+before the run ends, and the price is then lost. So a run keeps its first layout until it has lasted long
 enough to bear such a loss.
 """
 
@@ -122,7 +122,7 @@ class Balancer:
 
         left_out = [worker.name for worker in compress(workers, ~is_chosen)]
         if old and not forced_by and (to_empty := sorted(old.by_node.keys() & left_out)):
-            if self._is_too_short_for_moves(chain, workers):
+            if self._is_too_young_for_moves:
                 return None
             forced_by = f"moving off {', '.join(to_empty)}, for a slow link"
         workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
@@ -142,7 +142,7 @@ class Balancer:
 
         self._regret_s = max(0.0, self._regret_s + _gain(options) * elapsed_s)
         better = self._worth_moving_to(options, forecast, len(old.ranges))
-        if not better or self._is_too_short_for_moves(chain, workers):
+        if not better or self._is_too_young_for_moves:
             return None
         self._regret_s, present = 0.0, options.present
         if present.waits_for_links:
@@ -182,11 +182,10 @@ class Balancer:
     def _commit_s(self) -> float:
         return min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
 
-    def _is_too_short_for_moves(self, chain: ChainState, workers: list[Worker]) -> bool:
-        """This goes by the least time that the run could take, since its hot spots may end at any moment."""
-        so_far_s = self._last_plan_s - self._first_plan_s
-        least_left_s = self._forecaster.work_left_s(chain) / sum(worker.threads for worker in workers)
-        return self._commit_s > BEARABLE_LOSS * (so_far_s + least_left_s)
+    @property
+    def _is_too_young_for_moves(self) -> bool:
+        """Only the time that it has already taken is sure: a run's hot spots may end at any moment."""
+        return self._commit_s > BEARABLE_LOSS * (self._last_plan_s - self._first_plan_s)
 
     def _worth_moving_to(
         self, options: LayoutOptions, forecast: Forecast, node_count: int
