@@ -78,7 +78,7 @@ poor layout, once. **Modelled** seconds, one seed:
 | 32 nodes on one host, by the slowest site | | 14.3 | 5.1 | 4.9 |
 | ... **by the time so far** | | 14.2 | 5.0 | 4.9 |
 
-The model favours moving, as it did for the real runs that lost, so the true cost is probably smaller.
+The model favours moving, as it did for the real runs that lost. [The true cost](#what-the-wait-costs-where-balancing-pays) was measured later.
 
 ## On 1 to 24 machines
 We then measured that rule at f73cd07, on three fresh seeds, and on six for `disordered` on 24 machines. [docs/performance.md](../../docs/performance.md#more-machines) has the runs.
@@ -103,6 +103,20 @@ But those two were among the 8 as well. The model has 24 machines faster than 8,
 **The driver favoured the second variant,** or seemed to. It always ran the default first, and on one machine, where both variants do the same, the default was the slower in seven rounds of nine.
 Variants now take turns to go first, so with these seeds `--no-balance` led in two rounds of three. Those nine rounds are published as they were. Nine like them on three machines were made again:
 in the old order, their ratios had been 1.14, 1.01 and 1.05, for `windows`, `hotspot` and `lab`.
+
+### What the wait costs where balancing pays
+We had thought that the model overstated it. On 32 virtual machines of *one* core it is large. These are seconds of gates of `hotspot`, 1,500 qubits and 100 layers at cap 256, in two series of six fresh seeds,
+with the rules in turn on one running cluster at 00ad96f. All runs of a circuit gave the same bits, and one with even cuts took 7.0 s.
+
+| A run's length is taken from | First move after | First series | Second series |
+|---|---|---|---|
+| The slowest site's pace | 0.3 to 0.6 s | 3.36, 2.63, 2.58, 2.78, 2.64, 2.62 | |
+| **The time so far** | 1.3 to 1.5 s | 5.19, 3.73, 3.57, 3.71, 3.08, 2.68 | 2.57, 3.20, 2.57, 3.53, 3.22, 2.70 |
+| ... plus the work that is left, divided by the cores (7775b7f) | 0.4 to 0.6 s | | 2.54, 2.85, 2.63, 2.78, 2.64, 2.69 |
+
+By the medians, the present rule is 38% slower than the first, and 11% slower than the last. The last is nearly a lower bound on the run's length, so it should still hold back short runs on many cores.
+In the model it does: on 24 machines of 8 cores, `windows` and `hotspot` make no move. But there `staircase` moves earlier and more often, and takes 5.4 s in place of 4.7 (four seeds).
+That is already the circuit on which balancing loses, and we have not run this rule on such machines. So we took it out again. It is the first thing to try once `staircase` is cured.
 
 ## `front` on 32 nodes of one core
 It had become 9 to 14% slower than at 23a2faa. The planner counted 3 ms of handling for every crossing, so it gave the hot region ranges of 5 to 7 sites, where 23a2faa
