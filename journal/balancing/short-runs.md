@@ -116,7 +116,8 @@ with the rules in turn on one running cluster at 00ad96f. All runs of a circuit 
 
 By the medians, the present rule is 38% slower than the first, and 11% slower than the last. The last is nearly a lower bound on the run's length, so it should still hold back short runs on many cores.
 In the model it does: on 24 machines of 8 cores, `windows` and `hotspot` make no move. But there `staircase` moves earlier and more often, and takes 5.4 s in place of 4.7 (four seeds).
-That is already the circuit on which balancing loses, and we have not run this rule on such machines. So we took it out again. It is the first thing to try once `staircase` is cured.
+That is already the circuit on which balancing loses, and we have not run this rule on such machines. It also fails one case of `test_a_run_keeps_its_layout_until_it_can_bear_a_vain_move`.
+So we took it out again. It is the first thing to try once `staircase` is cured.
 
 ## `front` on 32 nodes of one core
 It had become 9 to 14% slower than at 23a2faa. The planner counted 3 ms of handling for every crossing, so it gave the hot region ranges of 5 to 7 sites, where 23a2faa
