@@ -3,6 +3,7 @@
 The bits are the same in all three, so where a job runs is only a question of speed.
 """
 
+import dataclasses
 import io
 import math
 import secrets
@@ -38,6 +39,7 @@ from bondchain.system.rate import MovingRate
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
+MANY_MEMBERS = 32  # Such a list gets a node for each core, since a node's threads share one interpreter.
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
@@ -143,6 +145,8 @@ class Execution:
     def on_this_host(self, host: HostOptions) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
+        if len(self._job.members) >= MANY_MEMBERS and not (host.nodes or host.threads):
+            host = dataclasses.replace(host, threads=1)
         with ExitStack() as stack:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
