@@ -104,7 +104,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | Sharing a cluster: `sharing/` | |
 |---|---|
 | [fair-shares.md](sharing/fair-shares.md) | Seats first, then shares, then nodes |
-| [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members, each an ordinary run, and a policy that names them |
+| [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members and a policy that names them. Large ones are runs, and small ones go out in batches |
 | [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |

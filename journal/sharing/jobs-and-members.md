@@ -63,25 +63,70 @@ A tolerance still goes in turn, and chose the same caps: 20.7, 20.6 and 21.2 s b
 We had expected less code, and got about 440 lines more. A quarter of that is from splitting the leader's one class into five files. The rest
 is what [the earlier entry](../readout/tolerance.md) foresaw: commands, status, history and results each need a case for a job with members.
 
-## Not built: batches of small members
-A member that is a run costs an entry, several commits and about 60 ms of the leader's round trips, and the leader goes through all
-runs of a job whenever it looks at one. That suits 64 caps, and not 10,000 points of a sweep. No such job can be submitted yet, and
-a small rung would gain nothing from a batch, so the code would have had no user. This is the design, for when it has one.
+## Batches of small members
+A member that is a run costs an entry, several commits and about 60 ms of the leader's round trips. That suits 64 caps, and not 10,000
+points of a sweep. A list of circuits is now one job (`results/members.py`), whose small members go out in batches.
 
-- **A batch is a run whose inputs name a range of members,** `r7_1000` for 1000 to 1199. The scheduler, orders, fair shares,
-  quarantine and replication take it as they take any run. It claims one node, and has no checkpoints, cuts or horizon.
-- **Its node does one task for each member,** with the reference loop, and writes all their points to one file, which it reports
-  as a run reports its final point. A lost node ends the attempt, and the next attempt is the whole batch again.
-- **When a batch is done, the job takes over its file and erases its entry.** The job keeps a list of (first, stop, file), in its
-  own `Saved`, so that replication repairs them. If every copy of one is lost, that range leaves the list, and the policy names it again.
-- **`Decision.members` becomes ranges.** `_start_if_needed` keeps a few batches more than there are nodes, and sizes each by the cost
-  model to some seconds. A member that is too large for that gets a run of its own, as now.
-- **`Policy.truncation_of` becomes `inputs_of`,** to give a member its parameters or its seed. A sweep and shots are then two
-  more subclasses of `Policy`, and the client's loop in `frontend/execution.py` can go.
+We had planned that each batch be a run of its own on one node, whose file the job takes over when it is done. Only the second of these was built.
 
-We expect about 250 lines, most of them a second, much simpler kind of share on the node and of controller on the leader.
+| Option | |
+|---|---|
+| A run for each batch | The job must create, size and erase runs, take over their files, and keep a few more of them than there are nodes. Each has its own record of failures, and the scheduler fills only three of an owner's runs abreast |
+| **All small members are one run, and the plan deals batches to its participants** | Chosen. It is one claim, so fair shares, quarantine, suspending, cancelling and the history needed no new case. A list with no large member has no job's entry at all |
+
+- **Nothing remembers what is left.** The ledger has the saved ranges, and the plan the dealt ones. The gaps are worked out from those
+  at each tick, so a lost attempt, a lost file and a new leader are all the same case (`protocol/run/batches.py`).
+- **A lost node ends the attempt, as for any run,** and the other nodes lose their unsaved batches too: at most three each, of about 2 s.
+  Dropping only that node would have needed a second set of rules for health and blame. Until the grace period is over, the others go on.
+- **To quarantine, a member's number is a layer.** So a harmful member fails its list by name, and what was saved is kept.
+- **A batch's file holds whole results, not points.** So a member may itself be a ladder, as the Estimator's `precision` needs.
+- **Small or large is decided once, from the cost model** at the largest bonds that the cap and the gates allow. A member is large above
+  30 s, or above 1 s if it is also a thirty-second of the list. The model cannot see that bonds will stay low, and was 100 times too high
+  for the shallow circuits of 50 qubits below. Trying each member in a batch first would mend that, but the node would then have to report which it gave up.
+
+What is left out: a list has one cap, and no saved state at either end. It may have 1,024 large members, whose entries stay. A large member
+cannot be a ladder, so the primitives then submit each circuit by itself, in turn.
+
+### The interpreter's lock
+A member's gates go through the native loop. At 12 qubits and 33 gates it then takes 1.3 to 1.8 ms, of which 0.65 to 0.9 are outside its gates
+and its reading. But the reading is mostly Python too, and threads that all want the interpreter hand it over at every call into C.
+We tried letting members begin in turn, each with a head start (commit 4ef2173, and then only while members spent under a quarter of their time in gates).
+
+Milliseconds for each member, from the first batch dealt to the last saved. Medians of three, on six cores of a shared host, at cap 64:
+
+| Nodes × threads | 12 qubits, 33 gates | 50 qubits, 147 gates | 50 qubits, 294 gates |
+|---|---|---|---|
+| 1 × 1 | 2.3 | 7.2 | 27.7 |
+| 1 × 6 | 2.4 | 9.6 | 12.3 |
+| 1 × 6, in turn | 2.8 | 7.6 | 13.9 |
+| 6 × 1 | 0.47 | 1.8 | 5.3 |
+
+Turns lost as often as they gained, and are gone. **A node's threads do not speed up members of a few milliseconds; only more nodes do.** So
+`bondchain run` starts a node for each core if a list has 32 members. A shared cluster with one node for each machine runs about 400 tiny members
+a second on each. Processes under a node would mend that, but its checks of CPU time, memory and crashes would have to follow them there.
+
+### Measured
+10,000 circuits of 12 qubits, sent by an ordinary user to two nodes of one thread, took 80 s: 52 to compile here, about 20 to send and check in
+the sandbox, and 7.5 to run, in under 40 batches. So **compiling is now most of a sweep,** and on one host tiny sweeps are no quicker than before:
+
+| The Estimator on 500 points, two tries | A run for each | One job | Aer |
+|---|---|---|---|
+| 12 qubits | 3.4, 3.8 s | 4.1, 4.6 s | 0.3, 0.3 s |
+| 50 qubits | 9.1, 7.0 s | 7.8, 5.6 s | 3.0, 2.9 s |
+
+We expected 250 lines, and it took about 1,050 with comments: the list's files, its sandbox task, its result and the front end were not in that guess.
+
+### Where sweeps and shots go
+The protocol knows of a member only its number, `cost_s`, `memory_bytes`, `gate_count` and `is_large`. All else is behind `MemberList.circuit(number)`
+and `runtime/members.py`. A sweep that compiles each shape once, or shots that differ in a seed, give `MemberList` another way to make member
+*k*, in place of one program for each. A shared start goes in `Inputs.start`, whose files are already saved and repaired; `_open_list` would load it once
+for all members. A `Policy` that subclasses `CircuitList` combines the results. Beyond 65,536 members, one member should stand for several shots.
 
 ## Tests
 The simulator's ladder seeds hold each member's run to all promises of a run, against a reference at that cap alone, and the job to the
 reference's choice of caps. A third of them extend the job at a random moment: with a cap in the middle, a larger one, or a smaller
 tolerance. `tests/faults/scenes/test_ladders.py` kills a real leader just before and just after it starts a member.
+
+Seeds from 10¹⁷ have lists, with batches as small as one member. At every commit each saved batch must hold the results of the plain loop, no member
+may be both saved and dealt or be either twice, and a finished list must have them all. Four planted bugs show that those checks can fail.
+`tests/faults/scenes/test_lists.py` kills a node inside a member, the leader before and after it saves a batch, and then a whole machine.

@@ -143,6 +143,9 @@ def run_status(
     may_warn = detail and run.phase == "active"
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     outline = run.spec.outline
+    members_done = _count_small_members(saved, outline) if outline else 0
+    if outline and members_done and not controller:  # Only a controller knows each member's gates.
+        gates_done = run.spec.gate_count * members_done // (outline.member_count - len(outline.large))
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
     return Status(
         run=run.id,
@@ -183,7 +186,7 @@ def run_status(
         nodes_reason=controller.nodes_reason if controller and plan else "",
         swings=tuple(cut.swing for cut in layout.cuts) if layout else (),
         member_count=outline.member_count if outline else 0,
-        members_done=_count_small_members(saved, outline) if outline else 0,
+        members_done=members_done,
     )
 
 

@@ -116,7 +116,8 @@ class BatchController(Controller):
             self._give_up(draft, stall)
             return stall
 
-        self._failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
+        if draft.run.failure_history.lost_attempts:
+            self._failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
         participants = self._deal(draft, self._without_leavers(participants, workers), workers)
         if not participants:
             self._step(RunEvent.NODES_TAKEN)
