@@ -107,6 +107,8 @@ def _show(found: Status) -> None:
         "why so many": found.nodes_reason,
         "unreachable": " ".join(found.unreachable),
     }
+    if found.member_count:  # Only its result tells of these.
+        del lines["largest bond"], lines["truncation error"], lines["fidelity"]
     rows = [(name, text) for name, text in lines.items() if text]
     if found.climb:
         rows += [("ladder", line) for line in describe_climb(found.climb)]

@@ -116,7 +116,7 @@ class Display:
         if left_s := self._gate_rate.time_for_s(total - done):
             parts.append(f"{self._gate_rate.per_s:,.0f}/s")
             outlook = f"about {_duration(left_s)} left" if outlook is None else outlook
-        parts += [outlook or "", f"bond {bond}", f"truncation error {error:.2e}", note]
+        parts += [outlook or "", f"bond {bond}, truncation error {error:.2e}" if bond else "", note]
         line = ", ".join(filter(None, parts))
         is_live = (self._console.is_terminal or self._console.is_jupyter) and not self._console.quiet
         if is_live and now_s - self._drawn_s >= DRAW_EVERY_S:

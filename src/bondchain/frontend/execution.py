@@ -276,7 +276,7 @@ class Execution:
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
-        self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=1)
+        self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=0)
         self._display.update(gates_done, gate_count, largest_bond, sum(site.discarded for site in sites))
         if not (self._job.ladder or self._job.members):
             self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))

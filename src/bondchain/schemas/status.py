@@ -44,7 +44,7 @@ class Status(Struct, frozen=True, kw_only=True):
     priority: int
     site_count: int
     max_bond: int
-    largest_bond: int
+    largest_bond: int  # 0 for a list, of whose bonds and truncation only the result tells.
     truncation_error: float
     log_fidelity_pessimistic: float | None = None  # None for a run that ended under release 0.1.
     bonds: tuple[int, ...]  # As in a timeline's frames.

@@ -157,9 +157,13 @@ export class RunPage {
       figures(
         progressFigure(run),
         this.#time(state),
-        ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, cap ${number(run.max_bond)}`],
-        ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
-        ["Checkpoints", number(run.checkpoint_count), saved(run)],
+        ...(run.member_count
+          ? [["Members saved", number(run.members_done), `of ${number(run.member_count)}`]]
+          : [
+              ["Largest bond", number(run.largest_bond), `peak ${number(peak)}, cap ${number(run.max_bond)}`],
+              ["Truncation error", scientific(run.truncation_error), fidelityNote(run)],
+              ["Checkpoints", number(run.checkpoint_count), saved(run)],
+            ]),
       ),
       ladderCard(run),
       this.#observables.draw(),
