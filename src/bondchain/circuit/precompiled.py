@@ -31,7 +31,7 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
     if not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:
         raise Corrupt(_MISMATCH)
 
-    writer = ProgramWriter(file, claimed.qubit_count, claimed.barrier_layers)
+    writer = ProgramWriter(file, claimed)
     for matrices in program.matrix_blocks():
         if not are_unitary(matrices, tolerance=1e-4):  # A product gathers the errors of all its factors.
             raise Corrupt("the program has a matrix that is not unitary")

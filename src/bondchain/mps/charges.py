@@ -57,7 +57,7 @@ def symmetry_warnings(symmetry: Symmetry, block_gates: int, gate_count: int, bon
     if gate_count - block_gates > DENSE_SHARE * gate_count:
         if symmetry.broken_at:
             layer, left = symmetry.broken_at
-            why = f"was lost in layer {layer:,}, at a gate on qubits {left} and {left + 1}"
+            why = f"was lost in layer {layer:,}, at a gate on sites {left} and {left + 1}"
         else:
             why = "of the gates was of little use, because the state does not have it"
         warnings.append(

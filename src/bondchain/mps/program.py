@@ -10,7 +10,7 @@ that a node needs does not grow with the circuit. docs/formats.md describes the 
 import heapq
 import threading
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import IO, Annotated, Any
 
 import msgspec
@@ -52,7 +52,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     swap_count: int  # Swaps added to route distant gates.
     # For each barrier that was kept, the first layer after it.
     barrier_layers: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_BARRIERS)]
-    digest: str  # Of the gates and the barriers.
+    digest: str  # Of the gates, the barriers and the orders.
     wiring: Wiring = Wiring()
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
     symmetry: Symmetry = Symmetry()
@@ -62,9 +62,15 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # How fast errors travel: see travel.py.
     speeds: Annotated[tuple[Speed, ...], msgspec.Meta(max_length=SPEED_BANDS)] = ()
     start_axes: tuple[Axis, ...] = ()  # The bases that a start state must be turned into, if there are any.
+    # The qubit on each site at the start, and wherever the state is read. Empty: qubit i is on site i.
+    # They differ only if there are no barriers. See readout/numbering.py.
+    start_order: tuple[int, ...] = ()
+    qubit_order: tuple[int, ...] = ()
 
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
+        if self.start_order != self.qubit_order:
+            return layer == self.depth
         return not self.is_compiled or layer in (0, self.depth) or layer in self.barrier_layers
 
     def name_of_layer(self, layer: int) -> str:
@@ -75,6 +81,15 @@ class Header(Struct, frozen=True, omit_defaults=True):
         if self.every_layers:
             return f"after layer {number * self.every_layers:,} of the circuit as it was written"
         return f"at barrier {number * self.every_barriers:,} of the circuit, counting from 1"
+
+
+def is_order(order: Sequence[int], qubit_count: int) -> bool:
+    """Is it empty, or does it have each qubit once?"""
+    return not order or (len(order) == qubit_count and sorted(order) == list(range(qubit_count)))
+
+
+def _is_read_only_at_the_end(header: Header) -> bool:
+    return header.is_compiled and not (header.barrier_layers or header.every_layers)
 
 
 class _Index(Struct):
@@ -121,6 +136,8 @@ class Program:
             and len(header.final_axes) in (0, self.site_count)
             and len(header.start_axes) in (0, len(header.final_axes))
             and header.wiring.fits(header.qubit_count)
+            and all(is_order(order, header.qubit_count) for order in (header.start_order, header.qubit_order))
+            and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
 
     def page(self, site: int, clock: int) -> Page:
@@ -236,8 +253,10 @@ class Program:
 class ProgramWriter:
     """Writes the parts of a program file in their order: matrices, pages, and last the index."""
 
-    def __init__(self, file: IO[bytes], qubit_count: int, barrier_layers: tuple[int, ...]) -> None:
-        self._file, self._hash = file, blake3(f"{qubit_count} {barrier_layers}".encode())
+    def __init__(self, file: IO[bytes], header: Header) -> None:
+        self._file, self._hash = file, blake3(f"{header.qubit_count} {header.barrier_layers}".encode())
+        if header.start_order or header.qubit_order:
+            self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
         self._page_offsets = [file.write(MAGIC)]
 
     def add_matrices(self, matrices: Array) -> None:
@@ -277,11 +296,12 @@ def write_program(
     **other_header_fields: Any,
 ) -> Header:
     """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
-    site_count, writer = max(2, qubit_count), ProgramWriter(file, qubit_count, barrier_layers)
+    site_count = max(2, qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     speeds = band_speeds(layers, numbers, matrices, depth)
     header = Header(*counts, barrier_layers, digest="", speeds=speeds, **other_header_fields)
+    writer = ProgramWriter(file, header)
 
     # Sorted by bond, the gates on the left and the right bond of a site lie side by side.
     by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")

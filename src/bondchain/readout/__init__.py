@@ -5,6 +5,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     What is read
     request.py        what the researcher wants, and when
     point.py          the values of one reading
+    numbering.py      from the user's qubits to the sites of the chain, and back
     plan.py           whether a value is read locally or by a walk, and how the values make a point
 
     How it is computed
@@ -24,6 +25,7 @@ To add a kind of reading:
 1. Give it a field in `Request`, and one in `Point` (which `Point.without_values` must clear).
 2. In request.py, refuse bad values in `parse_request`, and count its numbers in `_parse_tables`.
 3. In walks.py, write a `VectorWalk` for it, as `AmplitudeWalk` is written, and add that to `vector_walks`.
+   If it names qubits, translate them in numbering.py.
 
 The reference and every cluster now compute it, in any layout. To let a researcher ask for it and see it:
 

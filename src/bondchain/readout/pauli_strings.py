@@ -99,7 +99,8 @@ class PauliMeans:
             filled = np.eye(size) * (table.paulis[0] == table.paulis[1])
             for at in range(size - 1):  # With equal letters, the columns are the rows once more.
                 filled[at, at + 1 :], filled[at + 1 :, at] = lines[at], lines[at - (size - 1)]
-            correlations[key] = Correlations(table.qubits, filled.tolist())
+            ranks = np.argsort(np.argsort(table.qubits))  # It was filled in order of site.
+            correlations[key] = Correlations(table.qubits, filled[np.ix_(ranks, ranks)].tolist())
         return correlations
 
 
@@ -129,7 +130,7 @@ def _can_serve(longest: PauliString, string: PauliString) -> bool:
 
 def _open_strings_for_table(table: Table) -> list[OpenString]:
     """The rows of the upper triangle; then, if the two letters differ, the columns of the lower."""
-    qubits = np.array(table.qubits).data  # Slices of a memoryview share their memory.
+    qubits = np.sort(table.qubits).data  # Slices of a memoryview share their memory.
     return [
         OpenString({qubits[row]: first}, qubits[row + 1 :], second * (len(qubits) - row - 1))
         for first, second in dict.fromkeys([tuple(table.paulis), tuple(table.paulis[::-1])])

@@ -15,6 +15,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log
 from bondchain.mps.program import Program
 from bondchain.readout.local import LocalReader, summary_columns
+from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
 from bondchain.readout.point import Point, pack
 from bondchain.readout.request import Quantities, Request
@@ -27,6 +28,8 @@ MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500
 class ReadoutPlan:
     def __init__(self, program: Program, request: Request, quantities: Quantities, is_final: bool) -> None:
         self._program, self._is_final = program, is_final
+        order = program.header.qubit_order
+        request, quantities = request_on_sites(request, order), quantities_on_sites(quantities, order)
         self.site_count, self.is_exact = program.site_count, request.exact_readout
         self.local = LocalReader(program.header, request, quantities, takes_digests=is_final)
         self._paulis = PauliMeans(quantities, self.local)
@@ -35,7 +38,8 @@ class ReadoutPlan:
         if sum(len(walk.sites) for walk in self.walks) > MAX_WALK_STEPS:
             raise BadInput(
                 "the request has too many Pauli strings that span many qubits.",
-                "ask for fewer or shorter ones, or save the state and read it in several runs.",
+                "ask for fewer or shorter ones, or save the state and read it in several runs."
+                + " The qubits were reordered, so --keep-order may shorten them." * bool(order),
             )
         self.read_sites = set(self.local.qubits).union(*(walk.sites for walk in self.walks))
         # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
@@ -85,7 +89,7 @@ class ReadoutPlan:
         )
         for walk, data in zip(self._vector_walks, found[Topic.WALK][pauli_count:], strict=True):
             walk.record(data, point)
-        return point
+        return point_on_qubits(point, self._program.header.qubit_order)
 
 
 def _total(numbers: Iterable[float]) -> float:

@@ -24,6 +24,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.readout import steps, stretches
 from bondchain.readout.environment import product_cost_s
+from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.plan import ReadoutPlan
 from bondchain.readout.point import Point
 from bondchain.readout.request import Quantities, Request, parse_request, reading_layers, series_layers
@@ -48,6 +49,7 @@ class Reader:
     def __init__(self, program: Program, request: Request) -> None:
         self.request, self.site_count = request, program.site_count
         quantities = parse_request(request, program.header)
+        self.start_bits = bits_on_sites(request.start_bits, program.header.start_order)
         self._depth, self._least_fidelity = program.depth, request.stop_below_fidelity
         self._series_layers = series_layers(request, program.header)
         wanted = {Purpose.FINAL: (request, quantities)}

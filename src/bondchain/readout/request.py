@@ -46,11 +46,17 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
     exact_readout: bool = False  # Sweep the whole chain in turn, and not all its stretches at once.
+    keep_order: bool = False  # Keep qubit i on site i. Otherwise the compiler may choose a better order.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
 
     @property
     def wants_series(self) -> bool:
         return self.every_layers is not None or self.at_barriers
+
+    @property
+    def needs_given_order(self) -> bool:
+        """Entropies and spectra belong to the cut between qubits i and i+1, so that must be a bond."""
+        return self.keep_order or self.entropies or bool(self.spectra)
 
     @property
     def text_length(self) -> int:
@@ -69,7 +75,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
 
 class Table(Struct, frozen=True):
     paulis: str  # Two letters: the row's and the column's.
-    qubits: tuple[int, ...]  # Ascending.
+    qubits: tuple[int, ...]  # Ascending, until numbering.py makes sites of them.
 
 
 class Quantities(Struct, frozen=True):
@@ -90,6 +96,12 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
+    if request.needs_given_order and (header.start_order or header.qubit_order):
+        raise BadInput(
+            "entropies, spectra and --keep-order need the qubits in the order given, but the program or the "
+            "state that it starts from has them in another.",
+            "give the circuit itself. If it starts from a saved state, save that with --keep-order.",
+        )
     for bits in (*request.amplitudes, *filter(None, [request.start_bits])):
         check_bits(bits, qubit_count)
 

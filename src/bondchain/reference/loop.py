@@ -64,7 +64,7 @@ def run_reference(
     check_truncation(truncation)
     reader, points = Reader(program, request), list[Point]()
     stops = _stops(program, reader, until)
-    sites = list(start or (zero_site(index, request.start_bits) for index in range(program.site_count)))
+    sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
     assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
     memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
     gates, gates_done, readings_left = program.stored_gates(), 0, float(len(stops))

@@ -34,6 +34,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Request
 from bondchain.results.evidence import ROUNDING, Comparison, Evidence, Terms
@@ -195,7 +196,7 @@ def _not_converged_from(result: Result, layers: Sequence[int], bars: Array) -> d
     """
     if not np.isnan(bars[-1]).any():
         return {}
-    terms = Terms(replace(result.settings.request, correlations=()), result.qubit_count)
+    terms = Terms(replace(result.settings.request, correlations=()), result.qubit_count, result.qubit_order)
     first_layers = np.full(bars.shape[1], layers[-1])
     without_to_the_end = np.logical_and.accumulate(np.isnan(bars[::-1]))[::-1]
     signs = list(zip(layers, without_to_the_end, strict=True))
@@ -227,8 +228,8 @@ def ladder_with_error_bars(rungs: Sequence[Result]) -> list[Result]:
 class Exposure:
     """What one cap shows by itself: how much weight it has discarded near the values that are asked for."""
 
-    def __init__(self, request: Request, qubit_count: int) -> None:
-        self._terms = Terms(request, qubit_count)
+    def __init__(self, request: Request, header: Header) -> None:
+        self._terms = Terms(request, header.qubit_count, header.qubit_order)
 
     def of(self, discarded_weights: Sequence[float]) -> tuple[float, bool]:
         """The most near any value, times its coefficients; and whether some value can no longer get a bar."""

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from bondchain.mps.tensor import Array
+from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
 from bondchain.results.losses import Carried, Losses, Nearby, losses_over_time, spread
@@ -75,7 +76,7 @@ class Comparison:
     """Two runs side by side. Points are numbered as in `readings`, which are the larger cap's."""
 
     def __init__(self, smaller: Result, larger: Result) -> None:
-        self.terms = Terms(larger.settings.request, larger.qubit_count)
+        self.terms = Terms(larger.settings.request, larger.qubit_count, larger.qubit_order)
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.qubit_count)
@@ -130,21 +131,21 @@ class Comparison:
 
 
 class Terms:
-    """The Pauli strings of all values, in arrays. Of a string, the rule needs only its two ends."""
+    """The Pauli strings of all values, in arrays. Of a string, the rule needs only the sites of its ends."""
 
-    def __init__(self, request: Request, qubit_count: int) -> None:
+    def __init__(self, request: Request, qubit_count: int, order: Sequence[int]) -> None:
         observables = parse_observables(request.observables, qubit_count)
         tables = {text: parse_table(text, qubit_count) for text in request.correlations}
-        self.quantities = Quantities(observables, tables)
+        self.quantities = quantities_on_sites(Quantities(observables, tables), order)
 
-        sums = observables.values()
+        sums = self.quantities.observables.values()
         terms = [(owner, *term) for owner, own in enumerate(sums) for term in own if term[1]]
         places = [np.array([(owner, string[0][0], string[-1][0]) for owner, _, string in terms], np.int64)]
         value_count = len(sums)
-        for table in tables.values():
+        for table in self.quantities.correlations.values():
             places.append(_table_places(table.qubits, value_count))
             value_count += len(table.qubits) ** 2
-        # For each term: the value that it belongs to, and its first and last qubit.
+        # For each term: the value that it belongs to, and its first and last site.
         self._owners, self.first, self.last = np.vstack([each.reshape(-1, 3) for each in places]).T.copy()
         self._coefficients = np.ones(len(self._owners))
         self._coefficients[: len(terms)] = [coefficient for _, coefficient, _ in terms]

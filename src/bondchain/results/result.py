@@ -4,7 +4,8 @@ One type serves the HTTP API, `--out` and Python. Its fields are plain data, and
 (docs/formats.md). Where an array is handier, the field is called `plain_NAME`, its key is NAME, and the
 attribute NAME reads it as NumPy arrays.
 
-Bond i joins qubits i and i+1. Character i of a bit string is qubit i, which is the reverse of Qiskit's order.
+Character i of a bit string is qubit i, which is the reverse of Qiskit's order. Bond i joins sites i and i+1,
+which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies or spectra it never does.
 """
 
 import math
@@ -214,6 +215,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     readout_mismatch: float = 0.0
     warnings: list[str]
     qubit_count: int
+    qubit_order: tuple[int, ...] = ()  # The qubit on each site of the chain. Empty: qubit i is on site i.
     gate_count: int
     swap_count: int
     depth: int

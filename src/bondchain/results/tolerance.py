@@ -45,7 +45,7 @@ class CapSearch:
         assert ladder.tolerance is not None
         self._ladder, self._tolerance = ladder, ladder.tolerance
         self._header, self._truncation, self._request = header, truncation, request
-        self._exposure = Exposure(request, header.qubit_count)
+        self._exposure = Exposure(request, header)
         self._ended: dict[int, _EndedRung] = {}
         self._passed: dict[int, int] = {}  # For each cap, how many points gave no reason to give it up.
 

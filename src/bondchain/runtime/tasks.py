@@ -117,7 +117,7 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
         return _open_list(*names, disk)
     program, request = _open_program(names, task.inputs, disk)
     reader = Reader(program, request)
-    sites = [] if task.shards else [zero_site(index, reader.request.start_bits) for index in task.wanted]
+    sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
     for shard in task.shards:
         with disk.open(shard.file) as file:
             sites += read_sites(file, task.wanted)

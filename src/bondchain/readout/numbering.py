@@ -1,0 +1,68 @@
+"""Between the user's qubits and the sites of the chain, which the compiler may have put in another order.
+
+An *order* lists the qubit on each site. The empty one stands for the order given: qubit i on site i.
+A program has two: `Header.start_order` before the first gate, and `Header.qubit_order` at every reading.
+
+A request is translated to sites before a reading is planned, and a point is translated back as it is made.
+So all that lies between works on sites alone, even where it speaks of qubits.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.wiring import sample_bits
+from bondchain.readout.point import Correlations, Point
+from bondchain.readout.request import PauliString, Quantities, Request, Table
+
+
+def bits_on_sites(bits: str, order: Sequence[int]) -> str:
+    return "".join(bits[qubit] for qubit in order) if order and bits else bits
+
+
+def request_on_sites(request: Request, order: Sequence[int]) -> Request:
+    """Its texts are left as they are: `quantities_on_sites` translates what they were parsed into."""
+    return replace(request, amplitudes=tuple(bits_on_sites(bits, order) for bits in request.amplitudes))
+
+
+def quantities_on_sites(quantities: Quantities, order: Sequence[int]) -> Quantities:
+    """Names stay, and so do the rows of a table, whose sites then need not ascend."""
+    if not order:
+        return quantities
+    site_of = {qubit: site for site, qubit in enumerate(order)}
+
+    def moved(string: PauliString) -> PauliString:
+        return tuple(sorted((site_of[qubit], letter) for qubit, letter in string))
+
+    return Quantities(
+        {
+            name: [(weight, moved(string)) for weight, string in terms]
+            for name, terms in quantities.observables.items()
+        },
+        {
+            name: Table(table.paulis, tuple(site_of[qubit] for qubit in table.qubits))
+            for name, table in quantities.correlations.items()
+        },
+    )
+
+
+def point_on_qubits(point: Point, order: Sequence[int]) -> Point:
+    """What belongs to a bond, such as its dimension, stays with that bond of the chain."""
+    if not order:
+        return point
+    sites = np.argsort(order)
+
+    def by_qubit(strings: Sequence[str]) -> list[str]:
+        characters = sample_bits(strings, len(order))[:, sites] + np.uint8(ord("0"))
+        return [row.tobytes().decode() for row in characters]
+
+    return replace(
+        point,
+        correlations={
+            name: Correlations(tuple(order[site] for site in table.qubits), table.values)
+            for name, table in point.correlations.items()
+        },
+        amplitudes=dict(zip(by_qubit(list(point.amplitudes)), point.amplitudes.values(), strict=True)),
+        samples=by_qubit(point.samples),
+    )
