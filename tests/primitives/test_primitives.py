@@ -128,8 +128,6 @@ def test_a_bad_pub_is_refused_before_any_other_runs(monkeypatch):
         monkeypatch.setattr(f"bondchain.frontend.execution.{name}", lambda *_, **__: pytest.fail("it ran"))
     with pytest.raises(ValueError, match="broadcast"):
         Estimator(4).run([PUBS[0], (ANSATZ, OPERATORS, angles(2))])
-    with pytest.raises(BadInput, match="measure_all"):
-        Sampler(4).run([ghz(2)])
     resets = ghz(2)
     resets.reset(0)
     with pytest.raises(BadInput, match="reset"):

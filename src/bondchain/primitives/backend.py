@@ -1,0 +1,126 @@
+"""Qiskit's BackendV2: circuits in, counts out."""
+
+from collections import Counter
+from collections.abc import Iterable
+from functools import partial
+from importlib.metadata import version
+from typing import Any
+
+from qiskit import QuantumCircuit
+from qiskit.circuit import BoxOp, ForLoopOp
+from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.primitives.containers.sampler_pub import SamplerPub
+from qiskit.providers import BackendV2, Options
+from qiskit.result import Result as QiskitResult
+from qiskit.result.models import ExperimentResult, ExperimentResultData
+from qiskit.transpiler import Target
+
+from bondchain.circuit.refusals import MAX_QUBITS
+from bondchain.errors import BadInput
+from bondchain.frontend.options import ACCURACY
+from bondchain.mps.tensor import Array
+from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
+from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
+
+
+class Backend(BackendV2):  # type: ignore[misc]
+    """Counts from the truncated state. It runs circuits as they are written, so transpiling is optional.
+
+    Its options can be given here, to `set_options`, or to `run` for one job: `shots`, `memory`,
+    `seed_simulator`, `max_bond`, and the others of `bondchain.run` for accuracy, such as `cutoff`.
+    The metadata of each circuit's result has `truncation_error`, `fidelity_estimate` and
+    `fidelity_pessimistic`.
+    """
+
+    simulator = True  # Without this, IBM's runtime would hold circuits to the limits of its hardware.
+
+    def __init__(
+        self,
+        max_bond: int,
+        *,
+        nodes: int | None = None,
+        threads: int | None = None,
+        server: str | None = None,
+        token: str | None = None,
+        progress: bool = False,
+        **options: Any,
+    ) -> None:
+        about = "A matrix product state simulator"
+        super().__init__(name="bondchain", description=about, backend_version=version("bondchain"))
+        self._launcher_at = partial(
+            launcher_of_shots, nodes=nodes, threads=threads, server=server, token=token, progress=progress
+        )
+        self._target = _target()
+        self.set_options(max_bond=max_bond, **options)
+        self._launcher(self.options)  # Making one checks the settings.
+
+    @classmethod
+    def _default_options(cls) -> Options:
+        accuracy = {option.name: option.default for option in ACCURACY}
+        return Options(shots=DEFAULT_SHOTS, memory=False, seed_simulator=None, max_bond=None, **accuracy)
+
+    @property
+    def target(self) -> Target:
+        return self._target
+
+    @property
+    def num_qubits(self) -> int:
+        """The target has no size, but some callers need a number. No circuit file may declare more."""
+        return MAX_QUBITS
+
+    @property
+    def max_circuits(self) -> None:
+        return None
+
+    def run(self, run_input: QuantumCircuit | Iterable[QuantumCircuit], **options: Any) -> QiskitJob:
+        """All circuits together are one job. An option that is None keeps the backend's value."""
+        given = {name: value for name, value in options.items() if value is not None}
+        if unknown := given.keys() - self.options.keys():  # To ignore one could give a wrong answer.
+            raise BadInput(f"the backend has no option {min(unknown)}.", f"use {', '.join(self.options)}.")
+        chosen = {**self.options, **given}
+        circuits = [run_input] if isinstance(run_input, QuantumCircuit) else run_input
+        pubs = [SamplerPub(circuit, shots=chosen["shots"]) for circuit in circuits]
+        launcher, as_experiment = self._launcher(chosen), partial(_experiment, memory=chosen["memory"])
+        work = work_for_shots(launcher, pubs, chosen["seed_simulator"], as_experiment)
+        return launcher.start(work, self._result, backend=self)
+
+    def _launcher(self, options: Any) -> Launcher:
+        accuracy = {option.name: options[option.name] for option in ACCURACY}
+        return self._launcher_at(options["max_bond"], **accuracy)
+
+    def _result(self, experiments: list[ExperimentResult], job_id: str) -> QiskitResult:
+        about = {"backend_name": self.name, "backend_version": self.backend_version, "job_id": job_id}
+        return QiskitResult(**about, success=True, status="COMPLETED", results=experiments)
+
+
+def _target() -> Target:
+    """Every standard gate, on any qubits, so that the transpiler has nothing to route and little to unfold.
+
+    Our own compiler knows what a swap costs on a chain, and fuses gates anyway.
+    """
+    target = Target(num_qubits=None)
+    for name, operation in get_standard_gate_name_mapping().items():
+        target.add_instruction(operation, name=name)
+    for name, kind in {"unitary": UnitaryGate, "for_loop": ForLoopOp, "box": BoxOp}.items():
+        target.add_instruction(kind, name=name)
+    return target
+
+
+def _experiment(pub: SamplerPub, bits: Array, metadata: dict[str, Any], memory: bool) -> ExperimentResult:
+    """Qiskit keeps a shot as a hexadecimal number, and makes bit strings of it by the header."""
+    circuit, data = pub.circuit, ExperimentResultData()
+    if circuit.num_clbits:
+        shots = [hex(int.from_bytes(shot.tobytes())) for shot in packed(bits).array]
+        data = ExperimentResultData(counts=dict(Counter(shots)), memory=shots if memory else None)
+    header = {
+        "name": circuit.name,
+        "metadata": circuit.metadata,
+        "n_qubits": circuit.num_qubits,
+        "memory_slots": circuit.num_clbits,
+    }
+    if [bit for register in circuit.cregs for bit in register] == circuit.clbits:  # Else they are one group.
+        header["creg_sizes"] = [[register.name, register.size] for register in circuit.cregs]
+    quality = {name: float(metadata[name]) for name in QUALITY}
+    return ExperimentResult(
+        pub.shots, True, data, status="DONE", header=header, seed_simulator=metadata["seed"], metadata=quality
+    )

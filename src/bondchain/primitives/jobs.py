@@ -1,0 +1,144 @@
+"""From one call of a primitive or the backend to one job, which runs in the background."""
+
+import threading
+import uuid
+import warnings
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec import structs
+from qiskit.primitives import BasePrimitiveJob, PrimitiveResult
+from qiskit.providers import JobStatus, JobV1
+
+from bondchain.errors import RunFailed
+from bondchain.frontend.display import Display
+from bondchain.frontend.execution import Execution
+from bondchain.frontend.job import JobDescription
+from bondchain.frontend.options import ACCURACY, check_names, make_job
+from bondchain.frontend.run import choose_runner
+from bondchain.launch.one_host import HostOptions
+from bondchain.results.ladder import Ladder
+from bondchain.results.members import LargeLadder
+from bondchain.results.result import Result
+
+QUALITY = "truncation_error", "fidelity_estimate", "fidelity_pessimistic"  # In every result's metadata.
+
+
+class PubWork(NamedTuple):
+    """A *pub* is Qiskit's unit of work: a circuit, sets of parameter values, and what to read."""
+
+    jobs: list[JobDescription]  # One for each set of values.
+    finish: Callable[[list[Result]], Any]  # From their results to Qiskit's result for the pub.
+
+
+def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
+    return PrimitiveResult(pub_results, metadata={"version": 2})
+
+
+class Launcher:
+    """How accurately circuits run, and where. The arguments are those of `bondchain.run`.
+
+    Of its options, only those in the table `ACCURACY` are taken.
+    """
+
+    def __init__(
+        self,
+        max_bond: int | Iterable[int],
+        *,
+        nodes: int | None = None,
+        threads: int | None = None,
+        server: str | None = None,
+        token: str | None = None,
+        progress: bool = False,
+        **options: Any,
+    ) -> None:
+        check_names(options, ACCURACY)
+        # Each job is a copy of this one, with a circuit and what to read. A pub's observables already follow
+        # a transpiler's layout, so there is no need to warn of one.
+        self.template = replace(make_job(Path(), max_bond, (), **options), warn_of_layout=False)
+        # Runs are not kept on a server, or an optimiser would soon fill the user's quota.
+        self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)
+        self._progress = progress
+
+    def job(self, circuit: Any, tolerance: float | None = None, **to_read: Any) -> JobDescription:
+        job = self.template
+        ladder = Ladder((job.truncation.max_bond,), float(tolerance)) if tolerance else job.ladder
+        return replace(job, circuit=circuit, request=structs.replace(job.request, **to_read), ladder=ladder)
+
+    def start(
+        self,
+        pubs: Sequence[PubWork],
+        combine: Callable[[list[Any], str], Any] = _primitive_result,
+        backend: Any = None,
+    ) -> "QiskitJob":
+        """`combine` makes the job's result from those of its pubs, and its id."""
+        display, job_id = Display(quiet=not self._progress), str(uuid.uuid4())
+        jobs, cancelled = [job for pub in pubs for job in pub.jobs], threading.Event()
+
+        def run(job: JobDescription) -> Result:
+            return self._runner(Execution(job, display, cancelled=cancelled))
+
+        def work() -> Any:
+            results: Sequence[Result] = ()
+            with display:
+                if len(jobs) > 1:
+                    with suppress(LargeLadder):  # Then each must be a job of its own.
+                        results = run(JobDescription.of_list(jobs)).members
+                results = results or [run(job) for job in jobs]
+            if doubtful := [result for result in results if result.warnings]:
+                worst = min(doubtful, key=lambda result: (not result.wiped_out, result.fidelity_pessimistic))
+                warnings.warn(" ".join(worst.warnings), stacklevel=1)
+            in_order = iter(results)
+            return combine([pub.finish(list(islice(in_order, len(pub.jobs)))) for pub in pubs], job_id)
+
+        return QiskitJob(backend, job_id, work, cancelled)
+
+
+class QiskitJob(JobV1, BasePrimitiveJob):  # type: ignore[misc]
+    """Unlike Qiskit's own, it can be cancelled while it runs. Interrupting `result` cancels it too.
+
+    JobV1 answers `done`, `running` and the like from `status`.
+    """
+
+    def __init__(
+        self, backend: Any, job_id: str, work: Callable[[], Any], cancelled: threading.Event
+    ) -> None:
+        super().__init__(backend, job_id)
+        self._cancelled, executor = cancelled, ThreadPoolExecutor(1)
+        self._future = executor.submit(work)
+        executor.shutdown(wait=False)
+
+    def submit(self) -> None:
+        """There is nothing to do, as a job starts when it is made."""
+
+    def result(self, timeout: float | None = None) -> Any:
+        try:
+            return self._future.result(timeout)
+        except KeyboardInterrupt:
+            self.cancel()
+            raise
+
+    def cancel(self) -> None:
+        self._cancelled.set()
+
+    def status(self) -> JobStatus:
+        if not self._future.done():
+            return JobStatus.RUNNING
+        if (error := self._future.exception()) is None:
+            return JobStatus.DONE
+        was_cancelled = self._cancelled.is_set() and isinstance(error, RunFailed)
+        return JobStatus.CANCELLED if was_cancelled else JobStatus.ERROR
+
+
+def pub_metadata(pub: Any, results: list[Result], *more_names: str) -> dict[str, Any]:
+    """The circuit's own metadata, and attributes of the results, each shaped like the parameter values."""
+    metadata = {"circuit_metadata": pub.circuit.metadata}
+    for name in (*QUALITY, *more_names):
+        metadata[name] = np.reshape([getattr(result, name) for result in results], pub.parameter_values.shape)
+    return metadata
