@@ -14,6 +14,7 @@ import random
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -48,6 +49,7 @@ class Case(NamedTuple):
     layers: int
     cap: int
     has_symmetry: bool = False
+    cutoff: float = 1e-14
 
 
 CASES = [
@@ -67,6 +69,9 @@ CASES = [
     Case("tilted", 12, 4000, 64),  # The cap never cuts.
     *(Case("random_chain", 16, layers, 64) for layers in (200, 400, 4000)),
     *(Case("held", 14, layers, 32) for layers in (400, 4000, 16000)),
+    Case("held", 14, 4000, 64, cutoff=1e-10),
+    Case("rocked", 14, 4000, 64),  # Like `held`, with larger steps. Overlaps add up in its small bonds.
+    Case("rocked", 16, 1000, 128),
 ]
 QUICK_CASES = [
     Case("held", 14, 1000, 32),
@@ -93,13 +98,13 @@ def random_chain(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
     return [(layer, b, steps[b]) for layer in range(layers) for b in range(layer % 2, qubits - 1, 2)]
 
 
-def held(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
+def held(qubits: int, layers: int, rng: np.random.Generator, angle: float = 5e-5) -> Gates:
     """Scrambling until the cap has cut a little, and then gates that do next to nothing, forth and back.
 
     Rounding repeats itself in a state that stands still, so this is where it adds up fastest.
     """
     scrambling_layers, coupling = 14, expm(-0.33j * np.kron(X, X) - 0.3j * np.kron(Z, Z))
-    forth = expm(-5e-5j * np.kron(Z, Z))
+    forth = expm(-1j * angle * np.kron(Z, Z))
 
     def matrix(layer: int) -> np.ndarray:
         if layer < scrambling_layers:
@@ -110,7 +115,12 @@ def held(qubits: int, layers: int, rng: np.random.Generator) -> Gates:
     return [(layer, left, matrix(layer)) for layer in all_layers for left in range(layer % 2, qubits - 1, 2)]
 
 
-OWN_CIRCUITS = {"tilted": tilted, "random_chain": random_chain, "held": held}
+OWN_CIRCUITS = {
+    "tilted": tilted,
+    "random_chain": random_chain,
+    "held": held,
+    "rocked": partial(held, angle=5e-3),
+}
 
 
 def program_of(qubits: int, gates: Gates) -> Program:
@@ -169,7 +179,7 @@ def run(case: Case, seed: int, shortcuts: tuple[str, ...]) -> Run:
         "auto" if "single" in shortcuts else "double",
         "auto" if "warm" in shortcuts else "full",
     )
-    truncation = Truncation(case.cap, precision=precision, update=update)
+    truncation = Truncation(case.cap, case.cutoff, precision, update)
     request = Request(tuple(names), exact_readout="stretches" not in shortcuts)
     result, _ = run_job(program, policy_for(Ladder((case.cap // 2, case.cap)), truncation), request)
     counts = result.counts.single_precision_gates, result.counts.block_gates, result.counts.warm_gates

@@ -27,15 +27,17 @@ Three things make it about as good as the SVD's choice (journal/gate/warm-gates.
   heavy ones overlap. A step hardly parts states of like weight, so those are rotated apart.
 - A few *spare* vectors start as noise. They let a bond grow, or replace states that have become too light.
 
-Most gates have a small head, and at the cap no spare vectors. At intervals, which are shorter for stronger
-gates, a *thorough* one takes all states into the head, rotates more of them, and has spare vectors.
+All states belong to the head, except in every second gate of a large sector. At the cap most gates have no
+spare vectors. At intervals, which are shorter for stronger gates, a *thorough* one has them, takes all states
+into the head, and rotates more of them.
 
 The SVD loses nothing that lies along a left vector which it keeps. What a warm gate loses there is its *lag*:
 another half step would win that weight back. The gate stands only if the lag is a small share of its loss.
 
 Rounding is in proportion to each row of the pair, and most rows are *light*. A warm gate multiplies those in
-single precision, and only the heavy ones in double. That moves its lost weight by about 1% either way, and
-the state by far less than the loss does (journal/gate/cheaper-warm-gates.md).
+single precision, and only the heavy ones in double. That moves the state by far less than the loss does. The
+last product shows how much was lost, so it rounds only still *lighter* rows, which moves that weight by about
+1% either way. The head's guess may be rounded in all rows (journal/gate/cheaper-warm-gates.md).
 """
 
 from itertools import combinations
@@ -52,10 +54,10 @@ SINGLE_BLUR = 4e-7  # The amplitude by which one gate in single precision moves 
 DISCARDED_PER_BLUR = 10  # A bond must have discarded so many times the sum of its blurs.
 STRONGEST_WARM = 4e-3  # That of rzz(0.089). After stronger gates, heavy states overlap too much.
 LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
-ALL_HEAD_UNTIL = 32  # The weights of a smaller sector fall steeply, and all its states need the half step.
-MOST_ROTATED = 128
+ALL_HEAD_UNTIL = 128  # The weights of a smaller sector can fall steeply, and then all need the half step.
+LEAST_ROTATED, MOST_ROTATED = 32, 128
 LAG_PER_LOST = 0.15
-LIGHT_PER_LOST = 2e5
+LIGHT_PER_LOST, LIGHTER_PER_LOST = 3e7, 2e5  # The Schmidt weight of such rows, over the expected loss.
 
 
 class Update(NamedTuple):
@@ -146,16 +148,28 @@ def is_thorough(right: Site, matrix: Array) -> bool:
     return right.warm_gates % period == 0 or has_failed_lately
 
 
-def light_weight(right: Site, matrix: Array) -> float:
-    """A row of the pair is light if its Schmidt weight, on the pair's left bond, is below this.
+def head_count(right: Site, matrix: Array, count: int) -> int:
+    """Of a sector of `count` states."""
+    is_all_head = count < ALL_HEAD_UNTIL or right.warm_gates % 2 == 0 or is_thorough(right, matrix)
+    return count if is_all_head else count // 3
 
-    It is a multiple of the weight that the gate will lose, for which we take the lesser of two guesses. The
-    first holds for a bond at its cap. The second keeps all rounding small beside what the bond has lost.
+
+def rotated_count(right: Site, matrix: Array, count: int, max_bond: int) -> int:
+    """A third of a large sector, but all of one so far below the cap that all its states may be heavy."""
+    usual = max(count // 3, min(LEAST_ROTATED, max_bond // 2))
+    return min(usual * 3 // 2 if is_thorough(right, matrix) else usual, count, MOST_ROTATED)
+
+
+def expected_loss(right: Site, matrix: Array, cutoff: float) -> float:
+    """A low guess at the weight that a warm gate will lose. With 0, it stays in double precision.
+
+    A gate loses in proportion to its strength, whether the cap cuts its bond or the cutoff does. The mean
+    so far keeps all rounding small beside what the bond has really lost.
     """
-    at_the_cap = 20 * (effective_rank(matrix) - 1) * right.schmidt.min() ** 2
+    by_strength = (effective_rank(matrix) - 1) * max(20 * right.schmidt.min() ** 2, 2e3 * cutoff)
     mean_so_far = 2 * right.discarded / (right.clock + 2)  # About half of a site's gates are on this bond.
-    lost = float(min(at_the_cap, mean_so_far))
-    return LIGHT_PER_LOST * lost if lost > 1e-15 else 0.0  # Less than that may be only rounding.
+    lost = float(min(by_strength, mean_so_far))
+    return lost if lost > 1e-15 else 0.0  # Less than that may be only rounding.
 
 
 class WarmSplit(NamedTuple):
@@ -165,15 +179,15 @@ class WarmSplit(NamedTuple):
     lag: float
 
 
-def split_warm(weighted: Array, old_left: Array, old_right: Array, spare: int, thorough: bool) -> WarmSplit:
+def split_warm(
+    weighted: Array, old_left: Array, old_right: Array, head: int, rotated: int, spare: int
+) -> WarmSplit:
     """Split one component of the weighted pair, keeping as many states as before.
 
     The old left vectors are columns, times their Schmidt values, and the old right ones are rows. Both have
     been turned as the gate turns their qubit.
     """
     count = len(old_right)
-    head = count if thorough or count < ALL_HEAD_UNTIL else count // 3
-    rotated = min(MOST_ROTATED, max(2 + count // 8, count // (2 if thorough else 3)))
     noise = np.random.default_rng(0).normal(size=(len(weighted), spare))
 
     guess = np.hstack([weighted @ old_right[:head].conj().T, old_left[:, head:], noise])

@@ -14,7 +14,16 @@ from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.mps.update import is_thorough, light_weight, may_be_warm, split_warm, stands_warm
+from bondchain.mps.update import (
+    LIGHTER_PER_LOST,
+    expected_loss,
+    head_count,
+    is_thorough,
+    may_be_warm,
+    rotated_count,
+    split_warm,
+    stands_warm,
+)
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state, save_state
@@ -74,15 +83,16 @@ def weak_gate(bond, angle, decay=8.0):
 
 
 @pytest.mark.parametrize(("bond", "angle"), [(16, 1e-3), (50, 1e-2), (130, 1e-2), (130, 0.02)])
-@pytest.mark.parametrize("earlier", [0, 1], ids=["thorough", "plain"])
+@pytest.mark.parametrize("earlier", [0, 1, 2], ids=["thorough", "plain", "all head"])
 def test_the_kernel_follows_the_rule(bond, angle, earlier):
     left, right, matrix = weak_gate(bond, angle)
     right, parts = replace(right, warm_gates=earlier), matrix.reshape(2, 2, 2, 2)
-    assert is_thorough(right, matrix) != earlier
+    assert earlier == 2 or is_thorough(right, matrix) != earlier
     left_turn = max(parts[:, :, :, 0].swapaxes(0, 1), key=np.linalg.norm)
     old_left = (left.schmidt[:, None, None] * (left_turn @ left.tensor.dense())).reshape(2 * bond, bond)
     old_right = (max(parts[:, :, 0], key=np.linalg.norm) @ right.tensor.dense()).reshape(bond, 2 * bond)
-    expected = split_warm(after(left, right, matrix), old_left, old_right, 0, not earlier)
+    counts = head_count(right, matrix, bond), rotated_count(right, matrix, bond, bond)
+    expected = split_warm(after(left, right, matrix), old_left, old_right, *counts, spare=0)
 
     _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
     assert new.warm_gates - earlier == stands_warm(expected, bond, 1e-14) == 1
@@ -146,16 +156,17 @@ def test_light_rows_in_single_precision_hardly_move_the_state_or_the_lost_weight
     left, right, matrix = case = lossy(*weak_gate(bond, 0.01, decay))
     mixed, double = (apply_gate(*case, 0, Truncation(bond, precision=how)) for how in ("auto", "double"))
     assert mixed[1].warm_gates == double[1].warm_gates == 1
-    assert np.sum(left.schmidt**2 < light_weight(right, matrix)) > 16 and bits(mixed) != bits(double)
+    assert np.sum(left.schmidt**2 < LIGHTER_PER_LOST * expected_loss(right, matrix, 1e-14)) > 16
+    assert bits(mixed) != bits(double)
 
     lost = infidelity(*case, *mixed)
     assert mixed[1].discarded - right.discarded == pytest.approx(lost, rel=0.05)
-    assert infidelity(*double, np.eye(4), *mixed) < 1e-6 * lost
+    assert infidelity(*double, np.eye(4), *mixed) < 1e-4 * lost
 
 
 def test_a_bond_that_has_lost_nothing_stays_in_double_precision():
     case = weak_gate(130, 0.01)
-    assert light_weight(*case[1:]) == 0
+    assert expected_loss(*case[1:], 1e-14) == 0
     mixed, double = (apply_gate(*case, 0, Truncation(130, precision=how)) for how in ("auto", "double"))
     assert bits(mixed) == bits(double)
 

@@ -15,7 +15,8 @@
 #define WEAKEST 1e-5          /* Gates count as at least so strong, */
 #define STRONGEST_WARM 4e-3   /* and no stronger ones than this are tried warm. */
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
-#define LIGHT_PER_LOST 2e5    /* Rounding lighter rows to single blurs the lost weight by about 1%. */
+#define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
+#define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -85,12 +86,12 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
     return has_overflowed || strong_count * effective_rank(matrix) > 1.1 * cap;
 }
 
-/* The weight below which a warm gate's rows are light. update.py explains it. */
-static double light_weight(Tensor right, const void *matrix, const Record *bond) {
-    double least = 1;
+/* A low guess at the weight that a warm gate will lose. update.py explains it. */
+static double expected_loss(Tensor right, const void *matrix, const Record *bond, double cutoff) {
+    double strength = effective_rank(matrix) - 1, least = 1;
     for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i] * right.schmidt[i]);
-    double lost = MIN(20 * (effective_rank(matrix) - 1) * least, 2 * bond->discarded / (bond->clock + 2));
-    return lost > 1e-15 ? LIGHT_PER_LOST * lost : 0; /* Less than that may be only rounding. */
+    double lost = MIN(strength * MAX(20 * least, 2e3 * cutoff), 2 * bond->discarded / (bond->clock + 2));
+    return lost > 1e-15 ? lost : 0; /* Less than that may be only rounding. */
 }
 
 /* Try a weak gate warm. A failed try makes the bond cautious: after two in a row, gates of that strength wait
@@ -100,9 +101,12 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     *caution *= 0.96;
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
     Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
+    double lost = b->allows_single ? expected_loss(right, matrix, bond, b->settings.cutoff) : 0;
     Settings settings = b->settings;
-    settings.is_warm = true, settings.light = b->allows_single ? light_weight(right, matrix, bond) : 0;
+    settings.is_warm = true;
+    settings.light = LIGHT_PER_LOST * lost, settings.lighter = LIGHTER_PER_LOST * lost;
     settings.is_thorough = (Size)bond->warm_gates % period == 0 || strength * *caution > 0.1;
+    settings.is_all_head = settings.is_thorough || (Size)bond->warm_gates % 2 == 0;
     Outcome out = apply_gate(left, right, matrix, settings);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
     return out;

@@ -172,7 +172,7 @@ static Size guess(Work *work, const Gate *g, const Component *c, Split *s) {
                        view(g->left_reals, x->offset, x->rows, n, x->down));
         }
     if (!first) return 0;
-    Size head = first->columns / (g->settings.is_thorough || first->columns < ALL_HEAD_UNTIL ? 1 : 3);
+    Size head = first->columns / (g->settings.is_all_head || first->columns < ALL_HEAD_UNTIL ? 1 : 3);
     s->head = take_zeros(work, head, c->columns);
     for (const Block *y = plan->right_blocks[first->right]; y < plan->right_blocks[first->right + 1]; y++)
         for (int q = 0; q < 2; q++) {

@@ -83,9 +83,8 @@ typedef struct {
     double cutoff;
     int threads;
     double least_discarded; /* A gate in single precision stands only if it discards this much. */
-    double light;           /* A warm gate multiplies rows of less weight in single precision. */
-    bool is_warm;           /* Components start from the old basis, where they can. That may fail. */
-    bool is_thorough;       /* They take more care then: see update.py. */
+    double light, lighter;  /* A warm gate multiplies rows of less weight in single precision. */
+    bool is_warm, is_all_head, is_thorough; /* See update.py. A warm gate may fail. */
 } Settings;
 
 typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY, MISFIT } Route;

@@ -99,11 +99,9 @@ INLINE void put(Real *out, Size plane, Pack z, Real weight, Real sign) {
     VEC(out) = re, VEC(out + plane) = im, VEC(out + 2 * plane) = re + im;
 }
 
-#define PUT(i, j, z)                                                                                         \
-    put(out + (j) / width * 3 * plane + (i) * width + (j) % width, plane, z, weights ? weights[i] : 1, m.sign)
-
-/* Split `m` into panels of `width` columns, a power of two, each laid out as [plane][row][column]. */
-INLINE void pack(Real *out, Matrix m, size_t width, Size plane, const double *weights) {
+/* Lay out a panel of at most `width` columns as [plane][row][column]. */
+INLINE void pack(Real *out, Matrix m, Size width, Size plane, const double *weights) {
+#define PUT(i, j, z) put(out + (i) * width + (j), plane, z, weights ? weights[i] : 1, m.sign)
     FOR_EACH_PACK(m, PUT);
 }
 
@@ -182,8 +180,9 @@ static void product_task(Work work, void *input, Size index) {
     for (Size k = 0; k < p->b.rows && top < bottom; k += DEPTH) {
         Size depth = MIN(DEPTH, p->b.rows - k);
         int how = k == 0 || p->how & SUBTRACT ? p->how : ADD;
-        pack(packed_b, block(p->b, k, left, depth, columns), TILE_COLUMNS, depth * TILE_COLUMNS,
-             p->weights ? p->weights + k : NULL);
+        for (Size j = 0; j < columns; j += TILE_COLUMNS)
+            pack(packed_b + 3 * j * depth, block(p->b, k, left + j, depth, MIN(TILE_COLUMNS, columns - j)),
+                 TILE_COLUMNS, depth * TILE_COLUMNS, p->weights ? p->weights + k : NULL);
         for (Size i = top; i < bottom; i += PANEL_ROWS) {
             Size rows = MIN(PANEL_ROWS, bottom - i);
             Size start = p->how & UPPER ? MAX(0, i - left) / TILE_COLUMNS * TILE_COLUMNS : 0;

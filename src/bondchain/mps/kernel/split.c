@@ -158,12 +158,12 @@ INLINE bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weigh
     bool is_apart = square <= tolerance * tolerance * heavy * light || light <= negligible;
     if (is_apart && (is_in_order || gap < tolerance * heavy || heavy <= negligible)) return true;
     double lever = gap + sqrt(gap * gap + square), norm = 1 / sqrt(lever * lever + square);
-    Pack cosine = spread((Complex){lever * norm, 0}),
-         sine = spread(scaled(is_in_order ? overlap : bar(overlap), norm));
+    Vec cosine = splat(lever * norm);
+    Pack sine = spread(scaled(is_in_order ? overlap : bar(overlap), norm));
     for (Size j = 0; j < n; j += WIDTH) {
         Pack u = load(is_in_order ? x : y, j), v = load(is_in_order ? y : x, j);
-        store(x, j, plus_bar(plus((Pack){0}, cosine, u), sine, v));
-        store(y, j, minus(plus((Pack){0}, cosine, v), sine, u));
+        store(x, j, plus_bar((Pack){cosine * u.re, cosine * u.im}, sine, v));
+        store(y, j, minus((Pack){cosine * v.re, cosine * v.im}, sine, u));
     }
     *x_weight = heavy + square / lever, *y_weight = light - square / lever;
     return false;

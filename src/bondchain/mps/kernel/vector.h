@@ -1,7 +1,7 @@
 /* Arithmetic on rows of complex numbers, with the same bits at every register width.
  *
  * Three rules keep them the same: the compiler fuses nothing by itself, `fused` does; a register's lanes
- * mostly hold unrelated numbers; and a sum along a row is always made of LANES partial sums, at any WIDTH.
+ * mostly hold unrelated numbers; and a sum along a row is made of 2 * LANES partial sums, at any WIDTH.
  *
  * `Real` is double, except in single.c, which compiles the arithmetic a second time with float. */
 #pragma once
@@ -196,17 +196,17 @@ INLINE void add_to(Size n, Row y, Complex factor, Row x) {
 
 /* The sum of conj(x) y. */
 INLINE Complex dot(Size n, Row x, Row y) {
-    Pack sums[PARTS] = {0};
+    Pack sums[2 * PARTS] = {0}; /* With fewer, each addition would wait for the one before. */
     Size i = 0;
-    for (; i + LANES <= n; i += LANES)
-        unrolled (int p = 0; p < PARTS; p++)
+    for (; i + 2 * LANES <= n; i += 2 * LANES)
+        unrolled (int p = 0; p < 2 * PARTS; p++)
             sums[p] = plus_bar(sums[p], load(x, i + p * WIDTH), load(y, i + p * WIDTH));
-    if (i < n)
-        unrolled (int p = 0; p < PARTS; p++)
+    unrolled (int p = 0; p < 2 * PARTS; p++)
+        if (i + p * WIDTH < n)
             sums[p] = plus_bar(sums[p], load_until(x, i + p * WIDTH, n), load_until(y, i + p * WIDTH, n));
 
     /* Fold the upper half of the partial sums onto the lower, until one is left. */
-    unrolled (int half = PARTS / 2; half > 0; half /= 2)
+    unrolled (int half = PARTS; half > 0; half /= 2)
         unrolled (int p = 0; p < half; p++) sums[p].re += sums[p + half].re, sums[p].im += sums[p + half].im;
     Vec both = zip_low(sums->re, sums->im) + zip_high(sums->re, sums->im);
     unrolled (int left = WIDTH / 2; left > 1; left /= 2) both = zip_low(both, both) + zip_high(both, both);

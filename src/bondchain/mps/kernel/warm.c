@@ -2,9 +2,10 @@
  * has the rule and its reasons, and the same constants. */
 
 #define WARM_FROM 4         /* States. A smaller sector is split in full. */
-#define ALL_HEAD_UNTIL 32   /* In a smaller sector, every state belongs to the head. */
+#define ALL_HEAD_UNTIL 128  /* In a smaller sector, every state belongs to the head. */
 #define MOST_SPARE 32       /* States that start as noise. */
-#define MOST_ROTATED 128    /* So many of a sector's heaviest states, at most, are rotated apart, */
+#define LEAST_ROTATED 32    /* At least so many of a sector's heaviest states are rotated apart, */
+#define MOST_ROTATED 128    /* and at most so many, */
 #define ROTATED_WEIGHT 1e-3 /* if the sector has this much of the weight. */
 #define LAG_PER_LOST 0.15
 
@@ -26,21 +27,23 @@ static void orthonormalise_by_halves(Work work, Matrix rows) {
 /* `s->left` holds a guess for each old state, and then the spare ones. `s->head` holds the head's guesses. */
 static void split_warm(Work *room, Split *s, Size old_count, Settings settings) {
     Size n = s->matrix.columns, count = s->count = s->left.columns;
-    Size rotated = MIN(MOST_ROTATED, MAX(2 + old_count / 8, old_count / (settings.is_thorough ? 2 : 3)));
+    Size usual = MAX(old_count / 3, MIN(LEAST_ROTATED, settings.max_bond / 2));
+    Size rotated = MIN(settings.is_thorough ? usual * 3 / 2 : usual, MIN(old_count, MOST_ROTATED));
     s->weights = take_doubles(room, count), s->vectors = transposed(take_matrix(room, count, n));
     for (Size i = 0; i < s->left.rows; i++)
         for (Size j = old_count; j < count; j++)
             set(at(s->left, i, 0), j, scaled(noise(i * count + j), 1 / sqrt(s->row_weights[i] + 1e-30)));
     Work work = *room;
     Matrix rows = take_matrix(&work, count, n), head = block(s->left, 0, 0, s->left.rows, s->head.rows);
-    multiply_graded(work, head, s->matrix, adjoint(s->head), s->row_weights, settings.light, false);
+    double any_weight = settings.light ? INFINITY : 0; /* Single precision is enough for a guess. */
+    multiply_graded(work, head, s->matrix, adjoint(s->head), s->row_weights, any_weight, false);
     multiply_graded(work, rows, adjoint(s->left), s->matrix, s->row_weights, settings.light, true);
     for (Size i = 0; i < rotated; i++) s->weights[i] = squared_norm(n, at(rows, i, 0));
     for (Size i = 0; i < rotated && s->weight > ROTATED_WEIGHT; i++) /* One sweep of Jacobi's method. */
         for (Size j = i + 1; j < rotated; j++)
             rotate_apart(n, at(rows, i, 0), at(rows, j, 0), s->weights + i, s->weights + j, 0, 1e-15);
     orthonormalise_by_halves(work, rows);
-    multiply_graded(work, s->left, s->matrix, adjoint(rows), s->row_weights, settings.light, false);
+    multiply_graded(work, s->left, s->matrix, adjoint(rows), s->row_weights, settings.lighter, false);
     Size *origins = sort_columns(&work, s->left, s->row_weights, s->weights);
     for (Size j = count - 1; j >= 0; j--)
         scale_into(n, at(s->vectors, 0, j), 1, at(rows, origins[j], 0)), s->rest += s->weights[j];
