@@ -84,7 +84,7 @@ But the lost weight is the small difference of two sums, and takes in about 1e-7
 | R.m.s. error of one gate's lost weight, in three runs | 0.5 to 2% | 1 to 7% | 9 to 20% |
 | Its mean | Under 0.5% | Under 0.5% | −3 to 2% |
 
-So the multiple is 2e5. **With `--precision auto` a warm gate's lost weight is right to about 1%, and with `double` to rounding.** Three tries at more did not pay.
+So the multiple is 2e5, [in the last product](#only-the-last-product-must-be-so-careful). **With `--precision auto` a warm gate's lost weight is right to about 1%, and with `double` to rounding.** Three tries at more did not pay.
 Summing each product from its light end halved the noise in one run of four. Subtracting a quarter of the light states from θ before weighing it left 15% at a multiple of 1e7.
 Subtracting them all gives the exact weight, but costs 2 units, which is more than a larger multiple saves (by counting).
 
@@ -118,8 +118,36 @@ Whole runs on fresh seeds against exact answers, at commit d5a9422, with the thr
 Single precision thus costs no accuracy, and gains 1.15 to 1.35 times in a gate that is being cut at bond 256 or more. Up to 128, and in small sectors, it gains next to nothing.
 That is well short of the first prototype's 1.4 to 2.0 times, which did not know its lost weight. We keep its 45 lines because the longest runs are at the largest bonds.
 
+## Only the last product must be so careful
+
+A trace of `steps` at cap 256 showed double precision in 62% of the time, and single in 12%. Bonds below the cap had 3% of their rows light, where their true loss allowed 49%:
+the guess at the loss knew nothing of the cutoff. And the limit of 2e5 comes from the reported weight, which only the last product, θV, can blur. So the other products
+got a limit of their own, and the head's guess none. Error against the full update on `random_chain`, 16 × 200 at cap 64, over 12 or 18 seeds:
+
+| Multiple | 2e5 | 1e7 | 1e8 | 1e10 | 1e12 |
+|---|---|---|---|---|---|
+| Geometric mean, and worst | 1.09, 1.30 | 1.09, 1.25 | 1.09, 1.28 | 1.26, 1.87 | 2.71, 8.73 |
+
+We first took 1e8, and guessed that a bond loses at least its cutoff. That was wrong for gates that do next to nothing: `held` with a cutoff of 1e-10 had 2.7 times the error.
+So the multiple is 3e7, the guess is in proportion to the gate's strength, and that run is a case of `make accuracy`. In 15 such settings with cutoffs from 1e-14 to 1e-9,
+the higher limit changed the error by −2 to 7%.
+
+These were timed on gates from all stages of one run at cap 256, with the builds taking turns in one process, on six cores of a busy EPYC. Ratios repeat to about 2%.
+
+| Change | Gain | Kept |
+|---|---|---|
+| The higher limit at 1e8, and the cutoff in the guess | 10% | At 3e7 |
+| The head's guess wholly in single precision | 3% | Yes |
+| Twice the partial sums in a dot product, and a real cosine in rotations | 3% | Yes |
+| Packing one panel at a time | 2% | Yes, and it is simpler |
+| Prefetching the next panel | 0 to 2% | No |
+| Half or twice the columns in a task; twice the depth; more rows in Gram-Schmidt's last step | None | No |
+| Skipping rotations by small angles | None | No |
+| Repeating fewer projections, with a looser probe | None, and then −8% as probes fail | No |
+
 ## What is left
 
 - A gate of operator rank 2, such as `rzz`, never needs θ, and would take about 10 units for 14. It would be a second route, for some gates only, and we did not build it.
-- Gram-Schmidt stays in double precision. By counting, it is now a fifth of a large gate.
+- Gram-Schmidt stays in double precision. It is a fifth of a large gate.
+- At the cap the guess at the loss is about 40 times too low. A field for the bond's last loss would mend that, but changes the saved formats.
 - `counts.single_precision_gates` does not count these gates. Their sites stay in double precision.

@@ -8,7 +8,7 @@ precision does not apply there. More than half of such a gate went to an eigenpr
 A first prototype took one step of subspace iteration from the old basis, used the new columns' norms as Schmidt values, and did one gate in 16 in full.
 It was about twice as fast. But it had ten times the error on `echo`, and up to 3.8 times on chains with U(1).
 
-[update.py](../../src/bondchain/mps/update.py) has today's rule. It is the second one. This entry tells what the first taught us, and then what replaced it.
+[update.py](../../src/bondchain/mps/update.py) has today's rule. It is the second one, [mended](warm-gates-mended.md) since. This entry tells what the first taught us, and then what replaced it.
 [Another entry](cheaper-warm-gates.md) is about the cost of one gate.
 
 ## The first rule: why the prototype was wrong
@@ -211,6 +211,8 @@ The margin is thinner on the eight hardest runs that we found while tuning, all 
 We had set out to remove warm gates unless they were both 1.8 times as fast and within 1.5 times the error. They meet the second condition. The first was meant for whole runs against commit 23a2faa, and
 [on 32 cores](../../docs/performance.md#small-trotter-steps) it is met at cap 64 and with either symmetry, and missed at caps of 256 and 1,024, with 1.6 to 1.75. Part of those gains is from tiles and threads. On 12 machines,
 a layer at bond 1,024 was 1.8 times as fast as with `--update full`, in one pair of runs, with 1.4 times the worst error.
+
+(The figures of this section are from before [the mending](warm-gates-mended.md).)
 
 So by our own rule they should go, and we keep them. The rule was there so that speed would never be bought with error, and we paid with speed instead: the first version reached 1.85, and was wrong.
 Removing them now would make the longest runs take 1.2 to 1.8 times as long. `--update full` does that for whoever wants it.
