@@ -202,6 +202,7 @@ No limit, timing or seed of an existing test was changed. Seeds 0 to 59, 20 ladd
 | Where | Change, and why it is as strict |
 |---|---|
 | Simulator: seeds from 10**17, `promises/lists.py`, `test_lists.py`, four planted bugs; `scenes/test_lists.py` and the trap `member` | New |
+| `scenes/test_lists.py`, later | The machine that is killed last could be one whose batches were all saved. It is now the one with the last batch, and a restart is required |
 | The observer | A run in batches has no sites, so it is exempt from the census, from "one owner" of the chain and from the count of points. `promises/lists.py` checks its members instead. Every other run is checked as before |
 | The researcher, the workloads and the kept runs | They can also submit, read and copy a list. Only a step of a reading is quick, where it was every task but gates: the same for all tasks that there were |
 | The planted bug "a restart from an older manifest" | Planted in `RunController._begin_attempt`, to which its line has moved |

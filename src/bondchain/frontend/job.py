@@ -3,13 +3,14 @@
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
+from operator import attrgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
-from msgspec import structs
+from msgspec import msgpack, structs
 
-from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.sandbox.parent import compile_file
+from bondchain.circuit.options import CompileLimits, CompileOptions
+from bondchain.circuit.sandbox.parent import compile_file, compile_list
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -17,7 +18,7 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.state import check_destination, check_needs_no_state, start_axes, stream_state
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import MOST_MEMBERS, ListedCircuit, MemberList, write_list
+from bondchain.results.members import MOST_MEMBERS, ListedCircuit, MemberList, decode_list, write_list
 from bondchain.schemas.submission import Submission, Tuning
 
 if TYPE_CHECKING:
@@ -94,8 +95,7 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
     """Write the job's program to `path`, or else those of its members."""
     began_s = time.monotonic()
     if job.members:
-        scratch = path.with_suffix(".member")
-        listed = write_members(job, path, lambda member: compile_job(member, scratch).path, job.truncation)
+        listed = _compile_members(job, path)
         gate_count = sum(member.gate_count for member in listed.members)
         return Compiled(path, gate_count, time.monotonic() - began_s, listed)
     options = CompileOptions.to_read(
@@ -124,10 +124,23 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
     return Compiled(path, header.gate_count, compile_s)
 
 
+def _compile_members(job: JobDescription, path: Path) -> MemberList:
+    """Files are compiled as a cluster does it, in one child. One for each would take ten times as long."""
+    scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
+    if not all(isinstance(member.circuit, Path) for member in job.members):
+        return write_members(job, path, lambda member: compile_job(member, scratch).path, job.truncation)
+    list_path.write_bytes(msgpack.encode(write_members(job, scratch)))
+    compile_list(scratch, list_path, path, job.truncation, "", CompileLimits())
+    return decode_list(list_path.read_bytes())
+
+
 def write_members(
-    job: JobDescription, path: Path, file_of: Callable[[JobDescription], Path], truncation: Truncation | None
+    job: JobDescription,
+    path: Path,
+    file_of: Callable[[JobDescription], Path] = attrgetter("circuit"),
+    truncation: Truncation | None = None,
 ) -> MemberList:
-    """As `write_list`, with a file for each member."""
+    """As `write_list`, with a file for each member: by default its circuit's."""
 
     def listed(member: JobDescription) -> ListedCircuit:
         source = file_of(member)

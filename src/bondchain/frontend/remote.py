@@ -21,7 +21,7 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if job.members:
             path = Path(scratch, "circuits")
-            members = write_members(job, path, lambda member: Path(member.circuit), truncation=None)
+            members = write_members(job, path)
         elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
             path = compile_job(job.seeded(submission.key), Path(scratch, "program")).path
         try:

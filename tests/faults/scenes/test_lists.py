@@ -37,13 +37,14 @@ def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path) -> Non
         s.traps.wait("member")
         assert s.wait_for_event("restart")["gate_index"] > 0
 
-        for moment, layer in ("before commit", 200), ("after commit", 280):
+        for moment, layer in ("before commit", 200), ("after commit", MEMBER_COUNT - 1):
             s.traps.arm(moment, "kill", where='"event":"batch"')
             s.allow(layer)
             s.traps.wait(moment)
 
-        status = s.wait_for_status("nodes", lambda status: status["nodes"])
+        status = s.wait_for_status("only the last batch to be left", lambda status: len(status["nodes"]) == 1)
         cluster.kill(next(each["machine"] for each in status["processes"] if each["name"] in status["nodes"]))
+        s.wait_for_event("restart", lambda event: event["attempt"] > status["attempt"])
         result = s.finish()
 
         assert [[each[key] for key in SAME] for each in result["members"]] == [
