@@ -30,7 +30,7 @@ def test_calls_go_on_when_the_leader_is_paused_in_the_middle_of_them(cluster, tm
     leader = cluster.leader()
     with ThreadPoolExecutor(8) as pool:
         submitted = [pool.submit(client.submit, circuit, submission(16)) for _ in range(8)]
-        while not list(tmp_path.glob(f"data/*/incoming_{leader}/*/upload2")):
+        while not list(tmp_path.glob(f"data/*/incoming_{leader}/*/upload1")):
             time.sleep(0.001)
         cluster.signal(leader, signal.SIGSTOP)
         runs = [each.result() for each in submitted]

@@ -125,7 +125,7 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
 
 
 def _compile_members(job: JobDescription, path: Path) -> MemberList:
-    """Files are compiled as a cluster does it, in one child. One for each would take ten times as long."""
+    """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
     if not all(isinstance(member.circuit, Path) for member in job.members):
         return write_members(job, path, lambda member: compile_job(member, scratch).path, job.truncation)
