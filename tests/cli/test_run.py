@@ -90,7 +90,7 @@ def test_the_same_folder_gives_the_same_run_and_refuses_another(tmp_path):
 @pytest.mark.parametrize(
     ("body", "arguments", "message"),
     [
-        ("qreg q[2];\nreset q[0];", ["--max-bond", 4], "bad.qasm:4"),
+        ("qreg q[2];\nflop q[0];", ["--max-bond", 4], "bad.qasm:4"),
         ("qreg q[2];", ["--max-bond", 4, "--observe", "Z2"], "qubit 2"),
         ("qreg q[2];", ["--max-bond", 0], "bond cap"),
         ("qreg q[2];", ["--max-bond", 4, "--cutoff", "nan"], "cutoff"),

@@ -5,7 +5,7 @@ import time
 import numpy as np
 import pytest
 from qiskit import ClassicalRegister, QuantumCircuit, QuantumRegister
-from qiskit.circuit import Parameter
+from qiskit.circuit import Gate, Parameter
 from qiskit.circuit.library import efficient_su2
 from qiskit.primitives import BitArray, StatevectorEstimator, StatevectorSampler
 from qiskit.quantum_info import Pauli, SparsePauliOp, Statevector
@@ -128,10 +128,10 @@ def test_a_bad_pub_is_refused_before_any_other_runs(monkeypatch):
         monkeypatch.setattr(f"bondchain.frontend.execution.{name}", lambda *_, **__: pytest.fail("it ran"))
     with pytest.raises(ValueError, match="broadcast"):
         Estimator(4).run([PUBS[0], (ANSATZ, OPERATORS, angles(2))])
-    resets = ghz(2)
-    resets.reset(0)
-    with pytest.raises(BadInput, match="reset"):
-        Estimator(4).run([PUBS[0], (resets, "ZZ")]).result()
+    unknown = ghz(2)
+    unknown.append(Gate("mystery", 1, []), [0])
+    with pytest.raises(BadInput, match="mystery"):
+        Estimator(4).run([PUBS[0], (unknown, "ZZ")]).result()
 
 
 def test_a_sweep_runs_side_by_side_and_can_be_cancelled(server):

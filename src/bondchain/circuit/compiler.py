@@ -91,6 +91,8 @@ def _read_circuit(source: "Path | QuantumCircuit", data: bytes | None, options: 
 
 def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
     """A program no longer knows the order in which its circuit was written, so it cannot get new barriers."""
+    if header.wiring.needs_zero_start and not options.starts_from_zero:
+        raise Refusal("this program was compiled to start from |0...0>.", "give the circuit itself.")
     if options.counts_layers and not header.is_compiled:
         raise Refusal("this program does not say where it may be read.", "give the circuit itself.")
     if options.counts_layers and not (header.every_layers or header.barrier_layers or options.every_layers):

@@ -15,12 +15,15 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     start_axes: tuple[tuple[float, float, float], ...] = ()  # Of a saved start state: see state.start_axes.
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
+    starts_from_zero: bool = True  # Not from other bits, nor from a saved state.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
 
     @classmethod
     def to_read(cls, request: Request, **others: Any) -> Self:
         """Those that let the state be read wherever the request asks."""
+        if "1" in request.start_bits:
+            others["starts_from_zero"] = False
         may_stop = request.stop_below_fidelity is not None
         return cls(
             keep_barriers=request.at_barriers, every_layers=request.every_layers, may_stop=may_stop, **others

@@ -38,26 +38,19 @@ def oversized_definition(name: str, line: int | None = None) -> Refusal:
     )
 
 
-def not_unitary(name: str, line: int | None = None) -> Refusal:
-    """For a reset, or for classical control."""
-    if name == "reset":
-        return Refusal(
-            "`reset` is not a unitary gate, and bondchain runs unitary circuits only.",
-            "leave it out, or use a spare qubit that is still in |0>. For `initialize`, use `prepare_state`.",
-            line,
+class NotUnitary(Refusal):
+    """The circuit is dynamic. That is a reason to refuse it only inside a gate, as under a control."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(
+            f"`{name}` is not unitary, and cannot be part of a gate.", "move it out of the gate."
         )
-    return Refusal(
-        f"`{name}` is classical control, and bondchain runs unitary circuits only.",
-        "use a controlled gate instead, and measure at the end.",
-        line,
-    )
 
 
-def measured_early(name: str, qubit: int, line: int | None = None) -> Refusal:
+def unknown_length(name: str) -> Refusal:
     return Refusal(
-        f"`{name}` acts on qubit {qubit} after it was measured, and bondchain runs unitary circuits only.",
-        "move the mid-circuit measurement to the end, or copy the qubit onto a spare one with `cx` instead.",
-        line,
+        f"`{name}` makes a loop whose length is not known beforehand.",
+        "write a `for` loop of the greatest length, with its body under an `if`.",
     )
 
 

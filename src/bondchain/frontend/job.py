@@ -103,6 +103,7 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
         start_axes=start_axes(job.start_state.glob("*.npz")) if job.start_state else (),
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
+        starts_from_zero=not job.start_state,
     )
     if isinstance(job.circuit, Path):
         header = compile_file(job.circuit, path, options)

@@ -21,6 +21,7 @@ class Wiring(Struct, frozen=True):
     measured_qubits: tuple[int, ...] = ()  # For each classical bit, the last qubit measured into it.
     register_sizes: tuple[int, ...] = ()  # How those bits are grouped, in order of declaration.
     final_layout: tuple[int, ...] = ()  # Where a transpiler left each original qubit. Empty if none moved.
+    needs_zero_start: bool = False  # The compiler relied on the start |0...0>, as for a leading reset.
 
     @classmethod
     def of(

@@ -139,4 +139,6 @@ def test_a_files_own_definition_wins_over_the_legacy_gate(rest):
 def test_a_measurement_is_remembered_from_batch_to_batch():
     text = QASM2 + "measure q[1] -> c[1];\n" + "x q[0];\n" * 300_000
     assert compiled(text + "measure q[1] -> c[0]; barrier q;").header.gate_count == 1
-    assert refusal(text + "cx q[0],q[1];").startswith("job:300005: `cx` acts on qubit 1 after")
+    with pytest.raises(NotPlain) as stop:
+        read_plain(f"{text}cx q[0],q[1];".encode(), 2, CompileOptions())
+    assert stop.value.line == 300_005

@@ -11,9 +11,6 @@ def doubling(parameter):
 
 
 WRONG_IN_BOTH = {
-    "reset q[0];": "reset",
-    "if (c==1) x q[0];": "classical control",
-    "measure q[0] -> c[0]; h q;": "after it was measured",
     "rx(1e999) q[0];": "finite",
     "rx(1e999-1e999) q[0];": "finite",
     "gate g(t) a { rx(t*1e200) a; } g(1e200) q[0];": "",
@@ -65,7 +62,7 @@ def test_a_refusal_names_the_file_and_the_line(head, statement, words):
         (QASM3 + "x q[0];\n/* x q[1];", "job:5: "),
         (QASM3 + "let a = q;\nqubit[4000000000] b;", "job:5: the registers are too large"),
         (QASM3 + "qubit[100000*100000] b;", "job:4: "),
-        (QASM3 + "let a = q;\nreset a;", "job:5: `reset`"),
+        (QASM3 + "let a = q;\nwhile (c[0]) x a;", "job:5: `while`"),
         (QASM3 + "let a = q;\n" + doubling(""), "job:5: gate"),
         (QASM3 + "for int i in [0:1000000000000] { x q[0]; }", "job:4: the circuit unfolds"),
         (QASM3 + "inv @ s q[0];" + "x q[0];" * 300_000, "job:4: this statement needs"),
@@ -82,8 +79,7 @@ def test_other_refusals(text, start):
     ("text", "fix"),
     [
         (QASM3 + "xy(0.3) q[0], q[1];", "standard gates"),
-        (QASM3 + "const int n = 3;", "plain numbers"),
-        (QASM3 + "for int i in [0:1] { x q[i]; }", "plain numbers"),
+        (QASM3 + "def flip(qubit a) { x a; }", "subroutines"),
         (QASM2 + "gate d(a) b { x b; } d(0.5j) q[0];", "QPY"),
     ],
 )
@@ -115,7 +111,7 @@ def test_includes_stay_beside_or_below_the_circuit(tmp_path):
         return source
 
     assert state_of(compiled(including("lib/gates.inc")))[0b1000] == 1
-    assert refusal(including("lib/gates.inc", "reset q;")).startswith("job:5: `reset`")
+    assert refusal(including("lib/gates.inc", "flop q;")).startswith("job:5: ")
     assert "one file" in refusal(including("lib/gates.inc"), allow_includes=False)
     assert "again" in refusal(including("lib/loop.inc"))
     for name in ("../secret.inc", "lib/link.inc", "lib/relay.inc", tmp_path / "secret.inc"):
@@ -134,7 +130,7 @@ def test_every_line_ending_ends_a_comment_and_counts_as_a_line(head, ending, tmp
         text = f"// First.\n{head}x q[0]; // x q[1];\n{flip} q[2];\n".replace("\n", ending)
         (source := tmp_path / "job.qasm").write_bytes(text.encode())
         assert state_of(compiled(source))[0b1010] == 1
-    assert refusal(f"{head}//\nreset q;".replace("\n", ending)).startswith("job:5: ")
+    assert refusal(f"{head}//\nflop q;".replace("\n", ending)).startswith("job:5: ")
 
 
 def test_a_comment_that_tools_end_at_different_places_is_refused():
@@ -149,4 +145,5 @@ def test_a_loop_that_does_not_use_its_variable_is_read_in_bulk(monkeypatch):
     looped = f"for int i in [1:3] {{ h q[2]; for uint j in [0:1] {{ {step} }} cz q[1], q[2]; }}\n"
     written_out = f"h q[2]; {step * 2} cz q[1], q[2];" * 3
     assert compiled_bytes(QASM3 + looped) == compiled_bytes(QASM3 + written_out)
-    assert "job:7" in refusal(QASM3 + looped + "c[0] = measure q[0]; x q[0];")
+    monkeypatch.undo()
+    assert "job:7" in refusal(QASM3 + looped + "x q[4];")

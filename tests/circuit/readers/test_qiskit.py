@@ -77,16 +77,11 @@ def test_parameters_of_a_definition_are_bound_in_their_own_order():
 
 
 def test_refusals():
-    measured, hidden, controlled = QuantumCircuit(2, 1), QuantumCircuit(2, 1), QuantumCircuit(1, 1)
-    measured.measure(1, 0)
-    hidden.append(measured.to_instruction(), [1, 0], [0])
-    hidden.x(0)
-    with controlled.if_test((0, 1)):
-        controlled.x(0)
+    looped = QuantumCircuit(1, 1)
+    with looped.while_loop((0, 1)):
+        looped.measure(0, 0)
     for circuit, words in [
-        (hidden, "qubit 0 after it was measured"),
-        (controlled, "classical control"),
-        (circuit_with(gates.Initialize([0, 1])), "reset"),
+        (looped, "`for` loop of the greatest length"),
         (circuit_with(gates.RXGate(Parameter("beta"))), "unbound parameters: beta"),
         (circuit_with(gates.XXPlusYYGate(Parameter("beta"))), "unbound parameters: beta"),
         (QuantumCircuit(1, global_phase=Parameter("beta")), "unbound parameters: beta"),

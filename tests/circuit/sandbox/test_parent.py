@@ -53,8 +53,8 @@ def test_many_threads_get_their_own_answers(compile_text):
 
 
 def test_refusals_and_disk_errors_keep_their_kind(compile_text, tmp_path):
-    with pytest.raises(BadInput, match=r"job\.qasm:4: `reset`(.|\n)*To fix"):
-        compile_text(QASM2 + "reset q;")
+    with pytest.raises(BadInput, match=r"job\.qasm:4: (.|\n)*To fix"):
+        compile_text(QASM2 + "flop q;")
     with pytest.raises(FileNotFoundError):
         compile_file(tmp_path / "job.qasm", tmp_path / "missing" / "out", CompileOptions())
 

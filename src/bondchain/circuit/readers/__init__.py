@@ -2,6 +2,7 @@
 
     qasm.py         chooses the reader for an OpenQASM file
     qiskit.py       reads anything that Qiskit can. New syntax goes here alone
+    qasm3.py        for it, the classical part of OpenQASM 3, which Qiskit lacks
     bulk.py         a shortcut for large files with plain syntax
     expressions.py  the angles of many gate calls at once
 

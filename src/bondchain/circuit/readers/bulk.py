@@ -1,4 +1,4 @@
-"""Read plain OpenQASM 2 and 3 in bulk: registers, definitions, calls, barriers and measurements.
+"""Read plain OpenQASM 2 and 3 in bulk: registers, definitions, calls, barriers and final measurements.
 
 A long circuit has millions of statements but few *shapes*, a shape being a statement with its numbers taken
 out: `rz(#) q[#];`. Each shape is parsed once and then applied to its columns of numbers. This reader does not
@@ -111,12 +111,8 @@ class _BulkReader:
         qubits, coded_bits = batch.rows[is_measurement, :2].T
         self._qubit_of_bit.update(zip((_MEASURED - coded_bits).tolist(), qubits.tolist(), strict=True))
         batch.rows[is_measurement, 1] = NONE
-        if late := self._first_after_measurement(batch.rows, is_measurement):
-            statement, qubit = statement_of(late[0]), late[1]
-            name = re.split(r"\W", shapes[statement[0]].decode())[0]
-            if name == "gphase":  # It only stands on qubit 0 for want of another place.
-                raise self._stop_at(statement)
-            raise refusals.measured_early(name, qubit, refusals.line_at(self._text, statement[2]))
+        if (late := self._first_after_measurement(batch.rows, is_measurement)) is not None:
+            raise self._stop_at(statement_of(late))
         return Operations(batch.rows[~is_measurement], batch.matrices)
 
     def _place_shapes(self, shapes: list[bytes], statements: Array, numbers: Array) -> list[PlacedCalls]:
@@ -139,13 +135,13 @@ class _BulkReader:
                 raise self._stop_at(statements[positions[unusual.call]]) from None
         return groups
 
-    def _first_after_measurement(self, rows: Array, is_measurement: Array) -> tuple[int, int] | None:
-        """The row and qubit of the first gate on a qubit that was measured."""
+    def _first_after_measurement(self, rows: Array, is_measurement: Array) -> int | None:
+        """The row of the first gate on a qubit that was measured."""
         when = np.where(self._measured, -1, len(rows))
         np.minimum.at(when, rows[is_measurement, 0], np.flatnonzero(is_measurement))
         self._measured = when < len(rows)
         is_late = (when[rows[:, :2]] < np.arange(len(rows))[:, None]) & ~is_measurement[:, None]
-        return next(((int(row), int(rows[row, side])) for row, side in np.argwhere(is_late)), None)
+        return next(iter(np.flatnonzero(is_late.any(axis=1)).tolist()), None)
 
     def _stop_at(self, statement: Array) -> NotPlain:
         """The excerpt keeps the line ends of all that it leaves out, so that line numbers stay true."""

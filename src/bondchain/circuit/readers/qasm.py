@@ -33,10 +33,6 @@ _LONG_EXPRESSION = re.compile(rb"(?:^|;)(?:[^-+*/^~!(;]*+[^;]){%d}" % (MAX_OPERA
 _LOOP = re.compile(  # Its variable, its first and last value, and a body with no other loop in it.
     rb"\bfor\s++u?int\s++(\w++)\s++in\s*+\[\s*+(\d{1,9})\s*+:\s*+(\d{1,9})\s*+\]\s*+\{([^{}]*+)\}"
 )
-_NOT_UNITARY = {  # By version: what is a keyword in one may be a gate's name in the other.
-    version: re.compile(rb"(?:^|[;{}])\s*+(%b)(?![\w\x80-\xff])" % keywords)
-    for version, keywords in [(2, b"reset|if"), (3, b"reset|if|while|switch")]
-}
 
 
 def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Parsed:
@@ -129,8 +125,6 @@ def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_s
         raise Refusal(problem, "work out its angles beforehand.", line_at(text, match.end()))
     _check_registers(text)
     defined = _check_definitions(text, refusals.MAX_GROWTH + file_size)
-    if match := _NOT_UNITARY[version].search(text):
-        raise refusals.not_unitary(match[1].decode(), line_at(text, match.start(1)))
     if version == 3 and (match := _INPUT.search(text)):
         raise refusals.unbound("input", match[1].decode(errors="replace"), line_at(text, match.start(1)))
     try:

@@ -11,10 +11,10 @@ import re
 import warnings
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Sequence
-from contextlib import redirect_stderr
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit import circuit as qk
 from qiskit.circuit.library import PermutationGate, UnitaryGate, get_standard_gate_name_mapping
@@ -24,7 +24,7 @@ from qiskit.transpiler.passes import HighLevelSynthesis
 from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.refusals import Refusal
+from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
@@ -35,12 +35,11 @@ _STANDARD_NAMES = {
 }
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
-_OWN = " (as defined)"  # Follows the name of each gate that an OpenQASM 3 file defines.
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
     "is not supported|index must be int": (
-        "Qiskit reads only part of OpenQASM 3. Write sizes and qubit indices as plain numbers, "
-        "with no constants, subroutines or loop variables."
+        "only part of OpenQASM 3 is read. Do without subroutines and arrays, and use measured bits only in "
+        "conditions. See docs/formats.md."
     ),
     "after a float, but saw 'j'": "OpenQASM has no complex numbers. Save the circuit as QPY instead.",
 }
@@ -50,7 +49,9 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
     """A file's own definition of a name such as `rzz` wins over Qiskit's."""
     fix = "correct the statement; if the file ends here, check that it was written completely."
     if version == 3:
-        return _guarded(lambda: _load_qasm3(text), fix)
+        from bondchain.circuit.readers.qasm3 import load_qasm3  # Its parser is slow to import.
+
+        return _guarded(lambda: load_qasm3(text), fix)
     legacy = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined]
     if not defined.isdisjoint(library.GATES.keys() | {"ccx"}) and _QELIB1.search(text):
         # Qiskit lets no file define a gate of qelib1.inc anew, so the others are built in, not included.
@@ -61,42 +62,6 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
         fix,
     )
-
-
-def _load_qasm3(text: str) -> QuantumCircuit:
-    import openqasm3.visitor
-    import qiskit_qasm3_import
-
-    with redirect_stderr(io.StringIO()):  # The parser prints what it also raises.
-        try:
-            tree = openqasm3.parse(text)
-        except openqasm3.parser.QASM3ParsingError as error:
-            causes = getattr(error.__cause__, "args", None) or [None]
-            if (token := getattr(causes[0], "offendingToken", None)) is None:
-                raise
-            raise ValueError(f"{token.line},0: unexpected `{token.text}`") from error
-
-    class Rename(openqasm3.visitor.QASMVisitor[dict[str, str]]):
-        def visit_Identifier(self, node: openqasm3.ast.Identifier, context: dict[str, str]) -> None:
-            node.name = context.get(node.name, node.name)
-
-    class RenameCalls(openqasm3.visitor.QASMVisitor[None]):
-        def visit_QuantumGate(self, node: openqasm3.ast.QuantumGate) -> None:
-            node.name.name = own.get(node.name.name, node.name.name)
-
-    # The importer binds a gate's parameters in alphabetical order, so `gate g(z, a)` would get them swapped.
-    # It also trips over a name that two definitions share.
-    for number, node in enumerate(tree.statements):
-        if isinstance(node, openqasm3.ast.QuantumGateDefinition) and node.arguments:
-            names = {each.name: f"_{at:06}_{number}_{each.name}" for at, each in enumerate(node.arguments)}
-            Rename().visit(node, names)
-    # For `ctrl @`, Qiskit takes any gate called `x` for its own. So the file's gates are renamed.
-    own: dict[str, str] = {}
-    for node in tree.statements:
-        RenameCalls().visit(node)
-        if isinstance(node, openqasm3.ast.QuantumGateDefinition):
-            node.name.name = own.setdefault(node.name.name, node.name.name + _OWN)
-    return qiskit_qasm3_import.convert(tree)
 
 
 def load_qpy(data: bytes) -> QuantumCircuit:
@@ -131,9 +96,10 @@ def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: 
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
     converter = _GateConverter(options, is_one_file)
-    calls = _CallCollector(converter, circuit.num_qubits)
+    calls = _CallCollector(converter, circuit.num_qubits, options.starts_from_zero)
     calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
     batches, wiring = calls.flush(), _wiring(circuit, calls.qubit_of_bit, options.keep_layout)
+    wiring = replace(wiring, needs_zero_start=calls.has_skipped_reset)
     return Parsed(circuit.num_qubits, batches, wiring, converter.standard_names)
 
 
@@ -151,8 +117,10 @@ def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int], keep_layout: 
 class _CallCollector:
     """Gathers the calls of each gate, a batch at a time."""
 
-    def __init__(self, converter: "_GateConverter", qubit_count: int) -> None:
+    def __init__(self, converter: "_GateConverter", qubit_count: int, starts_from_zero: bool = False) -> None:
         self.size = 0  # In standard gates.
+        self.has_skipped_reset = False
+        self._fresh = set(range(qubit_count) if starts_from_zero else ())  # The qubits that are still in |0>.
         self.qubit_of_bit: dict[int, int] = {}  # The last qubit that was measured into each classical bit.
         self._converter, self._qubit_count = converter, qubit_count
         # For each gate: the positions of its calls in the batch, all their angles, and all their qubits.
@@ -175,13 +143,15 @@ class _CallCollector:
             gate = self._converter.from_library(item)
             if gate is None and self._add_structure(item, qubits, [bit_of[b] for b in item.clbits], repeats):
                 continue
-            if self._measured and not self._measured.isdisjoint(qubits):
-                raise refusals.measured_early(name, min(self._measured.intersection(qubits)))
             if gate is not None:
                 self._converter.standard_names.add(name)
                 self._call(gate, _angles(name, item.params), qubits)
+            elif gate := self._as_gate(self._converter.of, item.operation):
+                self._call(gate, [], qubits)
             else:
-                self._call(self._converter.of(item.operation), [], qubits)
+                self.add(_definition(item.operation), qubits, [], repeats)
+                continue
+            self._touch(name, qubits)
 
     def flush(self) -> list[Operations]:
         """End the present batch. Returns all batches so far."""
@@ -218,9 +188,11 @@ class _CallCollector:
             case qk.ForLoopOp():
                 self._add_loop(operation, qubits, bits, repeats)
             case qk.Reset():
-                raise refusals.not_unitary("reset")
-            case qk.ControlFlowOp() | qk.BreakLoopOp() | qk.ContinueLoopOp() | qk.Store():
-                raise refusals.not_unitary(operation.name)
+                self._reset(qubits[0])
+            case qk.WhileLoopOp() | qk.BreakLoopOp() | qk.ContinueLoopOp():
+                raise refusals.unknown_length(operation.name.removesuffix("_loop"))
+            case qk.ControlFlowOp() | qk.Store():
+                raise NotUnitary(operation.name)
             case _ if item.clbits or not qubits:
                 self.add(_definition(operation), qubits, bits, repeats)
             case _:
@@ -231,15 +203,33 @@ class _CallCollector:
         values, variable, body = loop.params
         count = _guarded(lambda: len(values), "loop over a fixed range.")
         is_one_gate = bool(qubits) and not bits and variable not in body.parameters
-        if count > 1 and is_one_gate and self._measured.isdisjoint(qubits):  # It is unfolded only once.
+        if count > 1 and is_one_gate and (gate := self._as_gate(self._converter.of_body, body, "for")):
             refusals.check_gate_count(repeats * count * len(qubits))
-            gate = self._converter.of_body(body, "for")
+            self._touch("for", qubits)
             for _ in range(count):
                 self._call(gate, [], qubits)
             return
         for value in values:
             bound = body if variable is None else body.assign_parameters({variable: value}, strict=False)
             self.add(bound, qubits, bits, repeats * count)
+
+    def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
+        """A block is unfolded only once, unless it holds something that is no gate, as `initialize` does."""
+        try:
+            return convert(*arguments)
+        except NotUnitary:
+            return None
+
+    def _touch(self, name: str, qubits: list[int]) -> None:
+        if self._measured and not self._measured.isdisjoint(qubits):
+            raise NotUnitary(f"{name} after measure")
+        if self._fresh:
+            self._fresh.difference_update(qubits)
+
+    def _reset(self, qubit: int) -> None:
+        if qubit not in self._fresh:
+            raise NotUnitary("reset")
+        self.has_skipped_reset = True
 
     def _measure(self, qubits: list[int], bits: list[int]) -> None:
         if len(qubits) != len(bits):
@@ -369,7 +359,7 @@ def _nameless(operation: Any) -> Any:
     if _is_standard(operation) and operation.name == _STANDARD_NAMES[operation.base_class]:
         return operation
     if isinstance(operation, qk.Reset):
-        raise refusals.not_unitary("reset")
+        raise NotUnitary("reset")
     if operation.num_qubits and (matrix := _small_matrix(operation)) is not None:
         return UnitaryGate(matrix, check_input=False)
     definition = _definition(operation)
