@@ -180,7 +180,10 @@ class Client:
                 time.sleep(SHOW_EVERY_S)
 
     def state(self, run: str) -> Iterator[Site]:
-        """The final state of a run that was submitted with `keep_state`, fetched a shard at a time."""
+        """The final state of a run that was submitted with `keep_state`, fetched a shard at a time.
+
+        The result's `qubit_order` says which qubit each site holds.
+        """
         shards, axes = self._get(list[Shard], "runs", run, "state"), self.result(run).final_axes
         for number, shard in enumerate(shards):
             for site in read_sites(self._fetch_shard(run, number, shard)):
@@ -194,7 +197,7 @@ class Client:
         raise Unreachable(f"{shard.file} keeps arriving damaged")
 
     def save_state(self, run: str, folder: Path) -> None:
-        save_state(folder, self.state(run))
+        save_state(folder, self.state(run), self.result(run).qubit_order)
 
     def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
         self._call("PATCH", "runs", run, body=answers.Change(priority, suspended))

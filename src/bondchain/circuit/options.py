@@ -6,13 +6,15 @@ from typing import Any, Self
 from msgspec import Struct
 
 from bondchain.readout.request import Request
+from bondchain.reference.state import StartOutline
 
 
 class CompileOptions(Struct, frozen=True, kw_only=True):
     keep_barriers: bool = False  # Let no gate cross a barrier, so that the state can be read there.
     every_layers: int | None = None  # Add a barrier after every so many layers. See barriers.py.
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
-    start_axes: tuple[tuple[float, float, float], ...] = ()  # Of a saved start state: see state.start_axes.
+    keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
+    start: StartOutline | None = None  # If the run starts from a saved state.
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
     starts_from_zero: bool = True  # Not from other bits, nor from a saved state.
@@ -26,7 +28,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             others["starts_from_zero"] = False
         may_stop = request.stop_below_fidelity is not None
         return cls(
-            keep_barriers=request.at_barriers, every_layers=request.every_layers, may_stop=may_stop, **others
+            keep_barriers=request.at_barriers, every_layers=request.every_layers, may_stop=may_stop, keep_order=request.needs_given_order, **others
         )
 
     @property

@@ -272,7 +272,7 @@ class Execution:
         policy = policy_for(asked.ladder, asked.truncation)
         result, sites = run(program, policy, asked.request, start=start, until=until)
         if asked.save_state:
-            save_state(asked.save_state, sites)
+            save_state(asked.save_state, sites, result.qubit_order)
         return result
 
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:

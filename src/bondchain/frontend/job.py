@@ -16,7 +16,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.state import check_destination, check_needs_no_state, start_axes, stream_state
+from bondchain.reference.state import check_destination, check_needs_no_state, outline_of, stream_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import MOST_MEMBERS, ListedCircuit, MemberList, decode_list, write_list
 from bondchain.schemas.submission import Submission, Tuning
@@ -100,7 +100,7 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
         return Compiled(path, gate_count, time.monotonic() - began_s, listed)
     options = CompileOptions.to_read(
         job.request,
-        start_axes=start_axes(job.start_state.glob("*.npz")) if job.start_state else (),
+        start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
         starts_from_zero=not job.start_state,

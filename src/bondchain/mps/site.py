@@ -72,11 +72,15 @@ def stored_arrays(tensor: BlockTensor) -> dict[str, Array]:
     return {"table": np.frombuffer(tensor.table, TABLE_TYPE), "blocks": tensor.data}
 
 
-def write_sites(file: IO[bytes], sites: Sequence[Site]) -> None:
-    """Write a shard: a NumPy .npz archive, described in docs/formats.md."""
+def write_sites(file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = ()) -> None:
+    """Write a shard: a NumPy .npz archive, described in docs/formats.md.
+
+    That of a saved state also has the `order`: the qubit on each site of the whole chain, if any has moved.
+    """
     table = np.array([tuple(getattr(site, name) for name in _SCALAR_TYPES) for site in sites], SCALARS)
     arrays = {f"{name}_{s.index}": array for s in sites for name, array in stored_arrays(s.tensor).items()}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
+    arrays |= {"qubit_order": np.array(order, "<i8")} if order else {}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
 
@@ -88,6 +92,12 @@ def read_sites(file: IO[bytes], wanted: range | None = None) -> list[Site]:
             raise ValueError("it lists a site twice")
         rows = (dict(zip(table.dtype.names or (), row, strict=True)) for row in table.tolist())
         return [_read_site(shard, row) for row in rows if wanted is None or row["index"] in wanted]
+
+
+def read_order(file: IO[bytes]) -> tuple[int, ...]:
+    with zipfile.ZipFile(file) as shard:
+        has_order = "qubit_order.npy" in shard.NameToInfo
+        return tuple(_read_array(shard, "qubit_order", ["<i8"], 1).tolist()) if has_order else ()
 
 
 def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:

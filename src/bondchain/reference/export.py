@@ -1,13 +1,22 @@
-"""A saved state as a normalised quimb or TeNPy object. Install the library that you want yourself."""
+"""A saved state as a normalised quimb or TeNPy object. Install the library that you want yourself.
+
+Site i of the object is qubit i. A state that was saved in another order is brought into that one by swaps.
+"""
 
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.readout.environment import OUTERMOST, Contractions
-from bondchain.reference.state import load_state
+from bondchain.reference.state import load_state, outline_of
+
+LARGEST_BOND = 2048  # That the swaps may make. One swap at this size takes about half a minute.
+_SWAP = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 
 
 def to_quimb(folder: Path | str) -> Any:
@@ -33,10 +42,27 @@ def to_tenpy(folder: Path | str) -> Any:
 def _normalised_tensors(folder: Path) -> list[Array]:
     """Truncation lets the norm drift. Mend it site by site, as the whole may not fit in a float."""
     left, tensors = OUTERMOST, []
-    for site in load_state(folder):
+    for site in _in_given_order(folder):
         work = Contractions()
         closed = work.close_left(work.left_half(left, site.tensor), site.tensor, rescale=True)
         results = work.run()
         left, factor = results.tensor(closed), results.numbers[closed, 0, 0].real
         tensors.append(site.tensor.dense() * np.sqrt(factor))
     return tensors
+
+
+def _in_given_order(folder: Path) -> list[Site]:
+    """An insertion sort of the qubits. No swap discards more than rounding would."""
+    sites, order = load_state(folder), list(outline_of(folder.glob("*.npz")).order)
+    exact = Truncation(2 * LARGEST_BOND, 1e-24, "double", "full")
+    for qubit in range(len(order)):
+        for bond in reversed(range(qubit, order.index(qubit))):
+            if 2 * min(sites[bond].tensor.shape[0], sites[bond + 1].tensor.shape[2]) > LARGEST_BOND:
+                raise BadInput(
+                    f"{folder} has its qubits in the compiler's order. In yours it needs bonds of more than "
+                    f"{LARGEST_BOND:,}.",
+                    "repeat the run with --keep-order, or read the tensors as they are: see docs/formats.md.",
+                )
+            sites[bond : bond + 2] = apply_gate(sites[bond], sites[bond + 1], _SWAP, 0, exact)
+        order.insert(qubit, order.pop(order.index(qubit)))
+    return sites

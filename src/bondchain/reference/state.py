@@ -10,18 +10,19 @@ import os
 import tempfile
 import tokenize
 import zipfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import IO, NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
-from bondchain.mps.program import Header
-from bondchain.mps.site import ERRORS, Site, read_sites, write_sites
+from bondchain.mps.program import Header, is_order
+from bondchain.mps.site import ERRORS, Site, read_order, read_sites, write_sites
 from bondchain.mps.tensor import Array
 from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
@@ -29,6 +30,7 @@ from bondchain.system.memory import ensure_room
 SHARD_BYTES = 64 * 2**20  # A reader holds one shard at a time.
 _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, at 100 bytes an entry.
 _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
+_LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
 _OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
@@ -56,7 +58,7 @@ def check_destination(folder: Path) -> None:
         raise BadInput(f"{folder} cannot be made in {parent}.", "save in a folder that you may write to.")
 
 
-def save_state(folder: Path, sites: Iterable[Site]) -> None:
+def save_state(folder: Path, sites: Iterable[Site], order: Sequence[int] = ()) -> None:
     """Write the sites, a shard at a time. The folder appears whole and durable, or not at all."""
     check_destination(folder)
     folder = folder.resolve()
@@ -67,7 +69,7 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
         for shard in _in_shards(sites):
             path = partial / f"sites-{shard[0].index:06d}.npz"
             with path.open("wb") as file:
-                write_sites(file, shard)
+                write_sites(file, shard, order)
             sync(path)
         sync(partial)
         partial.rename(folder)
@@ -75,7 +77,7 @@ def save_state(folder: Path, sites: Iterable[Site]) -> None:
 
 
 def load_state(folder: Path, header: Header | None = None) -> list[Site]:
-    """The whole state in order, ready to start the program with this header."""
+    """The whole state in order of site, ready to start the program with this header."""
     sites = (site for shard in stream_state(folder, header) for site in _in_start_bases(shard, header))
     return sorted(sites, key=lambda site: site.index)
 
@@ -99,18 +101,26 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
     return shard_sites
 
 
-def start_axes(paths: Iterable[Path]) -> tuple[Axis, ...]:
-    """The bases in which these shards have their blocks. Empty for the user's basis, or for a dense state.
+class StartOutline(Struct, frozen=True):
+    """What the compiler needs to know of a saved state that a run starts from."""
 
-    This is only a hint to the compiler, so a state that is not sound is left for the later checks to refuse.
-    """
+    order: tuple[int, ...] = ()  # The qubit on each site. Empty: qubit i is on site i.
+    axes: tuple[Axis, ...] = ()  # The bases of its blocks. Empty for the user's basis, or for a dense state.
+
+
+def outline_of(paths: Iterable[Path]) -> StartOutline:
+    """Of the state in these shards. One that is not sound is left for the later checks to refuse."""
     axes: dict[int, Axis] = {}
+    order: tuple[int, ...] = ()
     with suppress(BadInput):
-        for site in (site for path in paths for site in _read_start_file(path, "")):
-            if (axis := axis_of(site)) is None:
-                return ()
-            axes[site.index] = axis
-    return tuple(axes[index] for index in sorted(axes)) if set(axes.values()) - {USERS_AXIS} else ()
+        for path in paths:
+            sites, order = _read_start_file(path, "")
+            for site in sites:
+                if (axis := axis_of(site)) is None:
+                    return StartOutline(order)
+                axes[site.index] = axis
+    is_turned = bool(set(axes.values()) - {USERS_AXIS})
+    return StartOutline(order, tuple(axes[index] for index in sorted(axes)) if is_turned else ())
 
 
 def check_needs_no_state(header: Header) -> None:
@@ -127,8 +137,9 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
     """The sites of each shard. `name` and the keys of `paths` are what messages call the state and them."""
     chain, form = ChainCheck(name, header), FormCheck(name)
     for shard_name, path in paths.items():
-        sites = sorted(_read_start_file(path, shard_name), key=lambda site: site.index)
-        chain.add(sites)
+        sites, order = _read_start_file(path, shard_name)
+        sites.sort(key=lambda site: site.index)
+        chain.add(sites, order)
         for site in sites:
             form.add(site)
         yield sites
@@ -136,7 +147,7 @@ def _checked_shards(paths: dict[str, Path], name: str, header: Header | None) ->
     form.finish()
 
 
-def _read_start_file(path: Path, name: str) -> list[Site]:
+def _read_start_file(path: Path, name: str) -> tuple[list[Site], tuple[int, ...]]:
     try:
         with path.open("rb") as file:
             return read_start_shard(file, name)
@@ -144,8 +155,11 @@ def _read_start_file(path: Path, name: str) -> list[Site]:
         raise BadInput(f"{name} cannot be read: {error.strerror}.") from error
 
 
-def read_start_shard(file: IO[bytes], name: str) -> list[Site]:
-    """Check one shard, and clear its clocks, histories and timings. Truncation errors carry over."""
+def read_start_shard(file: IO[bytes], name: str) -> tuple[list[Site], tuple[int, ...]]:
+    """Check one shard, and clear its clocks, histories and timings. Truncation errors carry over.
+
+    Also returns the order of the qubits that it declares.
+    """
     size = file.seek(0, os.SEEK_END)
     ensure_room(2 * size)
     try:
@@ -155,7 +169,13 @@ def read_start_shard(file: IO[bytes], name: str) -> list[Site]:
             raise ValueError("it is compressed, and so could unpack to any size")
         if any(each.file_size > _LARGEST_TABLE_BYTES for each in arrays if "table_" in each.filename):
             raise ValueError("it lists more blocks than any state has")
-        return [_as_start(site) for site in read_sites(file)]
+        if any(each.file_size > _LARGEST_ORDER_BYTES for each in arrays if "order" in each.filename):
+            raise ValueError("it lists more qubits than any state has")
+        order = read_order(file)
+        if not is_order(order, len(order)):
+            raise ValueError("its order does not list each qubit once")
+        is_as_given = order == tuple(range(len(order)))
+        return [_as_start(site) for site in read_sites(file)], () if is_as_given else order
     except BadInput as error:
         raise BadInput(f"in {name}, {error}") from None
     except _DAMAGE as error:
@@ -183,8 +203,12 @@ class ChainCheck:
     def __init__(self, name: str, header: Header | None = None) -> None:
         self._name, self._header = name, header
         self._sectors: dict[int, tuple[tuple[int, ...], ...]] = {}  # Their sizes, on each site's two bonds.
+        self._order: tuple[int, ...] | None = None
 
-    def add(self, sites: Iterable[Site]) -> None:
+    def add(self, sites: Iterable[Site], order: tuple[int, ...] = ()) -> None:
+        if self._order not in (None, order):
+            raise BadInput(f"the shards of {self._name} disagree about the order of its qubits.", _FIX)
+        self._order = order
         for site in sites:
             if site.index in self._sectors:
                 raise BadInput(f"{self._name} holds site {site.index} twice.", _FIX)
@@ -209,6 +233,13 @@ class ChainCheck:
             raise BadInput(
                 f"{self._name} is a state of {count} qubits, but the circuit has {self._header.qubit_count}.",
                 "continue it with a circuit on the same qubits.",
+            )
+        if self._order and len(self._order) != count:
+            raise BadInput(f"{self._name} has {count} sites, but an order of {len(self._order)} qubits.", _FIX)
+        if self._header and self._order != self._header.start_order:
+            raise BadInput(
+                f"{self._name} has its qubits in another order than the program starts with.",
+                "give the circuit itself, and not a compiled program.",
             )
 
 

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from starlette.requests import Request
 
 from bondchain.circuit import options
-from bondchain.circuit.sandbox.parent import check_state, compile_file, compile_list, find_start_axes, warm_up
+from bondchain.circuit.sandbox.parent import check_state, compile_file, compile_list, outline_state, warm_up
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
@@ -235,7 +235,7 @@ class Submissions:
         circuit = upload.only("circuit")
         chosen = options.CompileOptions.to_read(
             submission.request,
-            start_axes=find_start_axes(circuit, upload.parts.get("state", []), limits),
+            start=outline_state(circuit, upload.parts.get("state", []), limits),
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,

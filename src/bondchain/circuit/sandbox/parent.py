@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, partial_path
 from bondchain.errors import BadInput
-from bondchain.mps.basis import Axis
+from bondchain.reference.state import StartOutline
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.readout.request import Request
@@ -87,13 +87,13 @@ def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> lis
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
 
 
-def find_start_axes(circuit: Path, paths: list[Path], limits: CompileLimits) -> tuple[Axis, ...]:
-    """As state.start_axes, but in a child. A circuit that is a program already has no use for them."""
+def outline_state(circuit: Path, paths: list[Path], limits: CompileLimits) -> StartOutline | None:
+    """As state.outline_of, but in a child. A circuit that is a program already has no use for it."""
     with suppress(TimeoutError):
         if paths and _kind_of(circuit) == CIRCUIT:
-            reply = _ask("start_axes", ([path.absolute() for path in paths],), limits)
-            return msgspec.convert(reply.answer or (), tuple[Axis, ...])
-    return ()
+            reply = _ask("outline_of", ([path.absolute() for path in paths],), limits)
+            return msgspec.convert(reply.answer or {}, StartOutline)
+    return StartOutline() if paths else None
 
 
 def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:

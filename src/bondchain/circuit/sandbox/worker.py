@@ -25,7 +25,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.state import check_needs_no_state, rewrite_shards, start_axes
+from bondchain.reference.state import check_needs_no_state, outline_of, rewrite_shards
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, write_list
 from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
@@ -66,7 +66,7 @@ TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
     "compile_list": _compile_list,
     "rewrite_shards": rewrite_shards,
-    "start_axes": start_axes,
+    "outline_of": outline_of,
 }
 
 

@@ -75,7 +75,7 @@ def expose_symmetry(
     if len(gates.numbers) == 0:
         return gates, None, Symmetry()
     # A saved state that does not suit the circuit is refused when it is loaded.
-    start_axes = options.start_axes if len(options.start_axes) == site_count else ()
+    start_axes = options.start.axes if options.start and len(options.start.axes) == site_count else ()
     # There are two candidates: the gates as they stand, and the gates in bases that follow their axes.
     unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
     if unturned is None or start_axes or _may_gain_from_bases(unturned, site_count):
