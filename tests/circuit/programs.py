@@ -43,7 +43,9 @@ def state_of(program, until_layer=None):
     for layer, bond, matrix in program.gates():
         if until_layer is None or layer < until_layer:
             state = matrix @ state.reshape(2**bond, 4, -1)
-    return state.reshape(2**program.header.qubit_count, -1)[:, 0]
+    state = state.reshape(2**program.header.qubit_count, -1)[:, 0]
+    order = program.header.qubit_order
+    return state.reshape([2] * len(order)).transpose(np.argsort(order)).ravel() if order else state
 
 
 def assert_same_state(program, circuit, until_layer=None):

@@ -161,7 +161,7 @@ def test_damage_is_refused_or_harmless():
         data = bytearray(whole if trial % 10 else whole[: rng.randrange(1, len(whole))])
         data[rng.randrange(len(data))] ^= 1 << rng.randrange(8)
         try:
-            sites = read_start_shard(io.BytesIO(data), "shard")
+            sites, _ = read_start_shard(io.BytesIO(data), "shard")
         except BadInput:
             refused += 1
         else:

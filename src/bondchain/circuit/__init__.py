@@ -1,13 +1,12 @@
 """The compiler: a circuit goes in, and a program comes out.
 
-Its subfolders read files (readers/), find a conserved charge (symmetry/), and do it all in a confined process
-(sandbox/).
+Its subfolders read files (readers/), fit the gates to a chain (chain/), find a conserved charge (symmetry/),
+and do it all in a confined process (sandbox/).
 
     compiler.py     the passes, in order
     options.py      what a caller may choose
     operations.py   a circuit as two arrays
     library.py      the standard gates
-    routing.py      swaps that bring distant qubits together
     barriers.py     where a circuit may be read before its end
     precompiled.py  accepting a program that is already compiled
     refusals.py     why a circuit is refused

@@ -3,7 +3,7 @@
     read       a file or a QuantumCircuit becomes arrays of operations      readers/
     barriers   mark the places where the state will be read                 barriers.py
     fuse       each run of gates on one pair of qubits becomes one gate     operations.py
-    route      swaps bring distant qubits together; then fuse again         routing.py
+    arrange    order the qubits, swap distant ones together, fuse again     chain/
     symmetry   choose bases in which a conserved charge shows as zeros      symmetry/
     layers     each gate goes into the lowest layer that it can             operations.py
 
@@ -17,12 +17,12 @@ import numpy as np
 
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
+from bondchain.circuit.chain.arranging import arrange
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, partial_path
 from bondchain.circuit.precompiled import copy_program
 from bondchain.circuit.readers.qasm import read_qasm
 from bondchain.circuit.refusals import Refusal
-from bondchain.circuit.routing import route
 from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
@@ -66,7 +66,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     site_count = max(2, qubit_count)
     operations, every_layers, every_barriers = place_barriers(operations, options)
     operations = fuse(operations, site_count)
-    operations, swap_count = route(operations, site_count)
+    operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
     gates = RoutedGates.of(operations)
@@ -75,7 +75,8 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
-    facts: dict[str, Any] = {"wiring": wiring, "symmetry": symmetry, "is_compiled": True}
+    facts: dict[str, Any] = {"wiring": wiring, "symmetry": symmetry.on_qubits(start_order)}
+    facts |= {"start_order": start_order, "qubit_order": end_order, "is_compiled": True}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
     return write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
 

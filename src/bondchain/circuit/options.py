@@ -28,7 +28,11 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             others["starts_from_zero"] = False
         may_stop = request.stop_below_fidelity is not None
         return cls(
-            keep_barriers=request.at_barriers, every_layers=request.every_layers, may_stop=may_stop, keep_order=request.needs_given_order, **others
+            keep_barriers=request.at_barriers,
+            every_layers=request.every_layers,
+            may_stop=may_stop,
+            keep_order=request.needs_given_order,
+            **others,
         )
 
     @property

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bondchain.mps.cost import gate_cost_s
 
@@ -28,6 +29,16 @@ class Symmetry(Struct, frozen=True):
     charges: tuple[Charge, ...] = ()
     cleared: float = 0.0  # The norm of the noise that was cleared from one qubit's gates, at most, in sum.
     has_strings: bool = False  # Much of the circuit was written as Pauli strings that conserve no count.
+
+    def on_qubits(self, start_order: Sequence[int]) -> "Symmetry":
+        """With charges that name the qubits which start on their sites."""
+        if not start_order:
+            return self
+        moved = (
+            Charge(each.group, tuple(sorted(start_order[site] for site in each.qubits)))
+            for each in self.charges
+        )
+        return replace(self, charges=tuple(moved))
 
     def describe(self) -> str:
         if self.name == "none" or self.broken_at is None:

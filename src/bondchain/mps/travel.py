@@ -29,12 +29,12 @@ def band_speeds(layers: Array, numbers: Array, matrices: Array, depth: int) -> t
     used, slots = np.unique(numbers[sample], return_inverse=True)
     speeds = np.full(count, -1.0)
     bands = layers[sample].astype(np.int64) * count // max(1, depth)
-    np.maximum.at(speeds, bands, _gate_speeds(np.asarray(matrices[used], complex))[slots])
+    np.maximum.at(speeds, bands, gate_speeds(np.asarray(matrices[used], complex))[slots])
     speeds[speeds < 0] = 1  # No gate of the band was in the sample.
     return tuple(float(f"{speed:.2g}") for speed in speeds.round(6).tolist())
 
 
-def _gate_speeds(matrices: Array) -> Array:
+def gate_speeds(matrices: Array) -> Array:
     """The root of the gate's operator entanglement, as a share of a swap's.
 
     It is 0 for one-qubit gates, and 1.15 θ for a small hop by an angle θ, whose true speed is θ.

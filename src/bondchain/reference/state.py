@@ -235,7 +235,9 @@ class ChainCheck:
                 "continue it with a circuit on the same qubits.",
             )
         if self._order and len(self._order) != count:
-            raise BadInput(f"{self._name} has {count} sites, but an order of {len(self._order)} qubits.", _FIX)
+            raise BadInput(
+                f"{self._name} has {count} sites, but an order of {len(self._order)} qubits.", _FIX
+            )
         if self._header and self._order != self._header.start_order:
             raise BadInput(
                 f"{self._name} has its qubits in another order than the program starts with.",

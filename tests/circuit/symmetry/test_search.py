@@ -17,7 +17,7 @@ from bondchain.mps.charges import Charge
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
-from bondchain.reference.state import load_state
+from bondchain.reference.state import StartOutline, load_state
 from tests.circuit.programs import assert_same_state, compiled, compiled_bytes, refusal
 from tests.circuit.test_precompiled import forged
 
@@ -306,7 +306,9 @@ def test_a_saved_state_keeps_its_blocks(where, tmp_path):
 
 
 def test_a_program_that_expects_a_saved_state_is_not_run_without_one(tmp_path):
-    program = compiled_bytes(transverse_ising(lambda _: None), start_axes=((1.0, 0.0, 0.0),) * QUBITS)
+    program = compiled_bytes(
+        transverse_ising(lambda _: None), start=StartOutline(axes=((1.0, 0.0, 0.0),) * QUBITS)
+    )
     assert compiled_bytes(program) == program
     (tmp_path / "program").write_bytes(program)
     with pytest.raises(BadInput, match="saved state"):

@@ -38,8 +38,8 @@ def test_any_pairs_give_the_right_state_at_each_barrier(pairs, repeats):
         (list(itertools.combinations(range(12), 2)), 2 * sum(range(11))),
     ],
 )
-def test_swaps_are_few(pairs, swap_count):
-    program = compiled(circuit_on(12, pairs))
+def test_swaps_are_few_in_the_order_given(pairs, swap_count):
+    program = compiled(circuit_on(12, pairs), keep_order=True)
     assert program.header.swap_count == swap_count
     assert_same_state(program, circuit_on(12, pairs))
 
@@ -48,5 +48,5 @@ def test_a_ladder_numbered_leg_by_leg_stays_zipped_up():
     rungs = [(rung, rung + 8) for rung in range(8)]
     rails = [(qubit, qubit + 1) for qubit in range(15) if qubit != 7]
     circuit = circuit_on(16, (rungs + rails) * 10)
-    assert compiled(circuit).header.swap_count <= 10 * 8 * 7  # Half of what there and back takes.
+    assert compiled(circuit, keep_order=True).header.swap_count <= 10 * 8 * 7  # Half of there and back.
     assert_same_state(compiled(circuit), circuit)

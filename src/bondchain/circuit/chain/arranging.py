@@ -1,0 +1,124 @@
+"""Decide how a circuit is laid along the chain.
+
+1. A circuit that has gates only on neighbours stays as it is.
+2. The qubits get the cheapest order that is found (ordering.py): with the circuit's own swaps as gates, or
+   with those done by renaming (swaps.py).
+3. The gates are routed as they were written, or sorted into rounds (commuting.py); and tethered or not.
+
+Counts of gates decide all this, so the points of a sweep are nearly always laid out alike. The strengths of
+the gates have only a veto: where they fade with distance, they show an order that no count does.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.circuit.chain.commuting import in_rounds
+from bondchain.circuit.chain.ordering import choose_order
+from bondchain.circuit.chain.routing import UNTETHERED_SHARE, Router, dense_rounds, is_distant
+from bondchain.circuit.chain.swaps import without_swaps
+from bondchain.circuit.operations import NONE, Operations, fuse
+from bondchain.circuit.options import CompileOptions
+from bondchain.mps.tensor import Array
+from bondchain.mps.travel import gate_speeds
+
+TRIAL_ROWS = 2**15  # The ways to route are compared on so many of the circuit's first rows.
+SORTED_SHARE = 0.9  # Sorted gates wait longer for each other, so they must leave at most this share of swaps.
+SAMPLED_GATES = 2**13  # So many show how the strengths depend on distance.
+FADING = 0.6  # Strengths fade if weighting by them shortens the mean distance of the gates to this share.
+MOST_STRETCH = 1.25  # A new order may not make the strong gates longer than this, in sum.
+
+
+class Arranged(NamedTuple):
+    operations: Operations  # On neighbouring sites, and not fused again yet.
+    swap_count: int = 0
+    start_order: tuple[int, ...] = ()  # This and the next are as in the program's header.
+    end_order: tuple[int, ...] = ()
+
+
+class _Placed(NamedTuple):
+    """A circuit on sites, as they would be if no router moved a qubit."""
+
+    operations: Operations
+    start_order: Array
+    end_order: Array
+    cost: float = 0.0
+
+
+def arrange(operations: Operations, site_count: int, options: CompileOptions) -> Arranged:
+    """From a fused circuit. If it may be read before its end, it has one order wherever it is read."""
+    # A saved state that does not suit the circuit is refused when it is loaded.
+    saved_order = options.start.order if options.start and len(options.start.order) == site_count else ()
+    if not (saved_order or is_distant(operations.rows).any()):
+        return Arranged(operations)
+    ends_at_home = options.keep_order or options.reads_barriers
+    if options.keep_order or options.start:
+        order = np.array(saved_order or range(site_count))
+        placed = _Placed(_on_sites(operations, order), order, order)
+    else:
+        placed = _in_best_order(operations, np.arange(site_count))
+        if not ends_at_home and (wired := without_swaps(operations, site_count)):
+            renamed = _in_best_order(fuse(wired[0], site_count), wired[1])
+            placed = min(placed, renamed, key=lambda each: each.cost)
+
+    operations, router = _routed(fuse(placed.operations, site_count), site_count, ends_at_home)
+    orders = placed.start_order.tolist(), placed.end_order[router.qubit_at].tolist()
+    start_order, end_order = (() if order == sorted(order) else tuple(order) for order in orders)
+    return Arranged(operations, router.swap_count, start_order, end_order)
+
+
+def _in_best_order(operations: Operations, ending_qubits: Array) -> _Placed:
+    """`ending_qubits` has the user's qubit that each of this circuit's becomes."""
+    best, cost = choose_order(operations.rows, len(ending_qubits))
+    order, (pairs, strengths) = np.array(best), _sample(operations)
+    if strengths @ _distances(np.argsort(order)[pairs]) > MOST_STRETCH * (strengths @ _distances(pairs)):
+        order = np.sort(order)
+    return _Placed(_on_sites(operations, order), order, ending_qubits[order], cost)
+
+
+def _on_sites(operations: Operations, order: Array) -> Operations:
+    rows = operations.rows.copy()
+    rows[:, :2] = np.append(np.argsort(order), NONE)[rows[:, :2]]  # NONE stays NONE.
+    return Operations(rows, operations.matrices)
+
+
+def _routed(operations: Operations, site_count: int, ends_at_home: bool) -> tuple[Operations, Router]:
+    """Route in the most careful way, unless a bolder one saves enough swaps on a trial."""
+    pairs, strengths = _sample(operations)
+    distances = _distances(pairs)
+    may_wander = (strengths @ distances) * len(pairs) >= FADING * strengths.sum() * distances.sum()
+
+    def attempt(
+        circuit: Operations, is_sorted: bool, is_tethered: bool, **limit: float
+    ) -> tuple[Operations, Router]:
+        networks = None
+        if is_sorted:
+            circuit, rounds = in_rounds(circuit, site_count)
+            networks = dense_rounds(circuit.rows, rounds) if may_wander else None
+        return circuit, Router(site_count, is_tethered, **limit).run(circuit.rows, ends_at_home, networks)
+
+    trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
+    way = False, True
+    circuit, router = attempt(trial, *way)
+    bolder_ways = [(True, True, SORTED_SHARE), (False, False, UNTETHERED_SHARE)]
+    for is_sorted, is_tethered, share in bolder_ways:
+        if router.swap_count and (is_tethered or may_wander):
+            tried = attempt(trial, is_sorted, is_tethered, max_swaps=share * router.swap_count)
+            if tried[1].is_within_limit:
+                way, (circuit, router) = (is_sorted, is_tethered), tried
+    if len(operations.rows) > TRIAL_ROWS:
+        circuit, router = attempt(operations, *way)
+    return router.operations(circuit.matrices), router
+
+
+def _sample(operations: Operations) -> tuple[Array, Array]:
+    """The qubits of some two-qubit gates, and their strengths as whole numbers."""
+    rows = operations.rows[operations.rows[:, 1] != NONE]
+    if len(rows) > SAMPLED_GATES:
+        rows = rows[np.random.PCG64(0).random_raw(SAMPLED_GATES) % len(rows)]
+    used, which = np.unique(rows[:, 2], return_inverse=True)
+    return rows[:, :2], np.round(997 * gate_speeds(operations.matrices[used])).astype(np.int64)[which]
+
+
+def _distances(pairs: Array) -> Array:
+    return np.asarray(abs(pairs[:, 0] - pairs[:, 1]), np.int64)

@@ -1,0 +1,143 @@
+"""Choose an order of the qubits: a list of the qubit on each site.
+
+The *load* of a bond is the number of gates that have a qubit on either side of it. Entanglement grows with
+the load, and the worst bonds decide the error. So the *cost* of an order is the sum of its squared loads.
+
+We take the cheapest of the given order and two greedy ones, and anneal it. The number of steps is fixed,
+and all arithmetic is on integers, so a circuit gets the same order on every machine.
+"""
+
+import heapq
+import random
+from collections.abc import Iterator
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from bondchain.circuit.operations import NONE
+from bondchain.mps.tensor import Array
+
+WORTH_MOVING = 0.95  # The given order stays unless another costs less than this share of it.
+STEPS_PER_QUBIT = 40
+MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
+MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
+HEAVIEST = 2**10  # Counts of gates are scaled down to this, so that no cost overflows.
+MOST_GREEDY_PAIRS = 10**5  # With more, the greedy orders take long, and the circuit is too dense to gain.
+FIRST_HEAT = 0.6  # The noise of the first step, as a share of the mean cost of a bond.
+
+
+class Ordering(NamedTuple):
+    order: tuple[int, ...]
+    cost: float
+
+
+def choose_order(rows: Array, qubit_count: int) -> Ordering:
+    """It depends only on how many gates each pair of qubits has, so a sweep anneals once."""
+    pairs = np.sort(rows[rows[:, 1] != NONE, :2], axis=1).astype(np.int64)
+    keys, counts = np.unique(pairs[:, 0] * qubit_count + pairs[:, 1], return_counts=True)
+    return _choose(keys.tobytes(), counts.astype(np.int64).tobytes(), qubit_count)
+
+
+@lru_cache(maxsize=16)
+def _choose(keys: bytes, counts: bytes, qubit_count: int) -> Ordering:
+    graph = _Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
+    best = given = np.arange(qubit_count)
+    if not graph.is_line(given) and not graph.is_uniform():
+        best = min([given, *graph.greedy_orders()], key=graph.cost)
+        if not graph.is_line(best):
+            best = min(best, graph.annealed(best), key=graph.cost)
+    if graph.cost(best) >= WORTH_MOVING * graph.cost(given):
+        best = given
+    return Ordering(tuple(best.tolist()), graph.cost(best) * graph.scale**2)
+
+
+class _Graph:
+    """The qubits, with an edge for each pair that shares gates."""
+
+    def __init__(self, keys: Array, counts: Array, qubit_count: int) -> None:
+        self._size, (self._firsts, self._seconds) = qubit_count, np.divmod(keys, qubit_count)
+        self.scale = -(-int(max(counts.max(initial=1), counts.sum() // HEAVIEST)) // HEAVIEST)
+        self._weights = -(-counts // self.scale)
+        ends, others = np.append(self._firsts, self._seconds), np.append(self._seconds, self._firsts)
+        by_end = np.argsort(ends, kind="stable")
+        splits = np.cumsum(np.bincount(ends, minlength=qubit_count))[:-1]
+        self._partners = np.split(others[by_end], splits)
+        self._partner_weights = np.split(np.tile(self._weights, 2)[by_end], splits)
+
+    def is_line(self, order: Array) -> bool:
+        sites = np.argsort(order)
+        return bool(np.all(abs(sites[self._firsts] - sites[self._seconds]) == 1))
+
+    def is_uniform(self) -> bool:
+        """If all pairs have equally many gates, all orders cost the same."""
+        return len(self._weights) == self._size * (self._size - 1) // 2 and not np.ptp(self._weights)
+
+    def loads(self, order: Array) -> Array:
+        """Of the bond on the left of each site, and of the one beyond the last. The outer two are 0."""
+        sites, changes = np.argsort(order), np.zeros(self._size + 1, np.int64)
+        lefts, rights = np.sort([sites[self._firsts], sites[self._seconds]], axis=0)
+        np.add.at(changes, lefts + 1, self._weights)
+        np.add.at(changes, rights + 1, -self._weights)
+        return np.cumsum(changes)
+
+    def cost(self, order: Array) -> int:
+        return int(np.sum(self.loads(order) ** 2))
+
+    def greedy_orders(self) -> Iterator[Array]:
+        """Each order grows from where the one before it ended, which is at the rim of the graph."""
+        order = np.arange(self._size)
+        for is_breadth_first in (True, True, False, False) * (len(self._weights) <= MOST_GREEDY_PAIRS):
+            order = self._grown(order[::-1].tolist(), is_breadth_first)
+            yield order
+
+    def _grown(self, seeds: list[int], is_breadth_first: bool) -> Array:
+        """Keep adding a partner of the qubits so far: the first found, or the one that adds least load.
+
+        Where there is none, go on from the first seed that is left.
+        """
+        added_loads = [int(weights.sum()) for weights in self._partner_weights]
+        placed: dict[int, None] = {}
+        for seed in seeds:
+            waiting = [(0, 0, seed)]
+            while waiting:
+                *_, qubit = heapq.heappop(waiting)
+                if qubit in placed:
+                    continue
+                placed[qubit] = None
+                partners, weights = self._partners[qubit].tolist(), self._partner_weights[qubit].tolist()
+                for partner, weight in zip(partners, weights, strict=True):
+                    if partner not in placed:
+                        added_loads[partner] -= 2 * weight
+                        key = len(placed), added_loads[partner]
+                        heapq.heappush(waiting, (*(key if is_breadth_first else key[::-1]), partner))
+        return np.array(list(placed))
+
+    def annealed(self, order: Array) -> Array:
+        """Each step takes one qubit out, and puts it back where the cost, plus a waning noise, is least."""
+        size, draws, noise = self._size, random.Random(0), np.random.PCG64(0)
+        step_count = min(STEPS_PER_QUBIT * size, MOST_STEPS, MOST_SITE_STEPS // size)
+        order, sites, loads = order.copy(), np.argsort(order), self.loads(order)
+        heat = FIRST_HEAT * self.cost(order) / size
+        for step in range(step_count):
+            qubit = int(draws.random() * size)
+            start = int(sites[qubit])
+            # Without the qubit, the others have `size` bonds, with the outer two. Its own gates load
+            # each by `if_right` if it goes to the right of that bond, and otherwise by `if_left`.
+            own, partner_sites = np.zeros(size, np.int64), sites[self._partners[qubit]]
+            own[partner_sites + (partner_sites < start)] = self._partner_weights[qubit]
+            if_right = own.cumsum()
+            if_left = if_right[-1] - if_right
+            bare = np.concatenate([loads[:start] - if_right[:start], loads[start + 1 :] - if_left[start:]])
+            if_right += bare
+            if_left += bare
+            costs = (if_right**2).cumsum() + (if_left[::-1] ** 2).cumsum()[::-1]
+
+            spread = 1 + int(heat * (1 - step / step_count) ** 2)
+            goal = int((costs + (noise.random_raw(size) % spread).astype(np.int64)).argmin())
+            if goal != start:
+                low, high = min(start, goal), max(start, goal) + 1
+                order[low:high] = np.roll(order[low:high], 1 if goal < start else -1)
+                sites[order[low:high]] = np.arange(low, high)
+                loads = np.concatenate([if_right[: goal + 1], if_left[goal:]])
+        return order
