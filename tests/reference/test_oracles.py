@@ -25,7 +25,7 @@ from tests.mps.oracles import random_strings
 def simulate(circuit, request):
     """With a cutoff far below rounding in any observable, and a cap that is never reached."""
     with tempfile.TemporaryDirectory() as folder:
-        compile_circuit(circuit, path := Path(folder) / "program", CompileOptions())
+        compile_circuit(circuit, path := Path(folder) / "program", CompileOptions.to_read(request))
         with path.open("rb") as file:
             return run_reference(Program(file), Truncation(1024, 1e-22), request)[0]
 
