@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: accuracy calibration demo setup dev etcd browser slurm lint test simulate faults fuzz bench pin
+.PHONY: accuracy calibration demo setup dev etcd browser slurm pennylane lint test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -57,13 +57,22 @@ slurm: $(BIN)/uv  ## Put Slurm in .venv/slurm, for the tests.
 		for deb in *.deb; do dpkg-deb --extract $$deb root || exit; done && mv root ../slurm \
 	) || echo "Slurm could not be fetched with apt-get, so its tests will be skipped." >&2
 
+# PennyLane's plugin needs an older Qiskit, Aer and autoray. Its test puts this folder first on Python's path.
+PENNYLANE_PINS := tests/primitives/pennylane-requirements.txt
+pennylane: .venv/lib/pennylane/.installed  ## Put PennyLane and all that it needs in .venv/lib/pennylane, for the tests.
+.venv/lib/pennylane/.installed: $(PENNYLANE_PINS) | $(BIN)/uv
+	rm -rf $(@D)
+	$(BIN)/uv pip install --quiet --python $(BIN)/python --target $(@D) --requirement $< || \
+		$(BIN)/pip install --quiet --target $(@D) --requirement $<
+	@touch $@
+
 lint: dev
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint etcd browser slurm
+test: lint etcd browser slurm pennylane
 	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal
 
 FIRST ?= 0
@@ -121,5 +130,6 @@ bench-queue: dev etcd
 	$(BENCH_PYTHON) -m benchmarks.cluster.busy_queue
 	$(BENCH_PYTHON) -m benchmarks.cluster.busy_queue --steady
 
-pin: $(BIN)/uv  ## Refresh requirements.txt after changing the dependencies.
+pin: $(BIN)/uv  ## Refresh the pinned versions after changing the dependencies.
 	$(BIN)/uv pip compile --quiet pyproject.toml --extra dev --no-header --no-annotate --python-version 3.11 -o requirements.txt
+	$(BIN)/uv pip compile --quiet pyproject.toml --extra pennylane --no-header --no-annotate --python-version 3.11 -o $(PENNYLANE_PINS)

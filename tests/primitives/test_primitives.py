@@ -113,6 +113,40 @@ def test_a_seed_repeats_the_samples_but_not_within_a_sweep():
     assert first[0].data.meas.num_shots == 1024
 
 
+def test_a_pub_overrules_the_call_which_overrules_the_options():
+    circuit, estimator = ghz(2), Estimator(4, default_precision=0.1)
+    estimator.options.default_precision = 0.2
+    pubs = [(circuit, "ZZ"), (circuit, "ZZ", None, 0.0)]
+    for precision, expected in (None, [0.2, 0]), (0.3, [0.3, 0]), (0, [0, 0]):
+        results = estimator.run(pubs, precision=precision).result()
+        assert [each.metadata["target_precision"] for each in results] == expected
+    with pytest.raises(BadInput, match="default_precision"):
+        Estimator(4, precision=0.01)
+
+    circuit.measure_all()
+    sampler = Sampler(4, options={"default_shots": 5})
+    for shots, expected in (None, [5, 3]), (7, [7, 3]):
+        results = sampler.run([circuit, (circuit, None, 3)], shots=shots).result()
+        assert [each.data.meas.num_shots for each in results] == expected
+
+
+def test_a_generator_as_the_seed_moves_on():
+    pubs = [ghz(2).measure_all(inplace=False)]
+    sampler, twin = (Sampler(2, seed=np.random.default_rng(1)) for _ in range(2))
+    first, second, again = (each.run(pubs).result()[0].data.meas for each in (sampler, sampler, twin))
+    assert first == again != second
+
+
+def test_circuits_that_measure_nothing_are_as_in_qiskit(recwarn):
+    unmeasured = QuantumCircuit(2, 3)
+    unmeasured.x(0)
+    ours, theirs = (each.run([unmeasured]).result()[0].data for each in (Sampler(2), StatevectorSampler()))
+    assert ours.c == theirs.c and not recwarn
+    with pytest.warns(UserWarning, match="no classical register"):
+        assert len(Sampler(2).run([ghz(2)]).result()[0].data) == 0
+    assert len(Sampler(2).run([]).result()) == len(Estimator(2).run([]).result()) == 0
+
+
 def test_there_is_no_ceiling_on_qubits():
     circuit = ghz(300)
     circuit.x(0)

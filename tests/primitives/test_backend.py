@@ -1,0 +1,103 @@
+"""The backend, against Aer's results and through Qiskit's transpiler."""
+
+import copy
+
+import numpy as np
+import pytest
+from qiskit import ClassicalRegister, QiskitError, QuantumCircuit, QuantumRegister, transpile
+from qiskit.circuit import Clbit
+from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
+from qiskit.providers import JobStatus
+from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
+from qiskit_aer import AerSimulator
+
+from bondchain.client import Client
+from bondchain.errors import BadInput
+from bondchain.primitives import Backend
+from tests.circuits import brickwork, ghz
+from tests.command import shared_cluster
+
+
+def measured(circuit: QuantumCircuit) -> QuantumCircuit:
+    return circuit.measure_all(inplace=False)
+
+
+def test_counts_and_memory_have_the_format_of_aers():
+    wide, narrow = ClassicalRegister(70, "wide"), ClassicalRegister(2, "narrow")
+    registers = QuantumCircuit(QuantumRegister(4), wide, narrow, name="registers", metadata={"step": 3})
+    registers.x([0, 3])
+    registers.measure([0, 1, 3, 3], [wide[68], wide[0], wide[2], narrow[1]])
+    loose = QuantumCircuit(QuantumRegister(2), [Clbit(), Clbit(), Clbit()], name="loose")
+    loose.x(1)
+    loose.measure([0, 1], [2, 0])
+    circuits = [registers, loose]
+    ours, aers = (each.run(circuits, shots=3, memory=True).result() for each in (Backend(2), AerSimulator()))
+    assert ours.success and ours.get_counts() == aers.get_counts()
+    for circuit in circuits:
+        assert ours.get_memory(circuit) == aers.get_memory(circuit)
+    assert ours.results[0].header["metadata"] == {"step": 3}
+
+
+def test_a_circuit_with_no_classical_bits_has_no_counts():
+    result = Backend(2).run([ghz(2), QuantumCircuit(2, 2)], shots=5).result()
+    assert result.get_counts(1) == {"00": 5}
+    with pytest.raises(QiskitError, match="No counts"):
+        result.get_counts(0)
+
+
+def test_options_are_set_in_qiskits_three_places():
+    circuit, backend = measured(brickwork(8, 8)), Backend(2, shots=7)
+    backend.set_options(seed_simulator=1, max_bond=16)
+    job = backend.run(circuit)
+    first, again = job.result(), copy.deepcopy(backend).run(circuit, seed_simulator=None).result()
+    assert (job.status(), job.backend(), job.job_id()) == (JobStatus.DONE, backend, first.job_id)
+    assert first.get_counts() == again.get_counts() and sum(first.get_counts().values()) == 7
+    assert first.results[0].metadata["truncation_error"] < 1e-12
+    with pytest.warns(UserWarning, match="fidelity"):
+        assert backend.run(circuit, max_bond=1).result().results[0].metadata["truncation_error"] > 0.1
+    assert backend.options.max_bond == 16
+    with pytest.raises(BadInput, match="no option meas_level"):
+        backend.run(circuit, meas_level=1)
+    with pytest.raises(BadInput, match="bond cap"):
+        Backend(0)
+
+
+@pytest.mark.parametrize("level", range(4))
+def test_the_transpiler_neither_unfolds_nor_routes_nor_widens(level):
+    circuit = QuantumCircuit(300)
+    circuit.h(0)
+    circuit.cx(0, 299)
+    circuit.rzz(0.3, 299, 7)
+    circuit.ccx(7, 0, 150)
+    circuit.unitary(random_unitary(4, seed=1), [150, 151])
+    with circuit.for_loop(range(3)):
+        circuit.cry(0.1, 0, 2)
+    transpiled = transpile(circuit, Backend(8), optimization_level=level)
+    assert transpiled.layout is None and transpiled == circuit
+
+
+def test_there_is_no_ceiling_on_qubits():
+    backend = Backend(2, seed_simulator=0)
+    counts = backend.run(transpile(measured(ghz(1000)), backend), shots=32).result().get_counts()
+    assert counts.keys() == {"0" * 1000, "1" * 1000}
+
+
+def test_qiskits_own_primitives_run_on_it():
+    circuit, operator = brickwork(5, 4), SparsePauliOp(["IIXYZ", "ZZIII"], [0.5, -1])
+    state, on_us = Statevector(circuit), {"backend": Backend(4), "options": {"seed_simulator": 3}}
+    (estimate,) = BackendEstimatorV2(**on_us).run([(circuit, operator)], precision=0.01).result()
+    assert abs(estimate.data.evs - state.expectation_value(operator).real) < 4 * estimate.data.stds < 0.07
+    (samples,) = BackendSamplerV2(**on_us).run([measured(circuit)], shots=10_000).result()
+    counts = samples.data.meas.get_int_counts()
+    np.testing.assert_allclose(
+        [counts.get(k, 0) / 10_000 for k in range(32)], state.probabilities(), atol=0.02
+    )
+
+
+def test_a_list_is_one_submission_to_a_cluster_and_has_the_same_counts(tmp_path, monkeypatch):
+    circuits, submit, submitted = [measured(brickwork(6, 4, seed)) for seed in range(5)], Client.submit, []
+    monkeypatch.setattr(Client, "submit", lambda *arguments: submitted.append(1) or submit(*arguments))
+    with shared_cluster(tmp_path) as where:
+        there = Backend(8, **where).run(circuits, seed_simulator=2).result()
+    assert len(submitted) == 1
+    assert there.get_counts() == Backend(8).run(circuits, seed_simulator=2).result().get_counts()
