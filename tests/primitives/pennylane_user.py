@@ -1,6 +1,7 @@
 """Ordinary PennyLane code, on our backend and on PennyLane's own simulator. test_libraries.py runs it."""
 
 import pennylane as qml
+from numpy.testing import assert_allclose
 from pennylane import numpy as np
 
 from bondchain.primitives import Backend
@@ -46,8 +47,8 @@ for function in energy, probabilities, swapped:
         qml.QNode(function, device(3), shots=SHOTS),
         qml.QNode(function, qml.device("default.qubit")),
     )
-    np.testing.assert_allclose(ours(WEIGHTS), exact(WEIGHTS), atol=FIVE_SIGMA)
+    assert_allclose(ours(WEIGHTS), exact(WEIGHTS), atol=FIVE_SIGMA)
     if function is energy:
-        np.testing.assert_allclose(qml.grad(ours)(WEIGHTS), qml.grad(exact)(WEIGHTS), atol=FIVE_SIGMA)
+        assert_allclose(qml.grad(ours)(WEIGHTS), qml.grad(exact)(WEIGHTS), atol=FIVE_SIGMA)
 
 assert qml.QNode(cat_state, device(100), shots=100)().keys() == {"1" + "0" * 99, "0" + "1" * 99}

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from qiskit import ClassicalRegister, QiskitError, QuantumCircuit, QuantumRegister, transpile
 from qiskit.circuit import Clbit
+from qiskit.circuit.library import PauliEvolutionGate, QFTGate
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
 from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
@@ -70,10 +71,14 @@ def test_the_transpiler_neither_unfolds_nor_routes_nor_widens(level):
     circuit.rzz(0.3, 299, 7)
     circuit.ccx(7, 0, 150)
     circuit.unitary(random_unitary(4, seed=1), [150, 151])
+    circuit.append(PauliEvolutionGate(SparsePauliOp(["XXI", "IYY", "ZZI"]), 0.1), [7, 8, 9])
+    circuit.append(QFTGate(3), [0, 8, 9])
+    circuit.mcx([0, 1, 7, 8, 9], 10)
     with circuit.for_loop(range(3)):
         circuit.cry(0.1, 0, 2)
     transpiled = transpile(circuit, Backend(8), optimization_level=level)
     assert transpiled.layout is None and transpiled == circuit
+    assert Backend(8).run(measured(transpiled), shots=1).result().success
 
 
 def test_there_is_no_ceiling_on_qubits():

@@ -7,8 +7,7 @@ from importlib.metadata import version
 from typing import Any
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import BoxOp, ForLoopOp
-from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit import BoxOp, ForLoopOp, library
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import BackendV2, Options
 from qiskit.result import Result as QiskitResult
@@ -21,6 +20,19 @@ from bondchain.frontend.options import ACCURACY
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import QUALITY, Launcher, QiskitJob
 from bondchain.primitives.sampler import DEFAULT_SHOTS, launcher_of_shots, packed, work_for_shots
+
+# Beside the standard gates. The transpiler would unfold these into the fewest gates, however distant their
+# qubits are: for a Heisenberg chain's evolution, that takes six times as many gates once they are routed.
+_KEPT_WHOLE = {
+    "PauliEvolution": library.PauliEvolutionGate,
+    "mcphase": library.MCPhaseGate,
+    "mcx": library.MCXGate,
+    "qft": library.QFTGate,
+    "state_preparation": library.StatePreparation,
+    "unitary": library.UnitaryGate,
+    "box": BoxOp,
+    "for_loop": ForLoopOp,
+}
 
 
 class Backend(BackendV2):  # type: ignore[misc]
@@ -99,9 +111,9 @@ def _target() -> Target:
     Our own compiler knows what a swap costs on a chain, and fuses gates anyway.
     """
     target = Target(num_qubits=None)
-    for name, operation in get_standard_gate_name_mapping().items():
+    for name, operation in library.get_standard_gate_name_mapping().items():
         target.add_instruction(operation, name=name)
-    for name, kind in {"unitary": UnitaryGate, "for_loop": ForLoopOp, "box": BoxOp}.items():
+    for name, kind in _KEPT_WHOLE.items():
         target.add_instruction(kind, name=name)
     return target
 
