@@ -12,6 +12,7 @@
     cost.py      what a gate costs in time and memory
     fidelity.py  how much truncation has taken
     travel.py    how far an error can travel along the chain
+    dynamic/     gates whose matrix is chosen at run time: measurement, feed-forward and noise
     tiles.py     the loop that runs a node's small gates
     native.py    loading the compiled kernel, whose C is in kernel/
 

@@ -66,6 +66,8 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # They differ only if there are no barriers. See readout/numbering.py.
     start_order: tuple[int, ...] = ()
     qubit_order: tuple[int, ...] = ()
+    # The lowest layer in which a gate has a recipe (dynamic/recipes.py). Below it, all trajectories are alike.
+    dynamic_from: int | None = None
 
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""

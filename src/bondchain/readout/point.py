@@ -64,6 +64,7 @@ class Point(Struct, frozen=True):
     entropies: list[float] = []
     spectra: dict[int, list[float]] = {}
     amplitudes: dict[str, Amplitude] = {}
+    bits: str = ""  # Of a dynamic program: character i is classical bit i, as the gates so far have left it.
     probed: bytes = b""  # For this and the next, see Probes.
     least_weights: bytes = b""
     samples: list[str] = []  # This and the next three are filled in only at a final point.

@@ -48,6 +48,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     exact_readout: bool = False  # Sweep the whole chain in turn, and not all its stretches at once.
     keep_order: bool = False  # Keep qubit i on site i. Otherwise the compiler may choose a better order.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
+    trajectory: int = 0  # With the seed, this decides the outcomes of a dynamic program.
 
     @property
     def wants_series(self) -> bool:
