@@ -7,10 +7,10 @@ from operator import attrgetter
 import numpy as np
 from scipy.stats import unitary_group
 
+from bondchain.mps.contraction import Contractions
 from bondchain.mps.native import kernel
 from bondchain.mps.site import SCALARS, Site
 from bondchain.mps.tensor import BlockTensor
-from bondchain.readout.environment import Contractions
 
 
 def noise(rng, *shape):

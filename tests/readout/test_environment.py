@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from bondchain.mps.contraction import Contractions, turning_weights, weights_of
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.tensor import Block, BlockTensor
 from bondchain.readout import environment
-from bondchain.readout.environment import Contractions
 from bondchain.reference.fingerprint import noise
 
 FLIP = np.array([[0.5, 1 - 2j], [1 + 2j, -1]])
@@ -42,7 +42,7 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
     if seed % 2:
         site = replace(site, data=site.data.astype(np.complex64))
     left_half, right_half = work.left_half(left, site), work.right_half(site, right)
-    closed = work.close_left(left_half, site, environment.weights_of(FLIP), factor=0.25)
+    closed = work.close_left(left_half, site, weights_of(FLIP), factor=0.25)
     tensors = [left_half, right_half, closed, work.close_right(right_half, site)]
     traces = [
         work.join(left_half, right_half, diagonal_size=sum(left_sizes)),
@@ -50,7 +50,7 @@ def crossing(left_sizes, right_sizes, seed, is_single=False, threads=1):
     ]
     rows, chances = scattered((5,), left_sizes, seed + 2, (0,)), np.linspace(0.1, 0.9, 5)
     half = scattered(left_sizes, right_sizes, seed + 3)
-    drawn = work.draw(rows, site, half, environment.turning_weights(np.eye(2)), chances)
+    drawn = work.draw(rows, site, half, turning_weights(np.eye(2)), chances)
     results = work.run(threads)
 
     b, lf, rt = site.dense(), left.dense()[:, 0], right.dense()[:, 0]
@@ -98,7 +98,7 @@ def test_bits_depend_on_neither_threads_nor_the_width_of_registers(monkeypatch, 
 
     expected = bits(1)
     for build in kernel.builds()[:-1]:  # The portable build may not fuse.
-        monkeypatch.setattr(environment, "kernel", Kernel(build))
+        monkeypatch.setattr("bondchain.mps.contraction.kernel", Kernel(build))
         assert bits(3) == expected
 
 

@@ -14,11 +14,11 @@ from msgspec.structs import replace
 from scipy.stats import chisquare
 
 from bondchain.errors import BadInput
+from bondchain.mps.contraction import Contractions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.site import zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import reading
-from bondchain.readout.environment import Contractions
 from bondchain.readout.pauli_strings import open_strings_for
 from bondchain.readout.point import PAIR_LETTERS, Point, unpack
 from bondchain.readout.reading import Reader

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from scipy.linalg import expm
 
 from bondchain.mps.basis import USERS_AXIS, basis_matrices
+from bondchain.mps.contraction import Contractions
 from bondchain.mps.gate import Truncation
 from bondchain.mps.tensor import BlockTensor
 from bondchain.readout import environment, stretches, walks
@@ -226,14 +227,14 @@ def test_walks_undo_the_basis_in_which_a_site_is_stored():
 def test_single_precision_sites_are_crossed_in_it_only_where_that_is_allowed(monkeypatch):
     program, sites = state("random")
     sites = [replace(s, tensor=replace(s.tensor, data=s.tensor.data.astype(np.complex64))) for s in sites]
-    run, precisions = environment.Contractions.run, set()
+    run, precisions = Contractions.run, set()
 
     def watched(*arguments):
         results = run(*arguments)
         precisions.update(made[2].dtype.name for made in results.made if made)
         return results
 
-    monkeypatch.setattr(environment.Contractions, "run", watched)
+    monkeypatch.setattr(Contractions, "run", watched)
     exact, _ = reading(program, sites, observables=LOCAL, exact_readout=True)
     reading(program, sites, entropies=True)
     reading(program, [replace(site, discarded=1e-6) for site in sites])

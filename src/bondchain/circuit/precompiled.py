@@ -14,6 +14,8 @@ from bondchain.circuit import refusals
 from bondchain.circuit.operations import are_unitary
 from bondchain.errors import Corrupt
 from bondchain.mps.basis import USERS_AXIS, are_axes
+from bondchain.mps.dynamic.recipes import NO_RECIPE
+from bondchain.mps.dynamic.table import is_physical
 from bondchain.mps.pages import history_after
 from bondchain.mps.program import Header, Program, ProgramWriter
 from bondchain.mps.tensor import Array
@@ -48,6 +50,8 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
     in_order, has_gates_past_the_end = [0, *claimed.barrier_layers, depth], len(right_layers[-1]) > 0
     if depth > len(layers) or has_gates_past_the_end or in_order != sorted(in_order):
         raise Corrupt("the program's layers are out of range")
+    if not 0 <= (claimed.dynamic_from or 0) <= depth:
+        raise Corrupt(_MISMATCH)
     is_digest_right = len(claimed.digest) == _OLD_DIGEST_LENGTH or claimed.digest == writer.digest()
     if (claimed.gate_count, claimed.depth) != (len(layers), depth) or not is_digest_right:
         raise Corrupt(_MISMATCH)
@@ -67,6 +71,11 @@ def _copy_steps(program: Program, site: int, writer: ProgramWriter) -> tuple[Arr
             if not are_axes(page.axes) or tuple(page.axes[0]) != axis:
                 raise Corrupt(f"the program's bases for site {site} are damaged")
             axis = tuple(page.axes[-1])
+        if page.recipes:
+            if not is_physical(page.recipes):
+                raise Corrupt(f"the program has a channel on site {site} whose chances do not add up to 1")
+            if np.any(page.layers[np.array(page.recipes.numbers) != NO_RECIPE] < (header.dynamic_from or 0)):
+                raise Corrupt(_MISMATCH)
         writer.add_page(raw)
         pages.append((page.layers, page.bonds))
     if header.final_axes and axis != header.final_axes[site]:

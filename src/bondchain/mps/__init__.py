@@ -4,6 +4,7 @@
     tensor.py    a site's tensor, stored in blocks
     gate.py      the gate, a pure function of two sites
     update.py    the same rule in plain NumPy, to read and to test against
+    contraction.py  other products of tensors, for readings and measurements
     basis.py     the basis in which a site is stored
     charges.py   which charges the gates conserve
     program.py   the compiled circuit, as layers of two-site gates

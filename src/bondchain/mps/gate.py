@@ -10,11 +10,13 @@ from typing import Any
 
 import numpy as np
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from bondchain.mps.cost import COST_TERMS_S, SINGLE_PRECISION_COST
+from bondchain.mps.dynamic import drawing
+from bondchain.mps.dynamic.table import as_array
 from bondchain.mps.native import for_kernel, kernel, single_threaded, tensor_for_kernel
-from bondchain.mps.pages import Page
+from bondchain.mps.pages import Page, history_after
 from bondchain.mps.program import Program
 from bondchain.mps.site import RUNNING_TOTALS, Site
 from bondchain.mps.tensor import Array, BlockTensor
@@ -26,7 +28,7 @@ PRECISIONS = ("auto", "double")
 # With "auto", a weak gate may start from its bond's old basis, and need no eigenproblem: see update.py.
 UPDATES = ("auto", "full")
 
-# The fields of a Site that follow its arrays. This is the Record of kernel/batch.c.
+# The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
@@ -63,7 +65,32 @@ def advance(program: Program, left: Site, right: Site, truncation: Truncation, t
     `threads` is the size of the process's pool of cores (kernel/work.c). Those that are idle help.
     """
     pages = program.page(left.index, left.clock), program.page(right.index, right.clock)
+    if program.is_at_recipe(left) and program.next_step(left) == program.next_step(right):
+        return _follow_recipe(program, left, right, truncation, threads)
     return _run(left, right, pages, truncation, threads)
+
+
+def _follow_recipe(
+    program: Program, left: Site, right: Site, truncation: Truncation, threads: int
+) -> SitePair:
+    page = program.page(left.index, left.clock)
+    step = left.clock - page.first_clock
+    assert page.recipes
+    recipe = page.recipes.recipe(step)
+    ones, densities = {*left.bits, *right.bits}, drawing.Densities(left, right, threads)
+    matrix = drawing.follow(page, step, program.trajectory, ones, densities)
+    left, right = drawing.hand_out(recipe, ones, left, right)
+    if recipe.staircase or any(action.draws_from_state for action in recipe.actions):
+        truncation = replace(truncation, update="full")  # A warm gate trusts the old Schmidt vectors.
+    elif matrix == drawing.IDENTITY:
+        return _passed(left, page, step), _passed(right, page, step)
+    return apply_gate(left, right, as_array(matrix)[0], page.layers.item(step), truncation, threads)
+
+
+def _passed(site: Site, page: Page, step: int) -> Site:
+    """The site after a gate that needs no arithmetic."""
+    history = history_after(site.history, page.layers[step : step + 1], page.bonds[step : step + 1])
+    return replace(site, clock=site.clock + 1, layer=page.layers.item(step) + 1, history=history)
 
 
 def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation, threads: int) -> SitePair:
@@ -73,7 +100,7 @@ def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation,
     raise_if_failed(failure, left.index)
     if new_left is None:
         raise ValueError(f"sites {left.index} and {right.index} have no gate in common next")
-    return site_from_kernel(left.index, *new_left), site_from_kernel(right.index, *new_right)
+    return site_from_kernel(left, *new_left), site_from_kernel(right, *new_right)
 
 
 def raise_if_failed(failure: int, bond: int) -> None:
@@ -93,13 +120,14 @@ def settings_for_kernel(truncation: Truncation, threads: int) -> tuple[object, .
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
     """As `read_site` in kernel/module.c takes them. It points into them, so keep them while it runs."""
-    step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:])
+    step, record = site.clock - page.first_clock, _RECORD.pack(*astuple(site)[3:-1])
     return (
         site.index, step, record, tensor_for_kernel(site.tensor), for_kernel(site.schmidt, float),
         page.layers, page.bonds, page.slots, page.matrices,
     )  # fmt: skip
 
 
-def site_from_kernel(index: int, tensor: tuple[Any, ...], schmidt: bytes, record: bytes) -> Site:
+def site_from_kernel(old: Site, tensor: tuple[Any, ...], schmidt: bytes, record: bytes) -> Site:
     """From what `write_site` in kernel/module.c makes."""
-    return Site(index, BlockTensor(*tensor), np.frombuffer(schmidt), *_RECORD.unpack(record))
+    rest = *_RECORD.unpack(record), old.bits
+    return Site(old.index, BlockTensor(*tensor), np.frombuffer(schmidt), *rest)

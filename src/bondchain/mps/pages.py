@@ -14,6 +14,7 @@ import xxhash
 from msgspec import Struct
 
 from bondchain.errors import Corrupt
+from bondchain.mps.dynamic.table import RecipeTable
 from bondchain.mps.tensor import Array
 
 # A page should hold about PAGE_MATRICES different matrices at most, which are 20 KiB. If no bond has more
@@ -35,6 +36,8 @@ class Page(Struct, frozen=True, gc=False):
     slots: Array  # uint32: where the step's matrix is in `matrices`. Only for steps on the right bond.
     matrices: Array  # complex128[:, 4, 4], row 2p+q and column 2s+t, the left site most significant.
     axes: Array | None = None  # Of the site's basis, before the first step and after each. See basis.py.
+    recipes: RecipeTable | None = None  # Only a dynamic program has them.
+    stops: tuple[int, ...] = ()  # The layers of the recipes that need their sites, and so leave the kernel.
 
 
 def history_after(history: int, layers: Array, bonds: Array) -> int:

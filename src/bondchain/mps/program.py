@@ -11,6 +11,7 @@ import heapq
 import threading
 import zlib
 from collections.abc import Iterator, Sequence
+from copy import copy
 from typing import IO, Annotated, Any
 
 import msgspec
@@ -23,6 +24,9 @@ from bondchain.errors import Corrupt
 from bondchain.mps import pages
 from bondchain.mps.basis import USERS_AXIS, Axis, SiteBases, basis_matrices
 from bondchain.mps.charges import Symmetry
+from bondchain.mps.dynamic import table as recipe_table
+from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
 from bondchain.mps.pages import Page, history_after
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
@@ -66,7 +70,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     # They differ only if there are no barriers. See readout/numbering.py.
     start_order: tuple[int, ...] = ()
     qubit_order: tuple[int, ...] = ()
-    # The lowest layer in which a gate has a recipe (dynamic/recipes.py). Below it, all trajectories are alike.
+    # The lowest layer in which a gate has a recipe (dynamic/recipes.py). Below it, all trajectories agree.
     dynamic_from: int | None = None
 
     def has_users_state(self, layer: int) -> bool:
@@ -127,6 +131,7 @@ class Program:
         self._first_pages = np.concatenate([[0], np.cumsum(self.step_counts // self.page_steps + 1)])
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
+        self.trajectory, self._shared_pages = Trajectory(), dict[tuple[int, int], Page]()
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
 
     def _is_consistent(self) -> bool:
@@ -142,17 +147,36 @@ class Program:
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
 
+    @property
+    def is_dynamic(self) -> bool:
+        return self.header.dynamic_from is not None
+
+    def for_trajectory(self, seed: int | None, number: int) -> "Program":
+        """The same program with other random numbers. It shares the file, and the pages as they were read."""
+        if not self.is_dynamic:
+            return self
+        other = copy(self)
+        other.trajectory, other._pages = Trajectory(seed or 0, number), {}
+        return other
+
     def page(self, site: int, clock: int) -> Page:
         """The page with this step. After a site's last step, a page that ends just before `clock`."""
         page = self._pages.get(site)
         if page is None or not 0 <= clock - page.first_clock < self.page_steps:
-            _, page = self._read_page(site, clock // self.page_steps)
-            with self._lock:
-                self._pages.pop(site, None)
-                self._pages[site] = page
-                if len(self._pages) > CACHED_PAGES:
-                    del self._pages[next(iter(self._pages))]
+            place = site, clock // self.page_steps
+            page = self._shared_pages.get(place) or self._read_page(*place)[1]
+            if self.is_dynamic:
+                self._remember(self._shared_pages, place, page)
+                page = drawn_ahead(page, self.trajectory)
+            self._remember(self._pages, site, page)
         return page
+
+    def _remember(self, cache: dict[Any, Page], key: object, page: Page) -> None:
+        with self._lock:
+            cache.pop(key, None)
+            cache[key] = page
+            if len(cache) > CACHED_PAGES:
+                del cache[next(iter(cache))]
 
     def next_step(self, site: Site) -> tuple[int, int]:
         """The layer and bond of the site's next gate; (depth, its own index) if it has had them all."""
@@ -161,6 +185,10 @@ class Program:
         if at == len(page.layers):
             return self.depth, site.index
         return page.layers.item(at), page.bonds.item(at)
+
+    def is_at_recipe(self, site: Site) -> bool:
+        """Is this the left site of its next gate, whose recipe must see both sites? The kernel cannot."""
+        return self.is_dynamic and self.next_step(site)[0] in self.page(site.index, site.clock).stops
 
     def is_at(self, site: Site, layer: int) -> bool:
         """Has the site had exactly its gates below this layer, once each and in order?"""
@@ -180,7 +208,7 @@ class Program:
         return x, y, z
 
     def stored_gates(self) -> Iterator[tuple[int, int, Array]]:
-        """Every (layer, bond, matrix), in order of gate index, as they are applied: from basis to basis."""
+        """Every (layer, bond, matrix), in order of gate index, from basis to basis, and without recipes."""
         return heapq.merge(*map(self._gates_on, range(self.site_count - 1)))
 
     def gates(self) -> Iterator[tuple[int, int, Array]]:
@@ -222,10 +250,15 @@ class Program:
 
     def _read_page(self, site: int, number: int) -> tuple[bytes, Page]:
         start, stop = self._page_offsets[self._first_pages.item(site) + number :][:2].tolist()
-        raw = pages.inflate(self._read(start, stop - start), pages.MAX_PAGE_BYTES, f"page for site {site}")
+        most_bytes = pages.MAX_PAGE_BYTES + self.is_dynamic * recipe_table.MAX_TABLE_BYTES
+        raw = pages.inflate(self._read(start, stop - start), most_bytes, f"page for site {site}")
         first_clock = number * self.page_steps
         clocks = range(first_clock, min(first_clock + self.page_steps, self.step_counts.item(site)))
-        return raw, pages.decode(raw, site, clocks, bool(self.header.final_axes), self._gather_matrices)
+        recipes, steps = recipe_table.decode(raw, site, len(clocks)) if self.is_dynamic else (None, raw)
+        page = pages.decode(steps, site, clocks, bool(self.header.final_axes), self._gather_matrices)
+        if recipes and np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):
+            raise Corrupt(f"the program has a recipe on the left bond of site {site}")
+        return raw, replace(page, recipes=recipes)
 
     def _gather_matrices(self, numbers: Array) -> Array:
         """The numbers are ascending. Matrices that lie close together are read at once."""
@@ -295,14 +328,23 @@ def write_program(
     swap_count: int = 0,
     barrier_layers: tuple[int, ...] = (),
     bases: SiteBases | None = None,
+    recipes: Sequence[Recipe] = (),
+    recipe_numbers: Array | None = None,
     **other_header_fields: Any,
 ) -> Header:
-    """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k]."""
+    """Write gates given in any order: gate k is matrices[numbers[k]] on bonds[k] in layers[k].
+
+    It also has recipes[recipe_numbers[k]], unless that number is NO_RECIPE. Actions name `matrices` too.
+    """
     site_count = max(2, qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     speeds = band_speeds(layers, numbers, matrices, depth)
     header = Header(*counts, barrier_layers, digest="", speeds=speeds, **other_header_fields)
+    if recipe_numbers is not None and len(recipe_layers := layers[recipe_numbers != NO_RECIPE]):
+        header = replace(header, dynamic_from=int(recipe_layers.min()), speeds=())  # Outcomes act at once.
+    else:
+        recipe_numbers = None
     writer = ProgramWriter(file, header)
 
     # Sorted by bond, the gates on the left and the right bond of a site lie side by side.
@@ -310,7 +352,7 @@ def write_program(
     edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
     doubled_layers, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
     table = _MatrixTable(writer, matrices, np.split(numbers, edges[2:-1]))
-    page_steps, final_axes = table.page_steps, []
+    page_steps, final_axes = table.page_steps if recipe_numbers is None else pages.SHORT_PAGE_STEPS, []
     for site in range(site_count):
         start, middle, stop = edges[site : site + 3].tolist()
         steps = doubled_layers[start:stop] + (np.arange(start, stop) >= middle)  # As in pages.encode.
@@ -323,7 +365,11 @@ def write_program(
         for first in range(0, len(steps) + 1, page_steps):
             page, page_axes = steps[first : first + page_steps], axes[first : first + page_steps + 1]
             on_right_bond = own_numbers[first : first + page_steps][page & 1 == 1]
-            writer.add_page(pages.encode(history, page, *table.select(on_right_bond), page_axes))
+            raw = pages.encode(history, page, *table.select(on_right_bond), page_axes)
+            if recipe_numbers is not None:
+                of_gates = recipe_numbers[by_bond[start + order[first : first + page_steps]]]
+                raw = recipe_table.encode(np.where(page & 1, of_gates, NO_RECIPE), recipes, matrices) + raw
+            writer.add_page(raw)
             history = history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
     if bases and np.any(bases.start_axes != USERS_AXIS):

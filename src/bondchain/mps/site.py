@@ -2,7 +2,7 @@
 
 Error and history travel inside the site, so they migrate and roll back with it for free.
 
-The floats at the end of a site are its *running totals*: what the gates on its left bond have added up to.
+The floats in a site are its *running totals*: what the gates on its left bond have added up to.
 To add one, list it here and in kernel/batch.c: shards, readings and saved states follow this class.
 
 A *shard* is a file of sites. Checkpoints and saved states are made of them, and this module has their format.
@@ -40,6 +40,7 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
     warm_gates: float = 0.0  # How many gates started from the old basis.
     warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
+    bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
 
 
 def zero_site(index: int, start_bits: str = "") -> Site:
@@ -81,6 +82,7 @@ def write_sites(file: IO[bytes], sites: Sequence[Site], order: Sequence[int] = (
     arrays = {f"{name}_{s.index}": array for s in sites for name, array in stored_arrays(s.tensor).items()}
     arrays |= {f"schmidt_{site.index}": site.schmidt for site in sites}
     arrays |= {"qubit_order": np.array(order, "<i8")} if order else {}
+    arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites if site.bits}
     np.savez(file, allow_pickle=False, sites=table, **arrays)
 
 
@@ -110,6 +112,8 @@ def _read_site(shard: zipfile.ZipFile, scalars: dict[str, Any]) -> Site:
         tensor = BlockTensor.from_table(table, _read_array(shard, f"blocks_{index}", _ENTRY_TYPES, 1))
     if tensor.shape[0] != len(schmidt):
         raise ValueError(f"site {index} has shape {tensor.shape} and {len(schmidt)} Schmidt values")
+    if f"bits_{index}.npy" in shard.NameToInfo:
+        scalars["bits"] = tuple(_read_array(shard, f"bits_{index}", ["<u4"], 1).tolist())
     scalars.pop("same_from_cap", None)
     # Release 0.1 did not sum amplitudes. This is the most that so many gates' roots can add up to.
     scalars.setdefault("discarded_amplitude", math.sqrt(max(1, scalars["clock"]) * abs(scalars["discarded"])))

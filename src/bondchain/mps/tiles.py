@@ -11,6 +11,7 @@ memory. With one thread and no waiting it is deterministic, so the fault simulat
 import ctypes
 import sys
 import weakref
+from bisect import bisect_left
 from collections.abc import Sequence
 
 from bondchain.mps import gate
@@ -70,12 +71,19 @@ class TileLoop:
         """The site may have the gates below one layer on its left bond, and below another on its right.
 
         It also comes out at the end of its page of the program. If it has a bond above `widest`, its next
-        gate is not run: both of that gate's sites come out once they are ready for it.
+        gate is not run: both of that gate's sites come out once they are ready for it. So do those of a gate
+        whose recipe needs them.
         Among gates whose sites have equal clocks, the lowest `rank` goes first. It is at most LAST_RANK.
         """
         index = site.index
         assert index not in self._borrowed, f"site {index} is in the loop twice"
-        fields = gate.site_for_kernel(site, self._program.page(index, site.clock))
+        page = self._program.page(index, site.clock)
+        if page.stops and site.layer <= page.stops[-1]:
+            if self._program.is_at_recipe(site):
+                widest = 0
+            else:
+                right_stop = min(right_stop, page.stops[bisect_left(page.stops, site.layer)])
+        fields = gate.site_for_kernel(site, page)
         self._borrowed[index] = site, fields
         kernel.put_site(self._address, fields, left_stop, right_stop, widest, rank)
 
@@ -92,7 +100,7 @@ class TileLoop:
         while len(sites) < most_sites and (taken := kernel.take_site(self._address)):
             index, new = taken
             old, _ = self._borrowed.pop(index)
-            sites.append(gate.site_from_kernel(index, *new) if new else old)
+            sites.append(gate.site_from_kernel(old, *new) if new else old)
         return sites
 
     def call_back(self, sites: range = range(0), thread_count: int = 0) -> None:
@@ -109,8 +117,14 @@ def run_to_end(
     """All the gates that these sites have left below this layer, on this thread alone."""
     loop, finished, never = TileLoop(program, truncation, 1), list[Site](), sys.maxsize
     while len(finished) < program.site_count:
-        for site in sites:
-            if program.next_step(site)[0] >= min(layer, program.depth):
+        out, end = {site.index: site for site in sites}, min(layer, program.depth)
+        for index in sorted(out):
+            site, partner = out[index], out.get(index + 1)
+            if partner and program.is_at_recipe(site):
+                step = program.next_step(site)
+                if step[0] < end and program.next_step(partner) == step:
+                    site, out[index + 1] = gate.advance(program, site, partner, truncation)
+            if program.next_step(site)[0] >= end:
                 finished.append(site)
             else:
                 loop.put(site, layer, layer, never, 0)

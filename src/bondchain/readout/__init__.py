@@ -13,7 +13,7 @@ A *reading* turns the sites at one layer into a *point*. docs/method.md has the 
     pauli_strings.py  longer Pauli strings, sums of strings, and correlation tables
     walks.py          what is carried along the chain from site to site: samples and amplitudes
     stretches.py      the two environments that all of those need, found on all stretches of the chain at once
-    environment.py    an environment, and the products that the kernel makes of it
+    environment.py    an environment, and what follows from one or two of them
 
     How it is spread over threads and nodes, whatever is read
     steps.py          the plain data that goes from step to step

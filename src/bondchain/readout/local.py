@@ -10,7 +10,8 @@ For a pair, each site is closed with the *parts* |0><0|, |1><1| and |0><1| on it
 So all 15 strings on a pair cost little more than one. The steps only collect these small matrices. They are
 turned into Pauli strings once, for the whole chain, where the point is made.
 
-The same steps collect each site's running totals and digest, and find the Schmidt values of its right bond.
+The same steps collect each site's running totals, digest and classical bits, and find the Schmidt values of
+its right bond.
 """
 
 import struct
@@ -22,11 +23,11 @@ import xxhash
 from msgspec import msgpack
 
 from bondchain.mps.basis import basis_rotations
+from bondchain.mps.contraction import EACH_VALUE, FLIPS, Contractions, Operand
 from bondchain.mps.program import Header
 from bondchain.mps.site import RUNNING_TOTALS, Site, stored_arrays
 from bondchain.mps.tensor import Array
 from bondchain.readout import environment
-from bondchain.readout.environment import EACH_VALUE, Contractions, Operand
 from bondchain.readout.point import probed_bonds
 from bondchain.readout.request import PauliString, Quantities, Request
 from bondchain.readout.steps import LEFT, RIGHT, OpenPair, PartialResult, Resting, Step, StepDone, Topic
@@ -58,11 +59,13 @@ class LocalReader:
         self._spectrum_bonds = set(request.spectra)
         self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
         self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
+        self._takes_bits = header.dynamic_from is not None
+        self._bit_count = len(header.wiring.measured_qubits) * self._takes_bits
         # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
         pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}
         self._flips_pairs = self._has_bases or bool(pair_letters - {"Z"} or self._probed_bonds)
         # How many items its partial results have between them.
-        of_each_site = header.site_count * (1 + takes_digests)
+        of_each_site = header.site_count * (1 + takes_digests + self._takes_bits)
         self.item_count = of_each_site + len(qubits) + len(pairs) + len(self.schmidt_bonds)
 
     def visits(self, index: int) -> int:
@@ -113,7 +116,7 @@ class LocalReader:
         half = resting.halves[side]
         work.is_single = half.is_single
         close = work.close_left if side == LEFT else work.close_right
-        operators = (EACH_VALUE, environment.FLIPS[side]) if self._flips_pairs else (EACH_VALUE,)
+        operators = (EACH_VALUE, FLIPS[side]) if self._flips_pairs else (EACH_VALUE,)
         return [close(half, resting.site.tensor, operator) for operator in operators]
 
     def _describe(self, sites: Sequence[Site]) -> list[PartialResult]:
@@ -122,6 +125,9 @@ class LocalReader:
         found = [PartialResult(Topic.SUMMARIES, start, len(sites), np.array(rows, float).tobytes())]
         if self._takes_digests:
             found.append(PartialResult(Topic.DIGESTS, start, len(sites), b"".join(map(site_digest, sites))))
+        if self._takes_bits:
+            ones = [bit for site in sites for bit in site.bits if bit < self._bit_count]
+            found.append(PartialResult(Topic.BITS, start, len(sites), msgpack.encode(ones)))
         return found
 
     def _schmidt_values(self, resting: Resting) -> PartialResult:
@@ -133,6 +139,10 @@ class LocalReader:
         return PartialResult(Topic.SCHMIDT_VALUES, bond, 1, msgpack.encode(found))
 
     # The rest runs where the point is made. It gets the data of all partial results on a topic, in order.
+
+    def bits(self, found: list[bytes]) -> str:
+        ones = {bit for data in found for bit in msgpack.decode(data)}
+        return "".join("01"[bit in ones] for bit in range(self._bit_count))
 
     def entropies_and_spectra(self, found: list[bytes]) -> tuple[list[float], dict[int, list[float]]]:
         by_bond = dict(zip(sorted(self.schmidt_bonds), map(msgpack.decode, found), strict=True))
@@ -177,6 +187,7 @@ def site_digest(site: Site) -> bytes:
     for array in stored_arrays(site.tensor).values():
         digest.update(np.ascontiguousarray(array).data)
     digest.update(np.ascontiguousarray(site.schmidt, "<f8").data)
+    digest.update(struct.pack(f"<{len(site.bits)}I", *site.bits))
     return digest.digest()
 
 

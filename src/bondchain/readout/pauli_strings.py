@@ -22,9 +22,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from bondchain.mps.basis import USERS_AXIS, Axis, basis_rotations
+from bondchain.mps.contraction import IDENTITY, Contractions, Operand, weights_of
 from bondchain.mps.tensor import Array, BlockTensor
 from bondchain.readout import environment
-from bondchain.readout.environment import IDENTITY, Contractions, Environment, Operand
+from bondchain.readout.environment import Environment
 from bondchain.readout.local import LETTERS, LocalReader, in_users_bases, is_local, one_qubit_paulis
 from bondchain.readout.point import Correlations
 from bondchain.readout.request import PauliString, Quantities, Table
@@ -230,4 +231,4 @@ def _stored_pauli(letter: str, axis: Axis) -> bytes:
     """The user's Pauli matrix as an operator on a qubit that is stored in the basis with this axis."""
     terms = basis_rotations(np.array([axis]))[0, LETTERS.index(letter), 1:].tolist()
     x, y, z = (term if abs(term) > ROUNDING else 0.0 for term in terms)
-    return environment.weights_of([[z, complex(x, -y)], [complex(x, y), -z]])
+    return weights_of([[z, complex(x, -y)], [complex(x, y), -z]])

@@ -154,8 +154,9 @@ class Topic(IntEnum):
     QUBITS = 2
     PAIRS = 3
     SCHMIDT_VALUES = 4
-    WALK = 5
-    MISMATCH = 6
+    BITS = 5
+    WALK = 6
+    MISMATCH = 7
 
 
 class PartialResult(Struct, frozen=True, array_like=True, gc=False):

@@ -25,9 +25,10 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from bondchain.mps.contraction import Contractions, Operand
 from bondchain.mps.site import Site
 from bondchain.readout import environment
-from bondchain.readout.environment import OUTERMOST, Contractions, Environment, Operand
+from bondchain.readout.environment import OUTERMOST, Environment
 from bondchain.readout.plan import ReadoutPlan
 from bondchain.readout.steps import LEFT, Crossed, Resting, StepDone, StretchBoundary, SweepPass
 

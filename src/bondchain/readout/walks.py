@@ -16,9 +16,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.basis import Axis, basis_matrices
+from bondchain.mps.contraction import Contractions, Operand, turning_weights
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array, BlockTensor, Pattern
-from bondchain.readout.environment import Contractions, Operand, product_cost_s, turning_weights
+from bondchain.readout.environment import product_cost_s
 from bondchain.readout.point import Amplitude, Point
 from bondchain.readout.request import Request
 from bondchain.readout.steps import LEFT, RIGHT, Resting, Step, WalkState

@@ -9,10 +9,11 @@ from typing import Any
 import numpy as np
 
 from bondchain.errors import BadInput
+from bondchain.mps.contraction import Contractions
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
-from bondchain.readout.environment import OUTERMOST, Contractions
+from bondchain.readout.environment import OUTERMOST
 from bondchain.reference.state import load_state, outline_of
 
 LARGEST_BOND = 2048  # That the swaps may make. One swap at this size takes about half a minute.

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from bondchain.errors import BadInput
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.cost import workspace_bytes
-from bondchain.mps.gate import Truncation, apply_gate
+from bondchain.mps.gate import Truncation, advance, apply_gate
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, zero_site
@@ -58,14 +58,17 @@ def run_reference(
     `on_gate` gets the number of gates done and the sites, still in their bases, after every gate.
     `on_reading` gets how many readings are left, fractions too, after every step of one.
     `goes_on` is asked after every point. It gets those so far, and a way to the result that they make.
-    `run_layers` takes the place of the loop over gates. Then neither `until` nor `on_gate` may be given.
+    `run_layers` takes the place of the loop over gates. Then neither `until` nor `on_gate` may be given, and
+    `start` may be at any layer up to that of the first reading.
     """
     began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
     check_truncation(truncation)
+    program = program.for_trajectory(request.seed, request.trajectory)
     reader, points = Reader(program, request), list[Point]()
     stops = _stops(program, reader, until)
     sites = list(start or (zero_site(index, reader.start_bits) for index in range(program.site_count)))
-    assert [(site.index, site.clock) for site in sites] == [(i, 0) for i in range(program.site_count)]
+    assert [site.index for site in sites] == list(range(program.site_count))
+    assert all(site.layer <= (stops[0][1] if run_layers else 0) for site in sites)
     memory = _MemoryWatch(sites, reader.memory_factor, truncation.cutoff)
     gates, gates_done, readings_left = program.stored_gates(), 0, float(len(stops))
 
@@ -87,7 +90,10 @@ def run_reference(
             for layer, bond, matrix in islice(gates, gate_index - gates_done):
                 left, right = sites[bond], sites[bond + 1]
                 memory.before_gate(left, right)
-                sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
+                if program.is_dynamic:
+                    sites[bond], sites[bond + 1] = advance(program, left, right, truncation)
+                else:
+                    sites[bond], sites[bond + 1] = apply_gate(left, right, matrix, layer, truncation)
                 gates_done += 1
                 if on_gate:
                     on_gate(gates_done, sites)

@@ -116,6 +116,7 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
     if task.inputs.is_in_batches:
         return _open_list(*names, disk)
     program, request = _open_program(names, task.inputs, disk)
+    program = program.for_trajectory(request.seed, request.trajectory)
     reader = Reader(program, request)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
     for shard in task.shards:

@@ -10,8 +10,8 @@ Such a gate applies its stored matrix, and then the recipe's *actions* in turn. 
     feed-forward         Action((x,), condition=Register((5,)))
     a readout error      Action(chances=(0.02, 0.98), bits=(5,), condition=Register((5,)))
 
-The product is one 4x4 matrix, and the gate is then an ordinary one. Its random numbers are a hash of the seed,
-the trajectory's number, the layer and the bond. So it is still a pure function of its two sites.
+The product is one 4x4 matrix, and the gate is then an ordinary one. Its random numbers are a hash of the
+seed, the trajectory's number, the layer and the bond. So it is still a pure function of its two sites.
 
 **Classical bits live on the sites.** A recipe sees those of both its sites, and any other bit as 0. It says
 where a bit goes afterwards, so a bit reaches a distant gate by being handed from site to site. The circuit's
@@ -69,8 +69,8 @@ class Staircase(IntEnum):
 
 class Recipe(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     actions: Annotated[tuple[Action, ...], Meta(max_length=MAX_ACTIONS)] = ()
-    # After the actions, each bit that one of them names in `bits`, or that is listed below, is taken from both
-    # sites. It is then given to the left site, the right, both or neither. Other bits stay where they are.
+    # After the actions, each bit that one of them names in `bits`, or that is listed below, is taken from
+    # both sites. It is then given to the left site, the right, both or neither. Others stay where they are.
     to_left: tuple[Bit, ...] = ()
     to_right: tuple[Bit, ...] = ()
     dropped: tuple[Bit, ...] = ()

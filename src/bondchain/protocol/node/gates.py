@@ -4,9 +4,10 @@ Most gates run in the native loop (mps/tiles.py). Each site goes in with its *st
 must come out again: the next checkpoint, reading or horizon, and the layers at which its bonds pass to
 another node. A task is then one thread's stay in the loop, and gives the sites that have come out meanwhile.
 
-Two kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory. A gate in
-the *suspect layers*, where the run has just failed, runs alone so that another failure names it. The first
-site of such a pair still waits in the loop, which runs no gate on it and gives both back once they have met.
+Three kinds of gate get a *task of their own*. A gate on wide bonds must first be granted its memory. A gate
+in the *suspect layers*, where the run has just failed, runs alone so that another failure names it. A recipe
+that looks at its sites, such as a measurement, needs Python (mps/dynamic/recipes.py). The first site of such
+a pair still waits in the loop, which runs no gate on it and gives both back once they have met.
 
 Python knows a site in the loop only as it was when it went in. So that reports stay fresh, each tick calls
 some of the sites back, and they go in again.
@@ -95,7 +96,8 @@ class GateQueue:
             self._put(tracked, stops[tracked.layer], widest=0 if index in alone else self._widest)
 
     def _needs_own_task(self, tracked: TrackedSite) -> bool:
-        return max(tracked.site.tensor.shape) > WIDEST_IN_TILES or tracked.layer in self._suspect_layers
+        is_wide = max(tracked.site.tensor.shape) > WIDEST_IN_TILES
+        return is_wide or tracked.layer in self._suspect_layers or self._program.is_at_recipe(tracked.site)
 
     def _put(self, tracked: TrackedSite, stop: int, widest: int) -> None:
         """Put a site into the loop. Near a cut, it also stops where either bond passes to another node."""

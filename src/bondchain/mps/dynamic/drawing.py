@@ -1,0 +1,164 @@
+"""Following a recipe: from its actions, two sites and some random numbers to one matrix and classical bits.
+
+Small matrices are multiplied by `einsum`, which rounds alike on all processors. They are passed as bytes, so
+that the products which every trajectory needs again can be remembered.
+"""
+
+import math
+from bisect import bisect_right
+from collections.abc import Sequence
+from functools import cached_property, lru_cache
+from hashlib import blake2b
+from itertools import accumulate
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.mps.contraction import Contractions, weights_of
+from bondchain.mps.dynamic.expressions import evaluate
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
+from bondchain.mps.dynamic.table import as_array
+from bondchain.mps.pages import Page
+from bondchain.mps.site import Site
+from bondchain.mps.tensor import Array, BlockTensor, read_pattern
+
+IDENTITY = np.eye(4, dtype="<c16").tobytes()
+STAIR = (np.eye(4, dtype="<c16") / 2).tobytes()
+# For a product of two sites, the weights that hold the left qubit at 0 or at 1, and keep the right one's leg.
+_LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) for value in np.eye(2)]
+
+
+class Trajectory(NamedTuple):
+    """What decides a dynamic program's outcomes."""
+
+    seed: int = 0
+    number: int = 0
+
+    def uniform(self, layer: int, bond: int, action: int) -> float:
+        """The random number, from 0 to below 1, of the action with this position in a gate's recipe."""
+        text = b"%x %x %x %x %x" % (*self, layer, bond, action)
+        return (int.from_bytes(blake2b(text, digest_size=8).digest()) >> 11) / 2**53
+
+
+class Densities:
+    """The density matrices of two neighbours, if the chain is canonical there. Each is found when needed."""
+
+    def __init__(self, left: Site, right: Site, threads: int) -> None:
+        self._left, self._right, self._threads = left, right, threads
+
+    @cached_property
+    def _weighted(self) -> BlockTensor:
+        tensor = self._left.tensor
+        parts = tensor.data.astype(complex, copy=False).view(float)
+        weighted = parts * np.repeat(self._left.schmidt, _row_lengths(tensor.table))
+        return BlockTensor(tensor.shape, tensor.table, weighted.view(complex))
+
+    @cached_property
+    def of_left(self) -> Array:
+        work = Contractions()
+        joined = work.join(self._weighted, self._weighted)
+        return np.asarray(work.run().numbers[joined])
+
+    @cached_property
+    def of_pair(self) -> Array:
+        work = Contractions()
+        halves = [work.product(self._weighted, self._right.tensor, weights) for weights in _LEFT_QUBIT_AT]
+        joined = [[work.join(ket, bra) for bra in halves] for ket in halves]
+        return np.asarray(work.run(self._threads).numbers[np.array(joined)].swapaxes(1, 2).reshape(4, 4))
+
+    def weights(self, before: bytes, kraus: tuple[bytes, ...]) -> list[float]:
+        """What each Kraus operator leaves of the state, after the matrix `before`."""
+        effects = _effects(before, kraus)
+        density = self.of_left if effects.shape[1] == 2 else self.of_pair
+        return [max(0.0, weight) for weight in np.einsum("kij,ji->k", effects, density).real.tolist()]
+
+
+def follow(
+    page: Page, step: int, trajectory: Trajectory, ones: set[int], densities: Densities | None = None
+) -> bytes:
+    """The matrix of a page's step. `ones` are the classical bits that are 1, and are changed."""
+    assert page.recipes
+    matrices, layer, bond = page.recipes.matrices, page.layers.item(step), page.bonds.item(step)
+    matrix: bytes = page.matrices[page.slots.item(step)].tobytes()
+    weight_left = 0.0
+    for position, action in enumerate(page.recipes.recipe(step).actions):
+        if not evaluate(action.condition, ones):
+            continue
+        chances: Sequence[float] = action.chances
+        if action.draws_from_state:
+            assert densities
+            chances = densities.weights(matrix, tuple(matrices[number] for number in action.matrices))
+        outcome = _pick(chances, trajectory.uniform(layer, bond, position)) if len(chances) > 1 else 0
+        if action.draws_from_state:
+            weight_left = chances[outcome]
+        if action.matrices:
+            matrix = _product(matrices[action.matrices[outcome]], matrix)
+        for place, bit in enumerate(action.bits):
+            (ones.add if outcome >> place & 1 else ones.discard)(bit)
+    if weight_left:  # The gate must not take an unlikely outcome for a state that truncation has wiped out.
+        matrix = (np.frombuffer(matrix) / math.sqrt(weight_left)).tobytes()
+    return matrix
+
+
+def hand_out(recipe: Recipe, ones: set[int], left: Site, right: Site) -> tuple[Site, Site]:
+    """The two sites with the classical bits that they hold after the recipe."""
+    written = (bit for action in recipe.actions for bit in action.bits)
+    taken = {*written, *recipe.to_left, *recipe.to_right, *recipe.dropped}
+
+    def given(site: Site, bits: tuple[int, ...]) -> Site:
+        return replace(site, bits=tuple(sorted(set(site.bits) - taken | ones.intersection(bits))))
+
+    return (given(left, recipe.to_left), given(right, recipe.to_right)) if taken else (left, right)
+
+
+def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
+    """The page for the native loop: with the matrices of all recipes that do not need their sites."""
+    assert page.recipes
+    table, slots, new_slots, stops = page.recipes, page.slots.copy(), dict[bytes, int](), []
+    needs_sites = [recipe.needs_sites for recipe in table.recipes]
+    for step, number in enumerate(table.numbers):
+        if number == NO_RECIPE:
+            continue
+        if needs_sites[number]:
+            stops.append(page.layers.item(step))
+        else:
+            matrix = follow(page, step, trajectory, set())
+            if table.recipes[number].staircase:  # The kernel takes a scaled matrix for a strong gate.
+                matrix = _product(STAIR, matrix)
+            slots[step] = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
+    matrices = np.concatenate([page.matrices, as_array(b"".join(new_slots))])
+    return replace(page, slots=slots, matrices=matrices, stops=tuple(stops))
+
+
+def _pick(weights: Sequence[float], uniform: float) -> int:
+    """An outcome of weight 0 is never picked, unless all are such."""
+    *edges, total = accumulate(weights)
+    return bisect_right(edges, uniform * total)
+
+
+@lru_cache(maxsize=4096)
+def _product(later: bytes, earlier: bytes) -> bytes:
+    if IDENTITY in (later, earlier):
+        return earlier if later == IDENTITY else later
+    return bytes(np.einsum("kij,kjl->il", as_array(later), as_array(earlier)).tobytes())
+
+
+@lru_cache(maxsize=256)
+def _effects(before: bytes, kraus: tuple[bytes, ...]) -> Array:
+    """M† M for each outcome's whole matrix M. They are 2 by 2 if they concern only the left qubit."""
+    whole = as_array(b"".join(_product(each, before) for each in kraus))
+    effects = np.einsum("kji,kjl->kil", whole.conj(), whole)
+    on_left = effects[:, ::2, ::2].copy()
+    is_left_alone = np.array_equal(on_left, effects[:, 1::2, 1::2]) and not effects[:, ::2, 1::2].any()
+    return np.asarray(on_left if is_left_alone else effects)
+
+
+@lru_cache(maxsize=256)
+def _row_lengths(table: bytes) -> Array:
+    """For each state of a tensor's left bond, how many real numbers its blocks hold."""
+    left_sizes, right_sizes, places = read_pattern(table)
+    lengths = [0] * len(left_sizes)
+    for left, _, right in places:
+        lengths[left] += 2 * right_sizes[right]
+    return np.repeat(lengths, left_sizes)
