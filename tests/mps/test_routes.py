@@ -20,7 +20,6 @@ from msgspec.structs import replace
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.native import Kernel, kernel
-from bondchain.readout import environment
 from bondchain.reference.fingerprint import noise
 from tests.mps.pairs import dense_site, matmul
 from tests.mps.symmetries import charged_gate
@@ -113,7 +112,7 @@ def digest_of(route):
 @pytest.mark.parametrize("route", ROUTES)
 def test_a_route_gives_its_pinned_bits(route, build, monkeypatch):
     monkeypatch.setattr(gate, "kernel", Kernel(build))
-    monkeypatch.setattr(environment, "kernel", gate.kernel)
+    monkeypatch.setattr("bondchain.mps.contraction.kernel", gate.kernel)
     digest = digest_of(route)
     assert digest == json.loads(PINS.read_text()).get(route), (
         "if that is meant: python -m tests.mps.test_routes"

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from bondchain.mps.contraction import Contractions, turning_weights, weights_of
 from bondchain.mps.native import Kernel, kernel
 from bondchain.mps.tensor import Block, BlockTensor
-from bondchain.readout import environment
 from bondchain.reference.fingerprint import noise
 
 FLIP = np.array([[0.5, 1 - 2j], [1 + 2j, -1]])
