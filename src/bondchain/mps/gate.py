@@ -129,5 +129,5 @@ def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:
 
 def site_from_kernel(old: Site, tensor: tuple[Any, ...], schmidt: bytes, record: bytes) -> Site:
     """From what `write_site` in kernel/module.c makes."""
-    rest = *_RECORD.unpack(record), old.bits
+    rest: tuple[Any, ...] = *_RECORD.unpack(record), old.bits
     return Site(old.index, BlockTensor(*tensor), np.frombuffer(schmidt), *rest)
