@@ -8,6 +8,7 @@ and do it all in a confined process (sandbox/).
     operations.py   a circuit as two arrays
     library.py      the standard gates
     barriers.py     where a circuit may be read before its end
+    light_cone.py   which gates can affect the observables
     precompiled.py  accepting a program that is already compiled
     refusals.py     why a circuit is refused
     loops.py        the inner loops, whose C is in _loops.c

@@ -2,6 +2,7 @@
 
     read       a file or a QuantumCircuit becomes arrays of operations      readers/
     barriers   mark the places where the state will be read                 barriers.py
+    cone       if asked, drop what cannot affect the observables            light_cone.py
     fuse       each run of gates on one pair of qubits becomes one gate     operations.py
     arrange    order the qubits, swap distant ones together, fuse again     chain/
     symmetry   choose bases in which a conserved charge shows as zeros      symmetry/
@@ -18,6 +19,7 @@ import numpy as np
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
 from bondchain.circuit.chain.arranging import arrange
+from bondchain.circuit.light_cone import among, light_cone
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, partial_path
 from bondchain.circuit.precompiled import copy_program
@@ -26,6 +28,7 @@ from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.symmetry.search import expose_symmetry
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import MAX_BARRIERS, MAX_LAYERS, Header, is_program, write_program
+from bondchain.readout.request import letters_read
 
 if TYPE_CHECKING:
     from qiskit import QuantumCircuit
@@ -53,6 +56,11 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Compile
 
 
 def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileOptions) -> Header:
+    if options.cone_of and options.start:
+        raise Refusal(
+            "a light cone leaves out qubits, which a saved state may have entangled with the others.",
+            "drop --light-cone, or put the gates that made that state at the start of the circuit.",
+        )
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return _with_barriers_as_asked(copy_program(data, file), options)
@@ -63,10 +71,16 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     operations = join(batches)
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
-    site_count = max(2, qubit_count)
     operations, every_layers, every_barriers = place_barriers(operations, options)
+    letters, kept_qubits = b"", tuple[int, ...]()
+    if options.cone_of:
+        letters = letters_read(options.cone_of, qubit_count)
+        operations, kept_qubits = light_cone(operations, letters)
+    site_count = max(2, len(kept_qubits) or qubit_count)
     operations = fuse(operations, site_count)
     operations, swap_count, start_order, end_order = arrange(operations, site_count, options)
+    if kept_qubits:
+        start_order, end_order = (among(kept_qubits, order) for order in (start_order, end_order))
     operations = fuse(_without_lone_qubits(operations, site_count), site_count)
 
     gates = RoutedGates.of(operations)
@@ -77,7 +91,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
     facts: dict[str, Any] = {"wiring": wiring, "symmetry": symmetry.on_qubits(start_order)}
     facts |= {"start_order": start_order, "qubit_order": end_order, "is_compiled": True}
-    facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
+    facts |= {"every_layers": every_layers, "every_barriers": every_barriers, "cone_letters": letters}
     return write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
 
 

@@ -131,14 +131,14 @@ def matrix_gate(angle_count: int, qubit_count: int, build: Callable[..., Array])
     return Gate(angle_count, qubit_count, unfold)
 
 
-def composite_gate(angle_count: int, qubit_count: int, unfold: Unfold, size: int, is_layered: bool) -> Gate:
+def composite_gate(angle_count: int, qubit_count: int, unfold: Unfold, size: int, keeps_steps: bool) -> Gate:
     """A gate whose steps are fused before they are placed; just once, if it takes no angles.
 
-    A gate on more than two qubits may hold many layers. If those are to be counted (`is_layered`), its steps
-    stay apart.
+    A gate on more than two qubits may hold many layers. If a later pass needs those (`keeps_steps`), its
+    steps stay apart.
     """
     remembered: list[Operations] = []
-    keeps_steps = is_layered and qubit_count > 2
+    stays_apart = keeps_steps and qubit_count > 2
 
     def unfold_and_fuse(angles: Array) -> Operations:
         if remembered:
@@ -148,7 +148,7 @@ def composite_gate(angle_count: int, qubit_count: int, unfold: Unfold, size: int
         # Give each call qubits of its own, so that one pass fuses them all, and then move them back.
         apart = _relabel(steps.rows, np.arange(calls * qubit_count).reshape(calls, qubit_count))
         flat = Operations(apart.reshape(-1, 3), steps.matrices)
-        fused = shrink(flat, calls * qubit_count, keeps_steps)
+        fused = shrink(flat, calls * qubit_count, stays_apart)
         rows = fused.rows.reshape(calls, len(fused.rows) // calls, 3)
         rows[:, :, :2] = rows[:1, :, :2]
         if angle_count == 0:
@@ -224,9 +224,9 @@ def are_unitary(matrices: Array, tolerance: float = 1e-7) -> bool:
     return True
 
 
-def shrink(batch: Operations, qubit_count: int, is_layered: bool) -> Operations:
-    """Drop unused and repeated matrices. Unless `is_layered`, fuse first, which reorders gates."""
-    operations = batch if is_layered else fuse(batch, qubit_count)
+def shrink(batch: Operations, qubit_count: int, keeps_steps: bool) -> Operations:
+    """Drop unused and repeated matrices. Unless `keeps_steps`, fuse first, which reorders gates."""
+    operations = batch if keeps_steps else fuse(batch, qubit_count)
     used = np.zeros(len(operations.matrices), bool)
     used[operations.rows[:, 2]] = True
     matrices = operations.matrices[used]

@@ -14,6 +14,7 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     every_layers: int | None = None  # Add a barrier after every so many layers. See barriers.py.
     may_stop: bool = False  # Without either of those, choose some barriers at which a run could stop early.
     keep_order: bool = False  # Keep qubit i on site i, at the start, at each barrier and at the end.
+    cone_of: Request | None = None  # Keep only the light cone of what this reads. See light_cone.py.
     start: StartOutline | None = None  # If the run starts from a saved state.
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
@@ -32,13 +33,18 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             every_layers=request.every_layers,
             may_stop=may_stop,
             keep_order=request.needs_given_order,
+            cone_of=request if request.light_cone else None,
             **others,
         )
 
     @property
     def counts_layers(self) -> bool:
-        """If so, the circuit must stay as it was written until barriers.py has seen it."""
         return self.every_layers is not None or (self.may_stop and not self.keep_barriers)
+
+    @property
+    def keeps_steps(self) -> bool:
+        """If so, a reader must not fuse: barriers.py or light_cone.py needs the circuit as it was written."""
+        return self.counts_layers or self.cone_of is not None
 
     @property
     def reads_barriers(self) -> bool:

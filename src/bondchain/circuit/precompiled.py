@@ -28,7 +28,7 @@ def copy_program(data: bytes, file: IO[bytes]) -> Header:
     """Raises Corrupt unless the program's matrices, pages and header are sound and agree."""
     program = Program(io.BytesIO(data))
     claimed = program.header
-    refusals.check_qubit_count(max(claimed.site_count, len(claimed.wiring.measured_qubits)))
+    refusals.check_qubit_count(max(claimed.qubit_count, len(claimed.wiring.measured_qubits)))
     refusals.check_gate_count(int(program.step_counts.sum(dtype=float)) // 2)
     if not 0 <= claimed.swap_count <= refusals.MAX_GATES or claimed.qubit_count < 1:
         raise Corrupt(_MISMATCH)

@@ -38,6 +38,7 @@ ACCURACY = [
     JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
     JobOption("tolerance", float, None, "Raise the cap, up to the one given, until all bars are below this."),
     JobOption("exact_readout", bool, False, "Sweep the whole chain in turn, and not its stretches at once."),
+    JobOption("light_cone", bool, False, "Leave out the gates and qubits that cannot affect what is read."),
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
 ]
 READINGS = [

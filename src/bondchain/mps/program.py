@@ -56,7 +56,7 @@ class Header(Struct, frozen=True, omit_defaults=True):
     swap_count: int  # Swaps added to route distant gates.
     # For each barrier that was kept, the first layer after it.
     barrier_layers: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_BARRIERS)]
-    digest: str  # Of the gates, the barriers and the orders.
+    digest: str  # Of the gates, the barriers, the orders and the cone's letters.
     wiring: Wiring = Wiring()
     every_layers: int | None = None  # If set, a barrier was added every so many layers of the circuit.
     symmetry: Symmetry = Symmetry()
@@ -72,6 +72,14 @@ class Header(Struct, frozen=True, omit_defaults=True):
     qubit_order: tuple[int, ...] = ()
     # The lowest layer in which a gate has a recipe (dynamic/recipes.py). Below it, all trajectories agree.
     dynamic_from: int | None = None
+    # If it is only a light cone: for each qubit, the Pauli letters that may be read, as request.LETTER_BITS.
+    # The two orders then list only the qubits in the cone.
+    cone_letters: bytes = b""
+
+    @property
+    def held_count(self) -> int:
+        """How many of the qubits are on the chain."""
+        return len(self.qubit_order) or self.qubit_count
 
     def has_users_state(self, layer: int) -> bool:
         """Is the state after so many layers one of the user's circuit? Only there may values be read."""
@@ -92,6 +100,18 @@ class Header(Struct, frozen=True, omit_defaults=True):
 def is_order(order: Sequence[int], qubit_count: int) -> bool:
     """Is it empty, or does it have each qubit once?"""
     return not order or (len(order) == qubit_count and sorted(order) == list(range(qubit_count)))
+
+
+def _has_sound_orders(header: Header) -> bool:
+    if not header.cone_letters:
+        return all(is_order(order, header.qubit_count) for order in (header.start_order, header.qubit_order))
+    held = set(header.qubit_order)
+    read = {qubit for qubit, letters in enumerate(header.cone_letters) if letters}
+    return (
+        len(header.cone_letters) == header.qubit_count
+        and sorted(header.start_order) == sorted(header.qubit_order) == sorted(held) != []
+        and read <= held <= set(range(header.qubit_count))
+    )
 
 
 def _is_read_only_at_the_end(header: Header) -> bool:
@@ -137,13 +157,13 @@ class Program:
     def _is_consistent(self) -> bool:
         header, step_counts = self.header, self.step_counts
         return (
-            len(step_counts) == self.site_count == max(2, header.qubit_count)
+            len(step_counts) == self.site_count == max(2, header.held_count)
             and 0 <= step_counts.min() <= step_counts.max() <= self.depth == len(self.layer_starts) - 1
             and len(self._page_offsets) == self._first_pages[-1] + 1
             and len(header.final_axes) in (0, self.site_count)
             and len(header.start_axes) in (0, len(header.final_axes))
             and header.wiring.fits(header.qubit_count)
-            and all(is_order(order, header.qubit_count) for order in (header.start_order, header.qubit_order))
+            and _has_sound_orders(header)
             and (header.start_order == header.qubit_order or _is_read_only_at_the_end(header))
         )
 
@@ -292,6 +312,7 @@ class ProgramWriter:
         self._file, self._hash = file, blake3(f"{header.qubit_count} {header.barrier_layers}".encode())
         if header.start_order or header.qubit_order:
             self._hash.update(f"{header.start_order} {header.qubit_order}".encode())
+        self._hash.update(header.cone_letters)
         self._page_offsets = [file.write(MAGIC)]
 
     def add_matrices(self, matrices: Array) -> None:
@@ -336,7 +357,7 @@ def write_program(
 
     It also has recipes[recipe_numbers[k]], unless that number is NO_RECIPE. Actions name `matrices` too.
     """
-    site_count = max(2, qubit_count)
+    site_count = max(2, len(other_header_fields.get("qubit_order", ())) or qubit_count)
     depth = max([int(layers.max(initial=-1)) + 1, *barrier_layers]) if len(layers) else 0
     counts = qubit_count, site_count, len(bonds), depth, swap_count
     speeds = band_speeds(layers, numbers, matrices, depth)

@@ -48,7 +48,7 @@ class LocalReader:
 
     def __init__(self, header: Header, request: Request, quantities: Quantities, takes_digests: bool) -> None:
         strings = set(filter(is_local, quantities.pauli_strings()))
-        self._probed_bonds = probed_bonds(quantities, header.qubit_count) if request.probes else []
+        self._probed_bonds = probed_bonds(quantities, header.held_count) if request.probes else []
         pairs = {string[0][0] for string in strings if len(string) == 2}.union(self._probed_bonds)
         qubits = {string[0][0] for string in strings}.union(pairs, (left + 1 for left in pairs))
         self._pairs = {left: row for row, left in enumerate(sorted(pairs))}

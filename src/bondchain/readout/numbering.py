@@ -2,6 +2,7 @@
 
 An *order* lists the qubit on each site. The empty one stands for the order given: qubit i on site i.
 A program has two: `Header.start_order` before the first gate, and `Header.qubit_order` at every reading.
+Those of a light cone leave qubits out. It has no samples or amplitudes, and reads none of those qubits.
 
 A request is translated to sites before a reading is planned, and a point is translated back as it is made.
 So all that lies between works on sites alone, even where it speaks of qubits.

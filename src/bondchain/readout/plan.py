@@ -51,7 +51,7 @@ class ReadoutPlan:
         for each in sorted(partial_results, key=lambda each: each.first):
             found[each.topic].append(each.data)
         of_sites, pauli_count = summary_columns(found[Topic.SUMMARIES]), len(self._paulis.walks)
-        of_bonds = {name: column[1 : self._program.header.qubit_count] for name, column in of_sites.items()}
+        of_bonds = {name: column[1 : self._program.header.held_count] for name, column in of_sites.items()}
         local_means, probed = self.local.means(found[Topic.QUBITS], found[Topic.PAIRS])
         means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.WALK][:pauli_count])])
         entropies, spectra = self.local.entropies_and_spectra(found[Topic.SCHMIDT_VALUES])

@@ -24,6 +24,7 @@ MAX_TERMS = 2**17  # In all observables together.
 MAX_NUMBERS = 2**24  # In a result: a few hundred megabytes of JSON.
 MAX_SHOTS = 2**20
 MAX_SAMPLED_BITS = 2**26
+LETTER_BITS = {"X": 1, "Y": 2, "Z": 4}  # A set of Pauli letters is the sum of these.
 SEED_BYTES = 6  # Of a seed that we choose. Readers of JSON that have only doubles keep it exactly.
 
 Factor = tuple[int, str]  # A qubit, and "X", "Y" or "Z".
@@ -47,6 +48,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
     exact_readout: bool = False  # Sweep the whole chain in turn, and not all its stretches at once.
     keep_order: bool = False  # Keep qubit i on site i. Otherwise the compiler may choose a better order.
+    light_cone: bool = False  # Leave out what cannot affect the observables and the tables.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.
     trajectory: int = 0  # With the seed, this decides the outcomes of a dynamic program.
 
@@ -97,7 +99,8 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
-    if request.needs_given_order and (header.start_order or header.qubit_order):
+    orders = header.start_order, header.qubit_order
+    if request.needs_given_order and any(list(order) != sorted(order) for order in orders):
         raise BadInput(
             "entropies, spectra and --keep-order need the qubits in the order given, but the program or the "
             "state that it starts from has them in another.",
@@ -107,7 +110,44 @@ def parse_request(request: Request, header: Header) -> Quantities:
         check_bits(bits, qubit_count)
 
     tables, _ = _parse_tables(request, header)
+    _check_light_cone(request, header)
     return Quantities(parse_observables(request.observables, qubit_count), tables)
+
+
+def letters_read(request: Request, qubit_count: int) -> bytes:
+    """For each qubit, the set of Pauli letters that are read on it. They decide the light cone."""
+    of_whole_state = {
+        "samples": request.shots,
+        "amplitudes": request.amplitudes,
+        "entropies": request.entropies,
+        "spectra": request.spectra,
+    }
+    for name, is_wanted in of_whole_state.items():
+        if is_wanted:
+            raise BadInput(
+                f"{name} belong to the whole state, and a light cone gets only the observables right.",
+                "read them in a run of their own, without --light-cone.",
+            )
+    letters = bytearray(qubit_count)
+    for string in Quantities(parse_observables(request.observables, qubit_count)).pauli_strings():
+        for qubit, letter in string:
+            letters[qubit] |= LETTER_BITS[letter]
+    for table in (parse_table(text, qubit_count) for text in request.correlations):
+        for qubit in table.qubits:
+            letters[qubit] |= LETTER_BITS[table.paulis[0]] | LETTER_BITS[table.paulis[1]]
+    return bytes(letters)
+
+
+def _check_light_cone(request: Request, header: Header) -> None:
+    """A program may have been compiled for another request. A whole circuit's serves any."""
+    if not (header.cone_letters or request.light_cone):
+        return
+    wanted = letters_read(request, header.qubit_count) if request.light_cone else None
+    if wanted is None or any(own & ~known for own, known in zip(wanted, header.cone_letters, strict=False)):
+        raise BadInput(
+            "this program is only the light cone of certain observables.",
+            "read those, with --light-cone, or give the circuit itself.",
+        )
 
 
 def share_of_size_limit(request: Request, header: Header) -> float:

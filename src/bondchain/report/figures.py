@@ -249,13 +249,13 @@ def _bonds(result: Result) -> Plate | None:
     """Over wall time if a cluster has kept a timeline, or else over the series, or else at the end."""
     frames, series = result.timeline, result.series
     has_timeline = len(frames) >= MAP_FROM_ROWS
-    if not (result.plain_bond_dimensions or has_timeline) or result.qubit_count < 2:
+    if not (result.plain_bond_dimensions or has_timeline) or result.held_count < 2:
         return None
     if has_timeline:
         figure, axes = _panel(4.0, "qubit", "seconds")
         times = _running_times(frames)
         edges = np.concatenate([[0], (times[1:] + times[:-1]) / 2, times[-1:]])
-        _paint_bonds(axes, result.qubit_count, edges, np.array([frame.bonds for frame in frames]))
+        _paint_bonds(axes, result.held_count, edges, np.array([frame.bonds for frame in frames]))
         _draw_cuts(axes, frames, edges)
         caption = (
             "Colour is the bond dimension. White lines are the cuts between nodes, which crowd around "
@@ -264,7 +264,7 @@ def _bonds(result: Result) -> Plate | None:
     elif series:
         figure, axes = _panel(4.0, "qubit", "layer")
         edges = np.append(series.layers[0] - 0.5, series.layers + 0.5)
-        _paint_bonds(axes, result.qubit_count, edges, series.bond_dimensions)
+        _paint_bonds(axes, result.held_count, edges, series.bond_dimensions)
         caption = "The bond dimension at each point of the series."
     else:
         figure, axes = _panel(2.3, "qubit", "bond dimension")

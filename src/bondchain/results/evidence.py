@@ -79,7 +79,7 @@ class Comparison:
         self.terms = Terms(larger.settings.request, larger.qubit_count, larger.qubit_order)
         self.readings = _points_with_values(larger)
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
-        self._probed_bonds = probed_bonds(self.terms.quantities, larger.qubit_count)
+        self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
 
     def evidence(self, at: int) -> Evidence | None:

@@ -78,7 +78,7 @@ class Ladder(Struct, frozen=True, forbid_unknown_fields=True):
 
     def check_size(self, request: Request, header: Header) -> None:
         """The leader holds the results of all rungs at once, so the limits are on their sum."""
-        rung_count = self.most_rungs(header.qubit_count)
+        rung_count = self.most_rungs(header.held_count)
         share = share_of_size_limit(replace(request, probes=True), header)
         if rung_count * share > MOST_RESULTS:
             raise BadInput(

@@ -124,7 +124,7 @@ def _measured(member: Member, program: Program, request: Request, truncation: Tr
     gates_s = gates[1:-1] @ gate_cost_s(bonds[:-2], bonds[2:])
     state_bytes, widest = site_bytes(bonds[:-1], bonds[1:]).sum(), int(bonds.max())
     walk_count = request.shots + request.text_length * len(reading_layers(request, header))
-    rung_count = member.ladder.most_rungs(header.qubit_count) if member.ladder else 1
+    rung_count = member.ladder.most_rungs(header.held_count) if member.ladder else 1
     cost_s = OVERHEAD_S + gates_s + walk_count * WALK_STEP_S * state_bytes / 16
     return replace(
         member,

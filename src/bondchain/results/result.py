@@ -299,6 +299,11 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
         return None if series is None else replace(series, request=self.settings.request)
 
     @property
+    def held_count(self) -> int:
+        """How many of the qubits were on the chain. With a light cone, `qubit_order` lists only those."""
+        return len(self.qubit_order) or self.qubit_count
+
+    @property
     def max_bond(self) -> int:
         return self.settings.max_bond
 

@@ -45,6 +45,10 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
         check_truncation(self.truncation)
         if self.ladder:
             self.ladder.check(self.truncation, self.request)
+        if self.keep_state and self.request.light_cone:
+            raise BadInput(
+                "a light cone does not make the circuit's state, so it has none to keep.", "drop either."
+            )
         # The sites have moved on by the time that the fidelity at a layer is known.
         if self.keep_state and self.request.stop_below_fidelity is not None:
             raise BadInput(

@@ -68,7 +68,7 @@ def read_plain(text: bytes, version: int, options: CompileOptions) -> Parsed:
     reader, batches, row_count = _BulkReader(text, version, options), [operations.NOTHING], 0
     for shapes, statements, numbers in loops.scan(text, BATCH):
         batch = reader.read(shapes, statements, numbers)
-        batches.append(operations.shrink(batch, reader.qubit_count, options.counts_layers))
+        batches.append(operations.shrink(batch, reader.qubit_count, options.keeps_steps))
         row_count += len(batch.rows)
         refusals.check_gate_count(row_count)
     return Parsed(reader.qubit_count, batches, reader.wiring(), reader.standard_names)
@@ -213,8 +213,8 @@ class _BulkReader:
         size = sum(step.gate.size for step in steps) or 1
         if size > refusals.MAX_GROWTH + len(self._text):
             raise Unusual
-        unfold, is_layered = functools.partial(_unfold, parameters, steps), self._options.counts_layers
-        return operations.composite_gate(len(parameters), len(wires), unfold, size, is_layered)
+        unfold, keeps_steps = functools.partial(_unfold, parameters, steps), self._options.keeps_steps
+        return operations.composite_gate(len(parameters), len(wires), unfold, size, keeps_steps)
 
     def _parse_call(self, shape: str) -> tuple[Gate, Angles, str]:
         if not (match := _CALL.fullmatch(shape)):

@@ -163,8 +163,8 @@ class _CallCollector:
             self._row_count += placed.rows.size // 3
             refusals.check_gate_count(self._row_count)
         batch, _ = operations.weave(groups, self._call_count)
-        is_layered = self._converter.options.counts_layers
-        self._batches.append(operations.shrink(batch, self._qubit_count, is_layered))
+        keeps_steps = self._converter.options.keeps_steps
+        self._batches.append(operations.shrink(batch, self._qubit_count, keeps_steps))
         self._calls.clear()
         self._call_count = 0
         return self._batches
@@ -300,9 +300,9 @@ class _GateConverter:
         calls.add(circuit, range(qubit_count))
         if calls.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)
-        body, is_layered = operations.join(calls.flush()), self.options.counts_layers
+        body, keeps_steps = operations.join(calls.flush()), self.options.keeps_steps
         one_call = Operations(body.rows[None], body.matrices)
-        return operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, is_layered)
+        return operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, keeps_steps)
 
 
 def _is_standard(operation: Any) -> bool:

@@ -1,0 +1,147 @@
+"""Light cones, against a state vector of the whole circuit."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, qasm2
+from qiskit.quantum_info import SparsePauliOp, Statevector, random_unitary
+
+import bondchain
+from bondchain.errors import BadInput
+from bondchain.primitives import Estimator
+from bondchain.readout.request import Request
+from tests.circuit.programs import compiled_bytes
+from tests.circuits import brickwork
+from tests.command import shared_cluster
+
+QUBITS = 9
+FIXED = ["h", "s", "x", "y", "cx", "cy", "cz", "swap", "iswap", "ccz"]
+TURNING = ["rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx", "crx", "cp"]
+
+
+def run(circuit, observables, max_bond=32, **options):
+    return bondchain.run(circuit, max_bond, observables, light_cone=True, progress=False, **options)
+
+
+def mean(state: Statevector, letters: str, qubits) -> float:
+    return state.expectation_value(
+        SparsePauliOp.from_sparse_list([(letters, qubits, 1)], state.num_qubits)
+    ).real
+
+
+def random_step(rng: np.random.Generator) -> QuantumCircuit:
+    """A few gates, many of which commute, on any qubits."""
+    step = QuantumCircuit(QUBITS)
+    for name in rng.choice([*FIXED, *TURNING, *TURNING], rng.integers(1, 7)):
+        width = 3 if name == "ccz" else 2 if len(name) > 2 or name[0] == "c" else 1
+        angles = [rng.uniform(-3, 3)] if name in TURNING else []
+        getattr(step, name)(*angles, *rng.permutation(QUBITS)[:width].tolist())
+    return step
+
+
+def kicked_ising(qubit_count: int, step_count: int) -> QuantumCircuit:
+    """The couplings are written as a sweep, along which a cone that knew nothing of commuting would run."""
+    circuit = QuantumCircuit(qubit_count)
+    for _ in range(step_count):
+        circuit.rx(0.7, range(qubit_count))
+        circuit.rzz(0.9, range(qubit_count - 1), range(1, qubit_count))
+    return circuit
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_values_are_those_of_the_whole_circuit(seed):
+    rng = np.random.default_rng(seed)
+    bits, circuit = rng.integers(2, size=QUBITS), QuantumCircuit(QUBITS)
+    for qubit in range(QUBITS):
+        circuit.unitary(random_unitary(2, rng), qubit)
+    start, states = Statevector.from_label("".join(map(str, bits[::-1]))), []
+    for _ in range(4):
+        circuit.barrier()
+        states.append(start.evolve(circuit))
+        circuit.compose(random_step(rng), inplace=True)
+    states.append(start.evolve(circuit))
+
+    (a, b, c), (p, q, r) = rng.permutation(QUBITS)[:3].tolist(), rng.choice(list("XYZ"), 3)
+    observables, (low, high) = [f"{p}{a}", f"{p}{a} {q}{b}"][: 1 + seed % 2], sorted([a, c])
+    options = {"start_bits": bits, "keep_order": seed % 5 == 0, "at_barriers": seed % 3 == 0}
+    result = run(circuit, observables, correlations=[f"{p}{r} {a} {c}"] if seed % 4 == 0 else [], **options)
+
+    exact = [[mean(state, p, [a]), mean(state, p + q, [a, b])][: len(observables)] for state in states]
+    np.testing.assert_allclose(result.values, exact[-1], atol=1e-9)
+    if options["at_barriers"]:
+        np.testing.assert_allclose(result.series.values, exact, atol=1e-9)
+    for table in result.correlations.values():
+        assert table[0, 1] == pytest.approx(mean(states[-1], p + r, [low, high]), abs=1e-9)
+    assert result.qubit_count == QUBITS and len(result.bond_dimensions) == len(result.qubit_order) - 1
+
+
+def test_commuting_gates_widen_the_cone_by_one_qubit_a_step(tmp_path):
+    circuit, path = kicked_ising(1000, 4), tmp_path / "circuit.qasm"
+    qasm2.dump(circuit, path)
+    for source in circuit, path:
+        result = run(source, "Z500")
+        assert result.qubit_order == tuple(range(497, 504)) and result.gate_count == 2 + 4 + 6
+        assert result.values[0] == pytest.approx(mean(Statevector(kicked_ising(9, 4)), "Z", [4]))
+
+
+def test_a_cone_may_have_no_gate_or_no_qubit():
+    circuit = QuantumCircuit(5)
+    circuit.cx(3, 4)
+    assert run(circuit, "Z3", start_bits="00010").values == [-1]
+    assert run(circuit, "2 I").values == [2]
+    assert run(QuantumCircuit(5), "Z4").values == [1]
+
+
+def test_a_series_by_layers_has_the_same_points_and_error_bars_that_hold():
+    circuit, asked = brickwork(20, 10), {"every_layers": 2, "error_bars": True}
+    exact = bondchain.run(circuit, 1024, ["Z2", "X1 Y2"], every_layers=2, progress=False).series.values
+    result = run(circuit, ["Z2", "X1 Y2"], max_bond=12, **asked)
+    assert result.held_count < 14 and result.truncation_error > 1e-6
+    assert np.all(abs(result.series.values - exact) <= result.series.errors)
+    tight = run(circuit, ["Z2", "X1 Y2"], max_bond=256, tolerance=1e-6)
+    assert tight.tolerance_met and np.allclose(tight.values, exact[-1], atol=1e-6)
+
+
+@pytest.mark.parametrize(
+    "option", [{"shots": 1}, {"amplitudes": "0000"}, {"entropies": True}, {"spectra": 1}], ids=str
+)
+def test_what_belongs_to_the_whole_state_is_refused(option):
+    with pytest.raises(BadInput, match="without --light-cone"):
+        run(kicked_ising(4, 1), "Z0", **option)
+
+
+def test_a_cone_neither_saves_a_state_nor_starts_from_one(tmp_path):
+    circuit, state = kicked_ising(4, 1), tmp_path / "state"
+    with pytest.raises(BadInput, match="none to keep"):
+        run(circuit, "Z0", save_state=state)
+    bondchain.run(circuit, 4, save_state=state, progress=False)
+    with pytest.raises(BadInput, match="entangled"):
+        run(circuit, "Z0", start_state=state)
+
+
+def test_a_compiled_cone_reads_only_what_it_was_made_for(tmp_path):
+    circuit, path = kicked_ising(9, 2), tmp_path / "program"
+    path.write_bytes(compiled_bytes(circuit, cone_of=Request(("Z4 Z5",))))
+    assert run(path, "Z5").values[0] == pytest.approx(mean(Statevector(circuit), "Z", [5]))
+    for other in "X4", "Z3":
+        with pytest.raises(BadInput, match="only the light cone"):
+            run(path, other)
+    with pytest.raises(BadInput, match="only the light cone"):
+        bondchain.run(path, 4, "Z4", progress=False)
+
+
+def test_the_bits_are_the_same_on_a_cluster(tmp_path):
+    circuit, asked = kicked_ising(60, 7), {"max_bond": 8, "error_bars": True, "start_bits": "01" * 30}
+    here = run(circuit, "X30", **asked)
+    with shared_cluster(tmp_path) as where:
+        there = run(circuit, "X30", **asked, **where)
+        listed = run([circuit, kicked_ising(60, 1)], "X30", **asked, **where)
+    assert here.held_count == 15 and here.state_digest == there.state_digest == listed[0].state_digest
+    assert here.error_bars == there.error_bars and listed[1].qubit_order == (29, 30, 31)
+
+
+def test_each_pub_of_the_estimator_has_its_own_cone():
+    circuit = brickwork(10, 3)
+    operators = [SparsePauliOp.from_sparse_list([("XZ", [left, left + 1], 1)], 10) for left in (0, 7)]
+    results = Estimator(8, light_cone=True).run([(circuit, each) for each in operators]).result()
+    exact = [Statevector(circuit).expectation_value(each).real for each in operators]
+    np.testing.assert_allclose([each.data.evs for each in results], exact, atol=1e-10)
