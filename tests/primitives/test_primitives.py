@@ -158,7 +158,7 @@ def test_there_is_no_ceiling_on_qubits():
 
 
 def test_a_bad_pub_is_refused_before_any_other_runs(monkeypatch):
-    for name in "run_job", "run_member":
+    for name in "run_job", "MemberRunner.run":
         monkeypatch.setattr(f"bondchain.frontend.execution.{name}", lambda *_, **__: pytest.fail("it ran"))
     with pytest.raises(ValueError, match="broadcast"):
         Estimator(4).run([PUBS[0], (ANSATZ, OPERATORS, angles(2))])

@@ -15,6 +15,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
 from importlib.metadata import version
 from pathlib import Path
+from typing import IO
 
 from msgspec.structs import replace
 
@@ -26,12 +27,15 @@ from bondchain.launch.one_host import RESULT_FILE, HostCluster, HostOptions
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
-from bondchain.reference.loop import OnGate, is_users_state, run_job
+from bondchain.readout.request import single_shots
+from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
-from bondchain.results.policies import Decision, policy_for
-from bondchain.results.result import Origin, Result, result_of_list
-from bondchain.runtime.members import run_member
+from bondchain.results.members import ListedCircuit, ListOutline, MemberList
+from bondchain.results.mixture import average
+from bondchain.results.policies import Decision, policy_for, policy_for_list
+from bondchain.results.result import Origin, Result
+from bondchain.runtime.members import MemberRunner
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
@@ -39,7 +43,7 @@ from bondchain.system.rate import MovingRate
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
-MANY_MEMBERS = 32  # Such a list gets a node for each core, since a node's threads share one interpreter.
+MANY_MEMBERS = 32  # Such a job gets a node for each core, since a node's threads share one interpreter.
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
@@ -58,6 +62,7 @@ class SeriesFeed:
 
     No point is told twice, even if the job is begun again elsewhere. Of a ladder, it tells only the series of
     the largest cap, since no other is sure to be that of the result, and only once its bars are final.
+    Means over shots are told only at the end.
     """
 
     def __init__(self, on_points: OnPoints | None) -> None:
@@ -66,7 +71,7 @@ class SeriesFeed:
         self._fetched_count = 0  # Of the points that a status counts, not all of which are in the series.
 
     def follow(self, client: Client, status: Status) -> None:
-        is_under_way = status.ended_at is None and not status.stale
+        is_under_way = status.ended_at is None and not (status.stale or status.member_count)
         is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
         if is_under_way and is_at_largest_cap and status.point_count > self._fetched_count and self.is_due:
             self.fetch(partial(client.result, status.run, partial=True), status.ladder)
@@ -120,6 +125,11 @@ class _Patience:
         self._was_slow = is_slow
 
 
+def _shaped_for(member_count: int, host: HostOptions) -> HostOptions:
+    may_choose = not (host.nodes or host.threads)
+    return dataclasses.replace(host, threads=1) if may_choose and member_count >= MANY_MEMBERS else host
+
+
 class Execution:
     """A job, to be run once. `on_points` gets the result so far whenever its series has grown."""
 
@@ -136,6 +146,7 @@ class Execution:
         self._feed = SeriesFeed(on_points if job.request.wants_series else None)
         self._began_s = self._shown_s = time.monotonic()
         self._run = ""  # Its id on the cluster, once it has one.
+        self._gates_before = 0  # Of the members and shots that have been run in this process.
         self._cancelled = cancelled or threading.Event()
 
     def in_this_process(self, until: int | None = None) -> Result:
@@ -145,16 +156,19 @@ class Execution:
     def on_this_host(self, host: HostOptions) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
-        if len(self._job.members) >= MANY_MEMBERS and not (host.nodes or host.threads):
-            host = dataclasses.replace(host, threads=1)
-        with ExitStack() as stack:
+        host = _shaped_for(len(self._job.members), host)
+        with ExitStack() as stack, ExitStack() as early:
             # The cluster starts while we compile.
-            cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
+            cluster = early.enter_context(HostCluster(host)) if needs_cluster else None
             stack.enter_context(self._compiling(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
-                cluster = stack.enter_context(HostCluster(host))
+            listed = self._compiled.listed  # Only now is it known whether the shots are members.
+            shaped = _shaped_for(sum(not each.is_large for each in listed.members), host) if listed else host
+            if cluster is None or shaped != host:
+                early.close()
+                cluster = stack.enter_context(HostCluster(shaped))
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
             submission = self._job.submission("run", self._tuning, freshly_compiled=True)
@@ -209,35 +223,53 @@ class Execution:
     def _run_here(self, patience_s: float, until: int | None = None) -> Result:
         """Give up once the gates or the readings that are left would take longer than `patience_s`."""
         job, listed, for_gates = self._job, self._compiled.listed, _Patience(patience_s)
-        gate_count, gates_before = self._compiled.gate_count if until is None else until, 0
+        gate_count = self._compiled.gate_count if until is None else until
 
         def on_gate(own_done: int, sites: Sequence[Site]) -> None:
-            for_gates.check(gate_count - gates_before - own_done)
+            for_gates.check(gate_count - self._gates_before - own_done)
             if time.monotonic() - self._shown_s > SHOW_EVERY_S:
                 self._check_cancelled()
-                self._show_sites(gates_before + own_done, gate_count, sites)
+                self._show_sites(self._gates_before + own_done, gate_count, sites)
 
         with self._compiled.path.open("rb") as file:
             if listed is None:
                 return self._run_chain(job, Program(file), on_gate, _Patience(patience_s), until)
             if until is not None:
                 raise BadInput(
-                    "a gate index belongs to one circuit, and this is a list.", "give only that one."
+                    "a gate index belongs to one circuit and one trajectory.",
+                    "give one, and --shots 1 at most.",
                 )
-            results = []
-            for asked, member, circuit in zip(
-                job.members, listed.members, listed.circuits(file), strict=True
-            ):
-                if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                    result = run_member(circuit, job.truncation)
-                else:
-                    result = self._run_chain(
-                        asked, Program(io.BytesIO(circuit.data)), on_gate, _Patience(patience_s)
-                    )
-                results.append(result.with_origin(Origin(member.name)))
-                gates_before += member.gate_count
-                on_gate(0, ())
-        return result_of_list(results)
+            results = dict(enumerate(self._run_members(listed, file, on_gate, patience_s)))
+        return policy_for_list(ListOutline.of(listed), job.truncation).combine(Decision(()), results)
+
+    def _run_members(
+        self, listed: MemberList, file: IO[bytes], on_gate: OnGate, patience_s: float
+    ) -> Iterator[Result]:
+        job = self._job
+        start = load_state(job.start_state, Program(file).header) if job.start_state else None
+        runner, circuits_asked = MemberRunner(job.truncation, start), iter(job.members or [job])
+
+        def plain_shots(circuit: ListedCircuit) -> Iterator[Result]:
+            program = Program(io.BytesIO(circuit.data))
+            for request in single_shots(circuit.request):
+                yield run_reference(program, job.truncation, request, start=start, on_gate=on_gate)[0]
+                self._gates_before += program.header.gate_count
+
+        for number, member in enumerate(listed.members):
+            circuit, gates_after = listed.circuit(number, file), self._gates_before + member.gate_count
+            if not member.first_shot:
+                asked = next(circuits_asked)
+            if member.cost_s < UNWATCHED_S and patience_s < math.inf:
+                result = runner.run(circuit)
+            elif circuit.is_of_shots:
+                result = average(plain_shots(circuit))
+            else:
+                result = self._run_chain(
+                    asked, Program(io.BytesIO(circuit.data)), on_gate, _Patience(patience_s)
+                )
+            yield result.with_origin(Origin(member.name))
+            self._gates_before = gates_after
+            on_gate(0, ())
 
     def _run_chain(
         self,
@@ -278,7 +310,7 @@ class Execution:
     def _show_sites(self, gates_done: int, gate_count: int, sites: Sequence[Site]) -> None:
         self._shown_s, largest_bond = time.monotonic(), max((len(site.schmidt) for site in sites), default=0)
         self._display.update(gates_done, gate_count, largest_bond, sum(site.discarded for site in sites))
-        if not (self._job.ladder or self._job.members):
+        if not (self._job.ladder or self._compiled.listed):
             self._display.warn_of_truncation(sum(map(pessimistic_log_of, sites)))
 
     def _run_on(
@@ -289,11 +321,12 @@ class Execution:
         on_outage: Callable[[Unreachable], None],
     ) -> Result:
         job, compiled = self._job, self._compiled
+        listed = compiled.listed if job.members else None  # A cluster itself lists the shots of one circuit.
         while True:
             self._check_cancelled()
             try:
                 if not self._run:
-                    self._run = client.submit(compiled.path, submission, job.start_state, compiled.listed)
+                    self._run = client.submit(compiled.path, submission, job.start_state, listed)
                     on_submitted(self._run)
                 self._display.show(status := client.status(self._run, wait_s=POLL_S))
                 self._feed.follow(client, status)

@@ -1,5 +1,6 @@
 """What to run. Everything that can be wrong with a job is found here, before any gate is applied."""
 
+import tempfile
 import time
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
@@ -13,12 +14,19 @@ from bondchain.circuit.options import CompileLimits, CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file, compile_list
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
-from bondchain.readout.request import Request
+from bondchain.readout.request import Request, check_has_one_state, is_averaged
 from bondchain.reference.state import check_destination, check_needs_no_state, outline_of, stream_state
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import MOST_MEMBERS, ListedCircuit, MemberList, decode_list, write_list
+from bondchain.results.members import (
+    MOST_MEMBERS,
+    ListedCircuit,
+    MemberList,
+    decode_list,
+    list_shots,
+    write_list,
+)
 from bondchain.schemas.submission import Submission, Tuning
 
 if TYPE_CHECKING:
@@ -88,7 +96,7 @@ class Compiled:
     path: Path
     gate_count: int
     compile_s: float
-    listed: MemberList | None = None  # If the file has the programs of a list.
+    listed: MemberList | None = None  # If the job is a list, or the shots of a dynamic circuit.
 
 
 def compile_job(job: JobDescription, path: Path) -> Compiled:
@@ -96,8 +104,22 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
     began_s = time.monotonic()
     if job.members:
         listed = _compile_members(job, path)
-        gate_count = sum(member.gate_count for member in listed.members)
-        return Compiled(path, gate_count, time.monotonic() - began_s, listed)
+    elif is_averaged(job.request, header := _compile_circuit(job, path)):
+        listed = list_shots(path, job.request, job.truncation, has_start=bool(job.start_state))
+    else:
+        return Compiled(path, header.gate_count, time.monotonic() - began_s)
+    gate_count = sum(member.gate_count for member in listed.members)
+    return Compiled(path, gate_count, time.monotonic() - began_s, listed)
+
+
+def is_dynamic(job: JobDescription) -> bool:
+    """Only the compiler can tell: it needs no draw for a last measurement, or a first reset."""
+    with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
+        return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).dynamic_from is not None
+
+
+def _compile_circuit(job: JobDescription, path: Path) -> Header:
+    """It also checks the rest of the job against the program."""
     options = CompileOptions.to_read(
         job.request,
         start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
@@ -111,7 +133,6 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
         from bondchain.circuit.compiler import compile_circuit
 
         header = compile_circuit(job.circuit, path, options)
-    compile_s = time.monotonic() - began_s
 
     with path.open("rb") as file:  # Making a reader checks the request against the program.
         Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
@@ -122,14 +143,21 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
             pass
     else:
         check_needs_no_state(header)
-    return Compiled(path, header.gate_count, compile_s)
+    if job.save_state:
+        check_has_one_state(job.request, header)
+    return header
 
 
 def _compile_members(job: JobDescription, path: Path) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
+
+    def compiled(member: JobDescription) -> Path:
+        _compile_circuit(member, scratch)
+        return scratch
+
     if not all(isinstance(member.circuit, Path) for member in job.members):
-        return write_members(job, path, lambda member: compile_job(member, scratch).path, job.truncation)
+        return write_members(job, path, compiled, job.truncation)
     list_path.write_bytes(msgpack.encode(write_members(job, scratch)))
     compile_list(scratch, list_path, path, job.truncation, "", CompileLimits())
     return decode_list(list_path.read_bytes())

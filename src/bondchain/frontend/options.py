@@ -46,8 +46,9 @@ READINGS = [
     JobOption("entropies", bool, False, "The entanglement entropy of every bond."),
     JobOption("spectra", list[int], (), "The Schmidt values between this qubit and the next.", "spectrum"),
     JobOption("amplitudes", list[str], (), "The amplitude of this bit string, qubit 0 first.", "amplitude"),
-    JobOption("shots", int, 0, "Draw so many samples at the end, and count the circuit's outcomes."),
-    JobOption("seed", int, None, "For the samples. By default a new one, which the result reports."),
+    JobOption("shots", int, 0, "Draw so many samples. Of a dynamic circuit, average so many trajectories."),
+    JobOption("seed", int, None, "For the shots. By default a new one, which the result reports."),
+    JobOption("trajectory", int, 0, "Of a dynamic circuit's shots, run only the one with this number."),
 ]
 START_AND_TIMES = [
     JobOption("start_bits", str, "", "Start from this bit string, qubit 0 first."),

@@ -56,17 +56,23 @@ def sample_bits(samples: Sequence[str], qubit_count: int) -> Array:
     return characters.reshape(-1, qubit_count) - np.uint8(ord("0"))
 
 
-def classical_bits(samples: Sequence[str], qubit_count: int, measured_qubits: Sequence[int]) -> Array:
-    """What each shot leaves in the classical bits, as uint8[shot, bit]. A bit that is not written stays 0."""
+def classical_bits(
+    samples: Sequence[str], qubit_count: int, measured_qubits: Sequence[int], written: str = ""
+) -> Array:
+    """What each shot leaves in the classical bits, as uint8[shot, bit].
+
+    A bit that no final measurement writes is as a dynamic program's gates have `written` it, or else 0.
+    """
     qubits = np.array(measured_qubits, np.int64)
-    return np.asarray(sample_bits(samples, qubit_count)[:, qubits] & (qubits != UNMEASURED))
+    earlier = sample_bits([written], len(qubits)) if written else np.uint8(0)
+    return np.where(qubits == UNMEASURED, earlier, sample_bits(samples, qubit_count)[:, qubits])
 
 
-def count_outcomes(samples: Sequence[str], qubit_count: int, wiring: Wiring) -> dict[str, int]:
+def count_outcomes(bits: Array, wiring: Wiring) -> dict[str, int]:
     """As Qiskit's `get_counts`: bit 0 is the last character, and a space stands between two registers."""
-    if not (samples and wiring.measured_qubits):
+    if not bits.size:
         return {}
-    characters = classical_bits(samples, qubit_count, wiring.measured_qubits) + np.uint8(ord("0"))
+    characters = bits + np.uint8(ord("0"))
     register_starts = list(accumulate(wiring.register_sizes[:-1]))
     characters = np.insert(characters, register_starts, ord(" "), axis=1)[:, ::-1]
     return dict(sorted(Counter(shot.tobytes().decode() for shot in characters).items()))

@@ -1,19 +1,24 @@
 """Qiskit's V2 estimator."""
 
+import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from numbers import Real
 from typing import Any
 
 import numpy as np
+from qiskit.circuit import Barrier, Delay, Gate, QuantumCircuit
 from qiskit.primitives import BaseEstimatorV2, DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
 from bondchain.errors import BadInput
+from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.operators import observable_texts
 from bondchain.mps.tensor import Array
 from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, pub_metadata
 from bondchain.results.result import Result
+
+PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
 
 
 @dataclass(slots=True)
@@ -31,6 +36,10 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     With a tolerance, `error_bars=True` or several bond caps, `stds` are the error bars of truncation, and NaN
     where a value has not converged. A bar is meant to hold the exact value 95 times in 100. Else they are 0.
+
+    The values of a dynamic or noisy circuit are means over 1 / precision² trajectories, all at `max_bond`,
+    and `stds` are their standard errors. That of a Pauli string is then at most the precision. Here a
+    precision of 0 stands for 1/64. The metadata has the number of `shots`.
 
     A result's metadata has `truncation_error`, `fidelity_estimate` and `fidelity_pessimistic`, each shaped
     like the parameter values.
@@ -67,9 +76,10 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> QiskitJob:
         precision = self.default_precision if precision is None else precision
-        return self._launcher.start([self._work_for(EstimatorPub.coerce(pub, precision)) for pub in pubs])
+        rng, coerced = np.random.default_rng(self.seed), (EstimatorPub.coerce(pub, precision) for pub in pubs)
+        return self._launcher.start([self._work_for(pub, rng) for pub in coerced])
 
-    def _work_for(self, pub: EstimatorPub) -> PubWork:
+    def _work_for(self, pub: EstimatorPub, rng: np.random.Generator) -> PubWork:
         circuits = pub.parameter_values.bind_all(pub.circuit)
         operators = pub.observables.sparse_observables_array()
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
@@ -81,17 +91,28 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
 
         def finish(results: list[Result]) -> PubResult:
             values = [results[run].observables[str(operator)] for run, operator in pairs]
-            bars = np.array([results[run].error_bars.get(str(operator), 0) for run, operator in pairs], float)
+            errors = [result.standard_errors or result.error_bars for result in results]
+            bars = np.array([errors[run].get(str(operator), 0) for run, operator in pairs], float)
             data = DataBin(evs=np.reshape(values, pub.shape), stds=bars.reshape(pub.shape), shape=pub.shape)
             of_a_tolerance = ("tolerance_met", "max_bond") if any(each.tolerance for each in results) else ()
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
-            return PubResult(data, metadata)
+            return PubResult(data, metadata | ({"shots": shots} if shots else {}))
 
-        jobs = [
-            self._launcher.job(circuit, pub.precision, observables=tuple(own))
-            for circuit, own in zip(circuits.flat, wanted, strict=True)
-        ]
-        return PubWork(jobs, finish)
+        def job(circuit: QuantumCircuit, own: Iterable[str]) -> JobDescription:
+            if shots:
+                seed = int(rng.integers(2**63))
+                return self._launcher.job(circuit, observables=tuple(own), shots=shots, seed=seed)
+            return self._launcher.job(circuit, pub.precision, observables=tuple(own))
+
+        is_mixed = circuits.size and self._is_dynamic(circuits.flat[0])
+        shots = max(2, math.ceil((pub.precision or PRECISION_OF_MEANS) ** -2)) if is_mixed else 0
+        return PubWork(list(map(job, circuits.flat, wanted)), finish)
+
+    def _is_dynamic(self, circuit: QuantumCircuit) -> bool:
+        """Most circuits have only gates, and need not be compiled twice to find that out."""
+        others = (item.operation for item in circuit.data if not item.is_standard_gate())
+        has_only_gates = all(isinstance(operation, Gate | Barrier | Delay) for operation in others)
+        return not has_only_gates and is_dynamic(self._launcher.job(circuit, observables=("I",)))
 
 
 def _numbered(array: Array) -> Array:

@@ -13,7 +13,6 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.mps.wiring import classical_bits
 from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, pub_metadata
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.result import Result
@@ -31,7 +30,7 @@ class SamplerOptions:
 
 
 class Sampler(BaseSamplerV2):  # type: ignore[misc]
-    """Samples of the truncated state, for circuits that measure only at the end.
+    """Samples of the truncated state. Each shot of a dynamic or noisy circuit is a trajectory of its own.
 
     With a number as `seed`, the same pubs always give the same samples. Otherwise each call draws a new seed,
     which is in each result's metadata. The samples of a sweep are independent either way.
@@ -92,7 +91,7 @@ def work_for_shots(
         bits = np.zeros((len(results), pub.shots, pub.circuit.num_clbits), np.uint8)
         for own, result in zip(bits, results, strict=True):
             if result.plain_samples:
-                own[:] = classical_bits(result.plain_samples, result.qubit_count, result.measured_qubits)
+                own[:] = result.classical_bits
         metadata = pub_metadata(pub, results) | {"shots": pub.shots, "seed": seed}
         return shot_format(pub, bits.reshape(*pub.shape, *bits.shape[1:]), metadata)
 

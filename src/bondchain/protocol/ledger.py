@@ -27,7 +27,7 @@ from bondchain.protocol.files import input_name, job_of, size_of
 from bondchain.protocol.layout import Layout
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
-from bondchain.results.policies import CircuitList, Decision, Policy, policy_for
+from bondchain.results.policies import Decision, Policy, policy_for, policy_for_list
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
@@ -83,12 +83,14 @@ class Spec(Struct, frozen=True):
     keep_state: bool = False
     compile_s: float = 0.0
     ladder: Ladder | None = None  # Only a job has one. Its largest cap is that of `inputs`.
-    outline: ListOutline | None = None  # If it is a list of circuits, or the small members of one.
+    outline: ListOutline | None = None  # If it is a list of circuits or shots, or the small members of one.
 
     @property
     def policy(self) -> Policy:
         truncation = self.inputs.truncation
-        return CircuitList(self.outline, truncation) if self.outline else policy_for(self.ladder, truncation)
+        if self.outline:
+            return policy_for_list(self.outline, truncation)
+        return policy_for(self.ladder, truncation)
 
 
 class Batch(NamedTuple):
@@ -173,6 +175,10 @@ class LedgerEntry(Struct, frozen=True):
     def program_and_request(self) -> list[str]:
         """The inputs without which no result can be read."""
         return self.input_names[:2]
+
+    @property
+    def start_files(self) -> list[str]:
+        return self.input_names[2:]
 
     @property
     def policy(self) -> Policy:

@@ -19,8 +19,9 @@ from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import Step
-from bondchain.results.members import ListedCircuit, MemberList
+from bondchain.results.members import MemberList
 from bondchain.results.policies import Decision, Policy
+from bondchain.results.result import Result
 from bondchain.schemas.shards import Shard
 
 
@@ -82,7 +83,7 @@ class OpenList(NamedTuple):
     """The inputs of a list of circuits. Like a `Program`, it is shared by all threads of the node."""
 
     listed: MemberList
-    circuit: Callable[[int], ListedCircuit]  # Reads the member with this number.
+    run_member: Callable[[int], Result]  # Given its number.
 
 
 class RunMember(ComputeTask):
@@ -90,7 +91,6 @@ class RunMember(ComputeTask):
 
     opened: OpenList
     number: int
-    truncation: Truncation
 
 
 # Loading and saving a run's state.

@@ -6,7 +6,7 @@ Nothing here touches a tensor, so a bad request is refused before the run starts
 import hashlib
 import math
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -76,6 +76,27 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
         return replace(self, seed=int.from_bytes(digest))
 
 
+def is_averaged(request: Request, header: Header) -> bool:
+    """Then each shot is a trajectory of its own, and the values are means: see results/mixture.py."""
+    return header.dynamic_from is not None and request.shots > 1
+
+
+def check_has_one_state(request: Request, header: Header) -> None:
+    if is_averaged(request, header):
+        raise BadInput(
+            "each shot of this circuit ends in its own state, so there is no one state to save.",
+            "save that of one shot: --shots 1 --trajectory K.",
+        )
+
+
+def one_shot(request: Request, number: int) -> Request:
+    return replace(request, shots=1, trajectory=number)
+
+
+def single_shots(request: Request) -> Iterator[Request]:
+    return (one_shot(request, request.trajectory + offset) for offset in range(request.shots))
+
+
 class Table(Struct, frozen=True):
     paulis: str  # Two letters: the row's and the column's.
     qubits: tuple[int, ...]  # Ascending, until numbering.py makes sites of them.
@@ -99,6 +120,8 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
+    if header.dynamic_from is not None:
+        _check_suits_trajectories(request)
     orders = header.start_order, header.qubit_order
     if request.needs_given_order and any(list(order) != sorted(order) for order in orders):
         raise BadInput(
@@ -153,8 +176,11 @@ def _check_light_cone(request: Request, header: Header) -> None:
 def share_of_size_limit(request: Request, header: Header) -> float:
     """How large one result would be, where 1 is the largest that may be asked for."""
     _, number_count = _parse_tables(request, header)
-    sampled_bits = request.shots * _bits_per_shot(header)
-    return max(number_count / MAX_NUMBERS, request.shots / MAX_SHOTS, sampled_bits / MAX_SAMPLED_BITS)
+    return max(number_count / MAX_NUMBERS, share_of_sample_limit(request, header))
+
+
+def share_of_sample_limit(request: Request, header: Header) -> float:
+    return max(request.shots / MAX_SHOTS, request.shots * _bits_per_shot(header) / MAX_SAMPLED_BITS)
 
 
 def _bits_per_shot(header: Header) -> int:
@@ -324,6 +350,23 @@ def _check_shots(request: Request, bit_count: int) -> None:
         )
     if not 0 <= (request.seed or 0) < 2**64:
         raise BadInput(f"the seed {request.seed} is out of range.", "choose one from 0 to 2**64 - 1.")
+    if not 0 <= request.trajectory < 2**62:
+        raise BadInput(f"there is no trajectory {request.trajectory}.", "give a shot's number, from 0 on.")
+
+
+def _check_suits_trajectories(request: Request) -> None:
+    if request.probes:
+        raise BadInput(
+            "error bars, a tolerance and several caps compare one state at two caps. But this circuit draws "
+            "outcomes, and two caps may draw different ones.",
+            "give one cap. To judge it, run the same shots and seed at half of it, and compare the means.",
+        )
+    if request.shots > 1 and (request.amplitudes or request.spectra or request.stop_below_fidelity):
+        raise BadInput(
+            "each shot of this circuit has its own state, so there are no amplitudes, Schmidt values or "
+            "--stop-below-fidelity for all of them together.",
+            "ask for observables, correlations or entropies, or run one shot: --shots 1 --trajectory K.",
+        )
 
 
 def _check_settings(request: Request, qubit_count: int) -> None:

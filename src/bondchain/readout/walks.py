@@ -79,7 +79,8 @@ def vector_walks(request: Request, header: Header) -> list[VectorWalk]:
     for start in range(0, len(strings), AMPLITUDES_PER_WALK):
         walks.append(AmplitudeWalk(header, strings[start : start + AMPLITUDES_PER_WALK]))
     size = min(max(128, math.ceil(request.shots / MOST_SAMPLE_WALKS)), 4096)
-    for batch, start in enumerate(range(0, request.shots, size)):
+    # A trajectory has one shot, whose random numbers must differ from those of all other trajectories.
+    for batch, start in enumerate(range(0, request.shots, size), request.trajectory):
         walks.append(SampleWalk(header, min(size, request.shots - start), request.seed or 0, batch))
     return walks
 

@@ -3,7 +3,8 @@
     result.py      the result, assembled from the readings
     tables.py      a result as text or HTML
     policies.py    which members a job has, and how their results become one
-    members.py     a list of circuits as one job
+    members.py     a list of circuits, or the shots of a dynamic one, as one job
+    mixture.py     means and standard errors over those shots
     ladder.py      one circuit at several bond caps
     tolerance.py   choosing those caps to meet a tolerance
     error_bars.py  error bars from two bond caps: the rule

@@ -1,16 +1,21 @@
-"""A list of circuits as one job: its members, and which of them are small enough to go out in batches.
+"""Circuits and shots as the members of one job, and which of them are small enough to go out in batches.
 
 The job has two input files. One holds the members' programs, one after another. The other is a `MemberList`,
 which says how long each is and what to read of it. A client sends a cluster the same two, with circuits in
 any format in place of the programs.
 
 A *small* member runs whole on one core, and needs no checkpoint. A *large* one is an ordinary run.
+
+A dynamic circuit with many shots becomes several consecutive members, which share one program. Each is one
+shot if those are large, and else a group of them. The result does not depend on the groups: see mixture.py.
 """
 
 import io
+import math
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 from itertools import accumulate
+from pathlib import Path
 from typing import IO, Annotated, NamedTuple
 
 import numpy as np
@@ -21,7 +26,16 @@ from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes, workspace_bytes
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
-from bondchain.readout.request import Request, reading_layers, share_of_size_limit
+from bondchain.mps.site import zero_site
+from bondchain.mps.tiles import TilePace, run_to_end
+from bondchain.readout.numbering import bits_on_sites
+from bondchain.readout.request import (
+    Request,
+    is_averaged,
+    reading_layers,
+    share_of_sample_limit,
+    share_of_size_limit,
+)
 from bondchain.results.ladder import Ladder
 
 SMALL_MEMBERS = -1  # In place of a member's number: all those that go out in batches.
@@ -31,8 +45,15 @@ MOST_LARGE_MEMBERS = 2**10  # Each has an entry in the ledger, and the leader go
 LARGE_FROM_S = 30.0  # A node that dies takes the members under way with it.
 WORTH_A_RUN_FROM_S = 1.0  # Such a member is also large if it is over this share of the whole list's work,
 WORTH_A_RUN_FROM_SHARE = 1 / 32  # since one core for each member would then leave most of a machine idle.
-OVERHEAD_S = 2e-3  # Of any member.
+LARGE_SHOT_FROM_S = 300.0  # The same for a shot, whose sweeps are serial: one core for each is best.
+OVERHEAD_S = 2e-3  # Of any member or shot,
+DYNAMIC_GATE_S = 2e-5  # and of a dynamic program's average gate.
+GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
+SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
+# Measurements often keep bonds far below the cap. A trial of one shot, at this cap, finds that out.
+TRIAL_BOND, MOST_TRIAL_GATES, TRIAL_LOOKS = 32, 2**17, 16
 WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one character of the request.
+PACE = TilePace(1.0, 1.0, 1.0, 1.0, 0)  # No other thread waits for a member's sites.
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 
@@ -52,8 +73,11 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     gate_count: int = 0
     cost_s: float = 0.0
     memory_bytes: int = 0
-    result_share: float = 0.0  # Its result's size, where 1 is the largest that one run may ask for.
+    result_share: float = 0.0  # The size of its values, where 1 is the largest that one run may ask for,
+    sample_share: float = 0.0  # and that of its samples.
     is_large: bool = False
+    shot_count: int = 0  # If it is only some shots of its circuit: so many,
+    first_shot: int = 0  # from this one on. The program lies in the file only once, for shot 0.
 
 
 class ListedCircuit(NamedTuple):
@@ -61,33 +85,38 @@ class ListedCircuit(NamedTuple):
     request: Request
     ladder: Ladder | None
     data: bytes  # Its program, or else its source.
+    is_of_shots: bool = False  # It is dynamic, and the request names some of its shots.
 
 
 class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     members: Annotated[tuple[Member, ...], Meta(min_length=1, max_length=MOST_MEMBERS)]
     requests: tuple[Request, ...]  # Without seeds, and each only once: a sweep repeats one Hamiltonian.
+    is_one_circuit: bool = False  # The job is no list, and has members only for its shots.
 
     @cached_property
-    def _offsets(self) -> list[int]:
-        return [0, *accumulate(member.size_bytes for member in self.members)]
-
-    def request_of(self, number: int) -> Request:
-        member = self.members[number]
-        return replace(self.requests[member.request], seed=member.seed)
+    def _ends(self) -> list[int]:
+        return list(accumulate(0 if member.first_shot else member.size_bytes for member in self.members))
 
     def circuit(self, number: int, file: IO[bytes]) -> ListedCircuit:
-        """It moves the file's position, so threads must take turns."""
-        member = self.members[number]
-        file.seek(self._offsets[number])
-        return ListedCircuit(
-            member.name, self.request_of(number), member.ladder, file.read(member.size_bytes)
-        )
+        """What this member runs. It moves the file's position, so threads must take turns."""
+        member, whole = self.members[number], self._whole_circuit(number, file)
+        if not member.shot_count:
+            return whole
+        request = replace(whole.request, shots=member.shot_count, trajectory=member.first_shot)
+        return whole._replace(request=request, is_of_shots=True)
 
     def circuits(self, file: IO[bytes]) -> Iterator[ListedCircuit]:
+        """As they were given to `write_list`."""
         has_requests = all(member.request < len(self.requests) for member in self.members)
-        if not has_requests or self._offsets[-1] != file.seek(0, io.SEEK_END):
+        if not has_requests or self.members[0].first_shot or self._ends[-1] != file.seek(0, io.SEEK_END):
             raise BadInput("the list of members does not match the circuits that were sent with it.")
-        return (self.circuit(number, file) for number in range(len(self.members)))
+        return (self._whole_circuit(at, file) for at, each in enumerate(self.members) if not each.first_shot)
+
+    def _whole_circuit(self, number: int, file: IO[bytes]) -> ListedCircuit:
+        member = self.members[number]
+        file.seek(self._ends[number] - member.size_bytes)
+        request = replace(self.requests[member.request], seed=member.seed)
+        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes))
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -98,30 +127,71 @@ def decode_list(data: bytes) -> MemberList:
 
 
 def write_list(
-    file: IO[bytes], circuits: Iterable[ListedCircuit], truncation: Truncation | None
+    file: IO[bytes], circuits: Iterable[ListedCircuit], truncation: Truncation | None, has_start: bool = False
 ) -> MemberList:
-    """Write the circuits one after another. With a truncation they must be programs, and are measured."""
+    """Write the circuits one after another. With a truncation they must be programs, and are measured.
+
+    With `has_start` they begin from a saved state, whose bonds are taken to be at the cap.
+    """
     members, places = list[Member](), dict[Request, int]()
-    for name, request, ladder, data in circuits:
+    for name, request, ladder, data, _ in circuits:
+        if request.trajectory:
+            raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
         shown_name = "".join(letter if letter.isprintable() else "?" for letter in name[:255])
         member = Member(shown_name, file.write(data), place, request.seed, ladder)
         if truncation:
-            member = _measured(member, Program(io.BytesIO(data)), request, truncation)
+            member = _measured(member, Program(io.BytesIO(data)), request, truncation, has_start)
         members.append(member)
-    return MemberList(tuple(_with_large_ones_marked(members)), tuple(places))
+    return MemberList(tuple(_with_shots_in_groups(_with_large_ones_marked(members))), tuple(places))
 
 
-def _measured(member: Member, program: Program, request: Request, truncation: Truncation) -> Member:
+def list_shots(program: Path, request: Request, truncation: Truncation, has_start: bool) -> MemberList:
+    """The members of a job that is one dynamic circuit. Its program is their file of programs."""
+    circuit = ListedCircuit("", request, None, program.read_bytes())
+    return replace(write_list(io.BytesIO(), [circuit], truncation, has_start), is_one_circuit=True)
+
+
+def _measured(
+    member: Member, program: Program, request: Request, truncation: Truncation, has_start: bool
+) -> Member:
+    """Of a circuit whose shots are trajectories, the figures are those of one shot."""
+    if not is_averaged(request, program.header):
+        return _modelled(member, program, request, truncation, has_start)
+    member, request = replace(member, shot_count=request.shots), replace(request, shots=1)
+    at_most = _modelled(member, program, request, truncation, has_start)
+    if at_most.cost_s < LONGEST_GROUP_S / 16 or has_start or program.header.gate_count > MOST_TRIAL_GATES:
+        return at_most
+    likely = replace(truncation, max_bond=_likely_bond(program, request, truncation))
+    return _modelled(member, program, request, likely, has_start)
+
+
+def _likely_bond(program: Program, request: Request, truncation: Truncation) -> int:
+    """Twice the largest that is seen in the first shot, or the cap if that gets beyond the trial."""
+    program, limit = program.for_trajectory(request.seed, 0), min(TRIAL_BOND, truncation.max_bond // 2)
+    start_bits, largest = bits_on_sites(request.start_bits, program.header.start_order), 1
+    sites = [zero_site(index, start_bits) for index in range(program.site_count)]
+    for look in range(1, TRIAL_LOOKS + 1):
+        if largest >= limit:
+            break
+        layer = program.depth * look // TRIAL_LOOKS
+        sites = run_to_end(program, sites, replace(truncation, max_bond=limit), PACE, layer)
+        largest = max(largest, *(len(site.schmidt) for site in sites))
+    return 2 * largest if largest < limit else truncation.max_bond
+
+
+def _modelled(
+    member: Member, program: Program, request: Request, truncation: Truncation, has_start: bool
+) -> Member:
     """A bond can at most double with each site from the nearer end, and grow fourfold with each gate."""
     header, gate_counts = program.header, [0]  # On the left bond of each site, and then past the last site.
     for step_count in program.step_counts.tolist():
         gate_counts.append(step_count - gate_counts[-1])
     gates, places = np.array(gate_counts), np.arange(len(gate_counts))
-    doublings = np.minimum(np.minimum(places, places[::-1]), np.minimum(2 * gates, 31))
+    doublings = np.minimum(np.minimum(places, places[::-1]), 31 if has_start else np.minimum(2 * gates, 31))
     bonds = np.minimum(2.0**doublings, truncation.max_bond)
 
-    gates_s = gates[1:-1] @ gate_cost_s(bonds[:-2], bonds[2:])
+    gates_s = gates[1:-1] @ (gate_cost_s(bonds[:-2], bonds[2:]) + DYNAMIC_GATE_S * program.is_dynamic)
     state_bytes, widest = site_bytes(bonds[:-1], bonds[1:]).sum(), int(bonds.max())
     walk_count = request.shots + request.text_length * len(reading_layers(request, header))
     rung_count = member.ladder.most_rungs(header.held_count) if member.ladder else 1
@@ -132,26 +202,77 @@ def _measured(member: Member, program: Program, request: Request, truncation: Tr
         gate_count=header.gate_count,
         cost_s=float(cost_s * min(rung_count, 2)),  # The smaller rungs together cost less than the largest.
         memory_bytes=int(4 * state_bytes) + workspace_bytes(widest, widest, truncation.cutoff),
-        result_share=rung_count * share_of_size_limit(request, header),
+        result_share=rung_count * share_of_size_limit(replace(request, shots=0), header),
+        sample_share=rung_count * share_of_sample_limit(request, header),
     )
 
 
+def _total_cost_s(members: Iterable[Member]) -> float:
+    return sum(member.cost_s * (member.shot_count or 1) for member in members)
+
+
 def _with_large_ones_marked(members: list[Member]) -> list[Member]:
-    total_s = sum(member.cost_s for member in members)
-    limit_s = min(LARGE_FROM_S, max(WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE * total_s))
+    worth_a_run_s = max(WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE * _total_cost_s(members))
     for member in members:
         if member.ladder and member.cost_s > LARGE_FROM_S:
             raise LargeLadder(
                 f"{member.name} may be too large to get error bars as one of a list.",
                 "run it by itself, or lower the bond cap.",
             )
-    marked = [replace(each, is_large=each.cost_s > limit_s and not each.ladder) for each in members]
+
+    def is_large(member: Member) -> bool:
+        limit_s = min(worth_a_run_s, LARGE_SHOT_FROM_S if member.shot_count else LARGE_FROM_S)
+        return member.cost_s > limit_s and not member.ladder
+
+    marked = [replace(each, is_large=is_large(each)) for each in members]
+    if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:
+        # So many shots keep all cores busy in batches too, and only go without checkpoints.
+        marked = [replace(each, is_large=each.is_large and not each.shot_count) for each in marked]
     if sum(member.is_large for member in marked) > MOST_LARGE_MEMBERS:
         raise BadInput(
             f"more than {MOST_LARGE_MEMBERS:,} of the circuits may each take over {LARGE_FROM_S:g} s.",
             "split the list, or lower the bond cap if the bonds stay far below it.",
         )
     return marked
+
+
+def _with_shots_in_groups(members: list[Member]) -> list[Member]:
+    """Groups are made larger while they would be too many, or their results too large together."""
+    of_shots = [member for member in members if member.shot_count]
+    group_s = min(max(_total_cost_s(members) / GROUPS_WANTED, SHORTEST_GROUP_S), LONGEST_GROUP_S)
+    room = min(MOST_MEMBERS - len(members), MOST_GROUPS) + len(of_shots)
+    while True:
+        counts = [math.ceil(each.shot_count / _group_size(each, group_s)) for each in of_shots]
+        shares = (2 * each.result_share * count for each, count in zip(of_shots, counts, strict=True))
+        if (sum(counts) <= room and sum(shares) <= 1) or group_s > 2 * _total_cost_s(of_shots):
+            break
+        group_s *= 2
+    if sum(counts) > room:
+        raise BadInput("the list has too many circuits and large shots together.", "split it.")
+    return [group for member in members for group in _groups(member, group_s)]
+
+
+def _group_size(member: Member, group_s: float) -> int:
+    """A power of two, so that each group is a branch of the tree in mixture.py."""
+    return 1 if member.is_large else 1 << (max(1, int(group_s / member.cost_s)).bit_length() - 1)
+
+
+def _groups(member: Member, group_s: float) -> Iterator[Member]:
+    if not member.shot_count:
+        yield member
+        return
+    size = _group_size(member, group_s)
+    for first in range(0, member.shot_count, size):
+        count = min(size, member.shot_count - first)
+        yield replace(
+            member,
+            first_shot=first,
+            shot_count=count,
+            gate_count=count * member.gate_count,
+            cost_s=count * member.cost_s,
+            result_share=min(count, 2) * member.result_share,  # Each mean has a standard error.
+            sample_share=count * member.sample_share,
+        )
 
 
 class ListOutline(Struct, frozen=True):
@@ -162,6 +283,7 @@ class ListOutline(Struct, frozen=True):
     gate_count: int  # Of all together.
     large: dict[int, tuple[int, int]]  # The site count and the gate count of each large member.
     result_share: float
+    is_one_circuit: bool = False
 
     @classmethod
     def of(cls, listed: MemberList) -> "ListOutline":
@@ -171,5 +293,6 @@ class ListOutline(Struct, frozen=True):
             max(member.site_count for member in members),
             sum(member.gate_count for member in members),
             {at: (each.site_count, each.gate_count) for at, each in enumerate(members) if each.is_large},
-            sum(member.result_share for member in members),
+            sum(member.result_share + member.sample_share for member in members),
+            listed.is_one_circuit,
         )

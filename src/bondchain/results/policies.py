@@ -2,7 +2,7 @@
 
 A *job* is one submission, one place in the queue and one result. A *member* is one run of one program, with
 settings that never change. A member is known by a number, whose meaning is up to the policy: in a ladder
-it is the bond cap, and in a list of circuits the place in the list. A *policy* is two pure functions:
+it is the bond cap, and among circuits or shots its place in their list. A *policy* is two pure functions:
 
     next(points so far)   ->  the members that the job needs, and whether that is the last word
     combine(results)      ->  the job's result
@@ -26,6 +26,7 @@ from bondchain.readout.request import Request
 from bondchain.results.error_bars import ladder_with_error_bars, with_error_bars
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
+from bondchain.results.mixture import average, by_circuit
 from bondchain.results.result import Result, Rung, result_of_list
 from bondchain.results.tolerance import CapSearch, why_not_met
 
@@ -161,9 +162,26 @@ class CircuitList(Policy):
         return Decision((SMALL_MEMBERS, *sorted(finished + others[:LARGE_MEMBERS_AT_ONCE])), not others)
 
     def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
-        """The best so far ends before the first member that has not finished, so that numbers hold."""
+        return result_of_list(by_circuit(self._finished(results)))
+
+    def _finished(self, results: Mapping[int, Result]) -> list[Result]:
+        """The best so far ends before the first member that has not finished, so that numbers hold.
+
+        It also keeps a mean of shots from favouring those that are quick.
+        """
         finished = takewhile(results.__contains__, range(self._outline.member_count))
-        return result_of_list([results[member] for member in finished])
+        return [results[member] for member in finished]
+
+
+class Shots(CircuitList):
+    """The members are shots of one dynamic circuit."""
+
+    def combine(self, decision: Decision, results: Mapping[int, Result]) -> Result:
+        return average(self._finished(results))
+
+
+def policy_for_list(outline: ListOutline, truncation: Truncation) -> Policy:
+    return Shots(outline, truncation) if outline.is_one_circuit else CircuitList(outline, truncation)
 
 
 def _is_finished(points: PointsByMember, member: int) -> bool:

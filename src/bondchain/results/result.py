@@ -11,7 +11,7 @@ which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies 
 import math
 import os
 from collections.abc import Callable, Mapping, Sequence
-from functools import cached_property
+from functools import cache, cached_property
 from itertools import zip_longest
 from operator import attrgetter
 from pathlib import Path
@@ -30,7 +30,7 @@ from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.mps.travel import travelled
-from bondchain.mps.wiring import count_outcomes, sample_bits, wiring_warnings
+from bondchain.mps.wiring import classical_bits, count_outcomes, sample_bits, wiring_warnings
 from bondchain.readout.point import Amplitude, Correlations, Point, Probes, pack, unpack
 from bondchain.readout.request import Request, observable_name
 
@@ -63,6 +63,10 @@ def _floats(numbers: Sequence[object]) -> Floats:
 
 def _floats_by_key(lists: Mapping[Any, Sequence[object]]) -> dict[Any, Floats]:
     return {key: _floats(numbers) for key, numbers in lists.items()}
+
+
+def _tables_by_key(tables: Mapping[str, Correlations]) -> dict[str, Floats]:
+    return {key: _floats(table.values) for key, table in tables.items()}
 
 
 def _observable_names(request: Request, observables: Mapping[str, object]) -> list[str]:
@@ -145,6 +149,9 @@ class Series(Struct, frozen=True, dict=True, rename=_json_key):
     log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
     plain_error_bars: dict[str, list[Bar]] = {}
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
+    plain_standard_errors: dict[str, list[float]] = {}
+    plain_correlation_standard_errors: dict[str, list[list[list[float]]]] = {}
+    plain_entropy_standard_errors: list[list[float]] = []
     request: Request | UnsetType = UNSET  # Not in the JSON. `Result.series` sets it, to order the columns.
 
     layers = _read_as(_integers, "plain_layers")
@@ -155,6 +162,9 @@ class Series(Struct, frozen=True, dict=True, rename=_json_key):
     entropies = _read_as(_floats, "plain_entropies")  # [point, bond]
     error_bars = _read_as(_floats_by_key, "plain_error_bars")  # NaN where a value has not converged.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    standard_errors = _read_as(_floats_by_key, "plain_standard_errors")
+    correlation_standard_errors = _read_as(_floats_by_key, "plain_correlation_standard_errors")
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
 
     def __len__(self) -> int:
         return len(self.plain_layers)
@@ -167,9 +177,10 @@ class Series(Struct, frozen=True, dict=True, rename=_json_key):
 
     @cached_property
     def errors(self) -> Floats:
-        """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
+        """Those of `values`, as in `Result.errors`."""
         names = _observable_names(self.request or Request(), self.observables)
-        return np.array([self.error_bars.get(name, np.full(len(self), np.nan)) for name in names]).T
+        errors = self.standard_errors or self.error_bars
+        return np.array([errors.get(name, np.full(len(self), np.nan)) for name in names]).T
 
     @cached_property
     def spectra(self) -> dict[int, Floats]:
@@ -207,6 +218,11 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     not_converged_from: dict[str, int] = {}  # For each observable with no bar, the layer where it lost it.
     tolerance: float | None = None
     tolerance_met: bool | None = None  # Every bar is below it. None without one, and while the run goes on.
+    # Of a dynamic circuit, values are means over so many trajectories. From two on they have standard errors.
+    trajectory_count: int = 0
+    standard_errors: dict[str, float] = {}
+    plain_correlation_standard_errors: dict[str, Correlations] = {}
+    plain_entropy_standard_errors: list[float] = []
     truncation_error: float  # The sum over gates of the discarded share.
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
@@ -234,6 +250,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     plain_samples: list[str]
     outcomes: dict[str, int] = {}  # The samples in the circuit's classical bits, as Qiskit's `get_counts`.
     measured_qubits: tuple[int, ...] = ()  # For each of those bits, the qubit that it holds, or -1.
+    plain_classical_bits: list[str] = []  # Of each shot of a dynamic circuit. Character i is bit i.
     plain_series: Series | None
     probes: list[Probes] = []  # If they were asked for: those of each point up to the last, in order.
     state_digest: str  # Empty while the run goes on.
@@ -253,6 +270,9 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     spectra = _read_as(_floats_by_key, "plain_spectra")  # Schmidt values, not their squares.
     # NaN where a value has not converged.
     correlation_error_bars = _read_as(_floats_by_key, "plain_correlation_error_bars")
+    correlations = _read_as(_tables_by_key, "plain_correlations")  # <P_i Q_j>, with no means taken away.
+    correlation_standard_errors = _read_as(_tables_by_key, "plain_correlation_standard_errors")
+    entropy_standard_errors = _read_as(_floats, "plain_entropy_standard_errors")
 
     @cached_property
     def values(self) -> Floats:
@@ -261,8 +281,12 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
 
     @cached_property
     def errors(self) -> Floats:
-        """The error bars of `values`. NaN if there was only one cap, or a value has not converged."""
-        return self._stacked("errors") if self.members else self._in_order_given(self.error_bars)
+        """The error bars of `values`, or their standard errors if they are means over trajectories.
+
+        NaN if there was only one cap and one trajectory, or a value has not converged.
+        """
+        errors = self.standard_errors or self.error_bars
+        return self._stacked("errors") if self.members else self._in_order_given(errors)
 
     @cached_property
     def drift(self) -> Floats:
@@ -270,11 +294,6 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
         if self.ladder and self.ladder[-2].gate_index == self.gate_index:
             return np.abs(self.values - self.ladder[-2].values)
         return np.full_like(self.values, np.nan)
-
-    @cached_property
-    def correlations(self) -> dict[str, Floats]:
-        """For each table, <P_i Q_j> over its qubits, with no means taken away."""
-        return {key: _floats(table.values) for key, table in self.plain_correlations.items()}
 
     @cached_property
     def amplitudes(self) -> NDArray[np.complex128]:
@@ -291,6 +310,13 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     def samples(self) -> NDArray[np.int32]:
         """[shot, qubit]. They are signed and wide, so that `1 - 2 * samples` and their products are right."""
         return sample_bits(self.plain_samples, self.qubit_count).astype(np.int32)
+
+    @cached_property
+    def classical_bits(self) -> NDArray[np.uint8]:
+        """[shot, bit]: what each shot has left in the circuit's classical bits."""
+        if self.plain_classical_bits:
+            return sample_bits(self.plain_classical_bits, len(self.measured_qubits))
+        return classical_bits(self.plain_samples, self.qubit_count, self.measured_qubits)
 
     @cached_property
     def series(self) -> Series | None:
@@ -385,10 +411,13 @@ def assemble(
     copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
     copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
     copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
+    bits = classical_bits(last.samples, header.qubit_count, header.wiring.measured_qubits, last.bits)
     return Result(
         **copied,
         warnings=_warnings(header, request, last),
-        outcomes=count_outcomes(last.samples, header.qubit_count, header.wiring),
+        trajectory_count=int(header.dynamic_from is not None),
+        outcomes=count_outcomes(bits, header.wiring),
+        plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
         measured_qubits=header.wiring.measured_qubits,
         plain_series=_series(with_values) if request.wants_series else None,
         probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
@@ -423,6 +452,8 @@ def result_of_list(members: Sequence[Result]) -> Result:
     def total(name: str) -> Any:
         return sum(map(attrgetter(name), members))
 
+    timing, counts = totals_of(members)
+
     def digest(name: str) -> str:
         return blake3(" ".join(map(attrgetter(name), members)).encode()).hexdigest()
 
@@ -437,12 +468,8 @@ def result_of_list(members: Sequence[Result]) -> Result:
         arithmetic=worst.arithmetic,
         program_digest=digest("program_digest"),
         settings=replace(max(members, key=attrgetter("max_bond")).settings, request=Request()),
-        timing=Timing(
-            kernel_cpu_s=total("timing.kernel_cpu_s"),
-            critical_path_s=max(member.timing.critical_path_s for member in members),
-            reading_cpu_s=total("timing.reading_cpu_s"),
-        ),
-        counts=Counts(**{name: total(f"counts.{name}") for name in _GATE_COUNTS}),
+        timing=timing,
+        counts=counts,
         members=tuple(members),
     )
     return replace(
@@ -456,6 +483,23 @@ def result_of_list(members: Sequence[Result]) -> Result:
     )
 
 
+def totals_of(members: Sequence[Result]) -> tuple[Timing, Counts]:
+    timing = Timing(
+        kernel_cpu_s=sum(member.timing.kernel_cpu_s for member in members),
+        critical_path_s=max(member.timing.critical_path_s for member in members),
+        reading_cpu_s=sum(member.timing.reading_cpu_s for member in members),
+    )
+    counts = {name: sum(getattr(member.counts, name) for member in members) for name in _GATE_COUNTS}
+    return timing, Counts(**counts)
+
+
+def truncation_warning(found: Point | Result) -> str | None:
+    estimate, pessimistic = found.log_fidelity_estimate, found.log_fidelity_pessimistic
+    pessimistic = estimate if pessimistic is None else pessimistic  # Release 0.1 had only the estimate.
+    return WIPED_OUT_WARNING if found.wiped_out else fidelity_warning(estimate, pessimistic)
+
+
+@cache
 def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]]:
     """Each field that the source has too, with its name there."""
     names = ((field, _json_key(field)) for field in kind.__struct_fields__)
@@ -463,9 +507,8 @@ def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]
 
 
 def _warnings(header: Header, request: Request, last: Point) -> list[str]:
-    estimate, pessimistic = last.log_fidelity_estimate, last.log_fidelity_pessimistic
-    pessimistic = estimate if pessimistic is None else pessimistic  # Release 0.1 had only the estimate.
-    warnings = [WIPED_OUT_WARNING if last.wiped_out else fidelity_warning(estimate, pessimistic)]
+    warnings = [truncation_warning(last)]
+    pessimistic = last.log_fidelity_pessimistic or last.log_fidelity_estimate
     bond = max(last.bond_dimensions, default=1)
     warnings += symmetry_warnings(header.symmetry, sum(last.block_gates), last.gate_index, bond)
     threshold = request.stop_below_fidelity
@@ -483,7 +526,13 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
             "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
         )
-    warnings += wiring_warnings(header.wiring, request.shots)
+    is_dynamic = header.dynamic_from is not None
+    if is_dynamic and not request.shots:
+        warnings.append(
+            "The circuit measures, resets or has noise before its end, and these are the values of one "
+            "trajectory. For the means over many, ask for shots."
+        )
+    warnings += wiring_warnings(header.wiring, 0 if is_dynamic else request.shots)
     return [warning for warning in warnings if warning]
 
 

@@ -66,6 +66,8 @@ def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
     if result.members:
         return [_member_table(result.members, most_rows)]
     entropies = [[str(bond), f"{bits:.10f}"] for bond, bits in enumerate(result.entropies)]
+    for row, error in zip(entropies, result.plain_entropy_standard_errors, strict=False):
+        row[1] = _with_bar(result.entropies[int(row[0])], error).strip()
     spectra = [
         [str(bond), " ".join(f"{value:.6e}" for value in values)] for bond, values in result.spectra.items()
     ]
@@ -102,6 +104,8 @@ def value_table(result: Result, names: Iterable[str]) -> TextTable:
     rungs = result.ladder or [result]
 
     def row(name: str) -> list[str]:
+        if name in result.standard_errors:
+            return [name, _with_bar(result.observables[name], result.standard_errors[name])]
         if name not in result.error_bars:
             return [name, *(_number(rung.observables[name]) for rung in rungs)]
         bar = result.error_bars[name]
@@ -116,14 +120,14 @@ def value_table(result: Result, names: Iterable[str]) -> TextTable:
 
 def series_table(series: Series) -> TextTable:
     """A row for each point. Columns have fixed widths, so that rows can be printed as they arrive."""
-    bars = series.plain_error_bars
+    bars = series.plain_standard_errors or series.plain_error_bars
     names = list(series.plain_observables)[: SERIES_COLUMNS_WITH_BARS if bars else SERIES_COLUMNS]
 
     def cell(name: str, at: int) -> str:
         value = series.plain_observables[name][at]
         if not bars:
             return _number(value, 10).ljust(15)
-        return f"{_number(value, _decimals(bars[name][at]))} {_bar_text(bars[name][at])}".ljust(26)
+        return _with_bar(value, bars[name][at]).ljust(26)
 
     def row(at: int) -> list[str]:
         layer, largest_bond = series.plain_layers[at], max(series.plain_bond_dimensions[at], default=1)
@@ -165,8 +169,10 @@ def _correlation_tables(result: Result, key: str, most_rows: int | None) -> list
         cells[i][j] += "?"
     remark = ", with ? after each value that has not converged" if not_converged else ""
     table = TextTable(cells, title=f"correlations {key}{remark}", left_out=len(values) - len(cells))
-    bar_cells = [list(map(_bar_text, row)) for row in bars]
-    return [table, replace(table, rows=bar_cells, title=f"error bars of {key}")]
+    errors = result.plain_correlation_standard_errors.get(key)
+    kind, shown = ("standard errors", errors.values[:most_rows]) if errors else ("error bars", bars)
+    bar_cells = [list(map(_bar_text, row)) for row in shown]
+    return [table, replace(table, rows=bar_cells, title=f"{kind} of {key}")]
 
 
 def _totals(result: Result) -> list[TextTable]:
@@ -205,6 +211,11 @@ def gate_facts(result: Result) -> dict[str, str]:
 def notes(result: Result) -> list[str]:
     """What the error bars mean, and what has none. A table that is cut short may not show that."""
     found = [_ladder_note(result)] if result.ladder else []
+    if result.trajectory_count > 1:
+        found.append(
+            f"Values are means over {result.trajectory_count:,} trajectories, ± one standard error. That "
+            "leaves out the error of truncation."
+        )
     if (layer := first_layer_not_converged(result)) is not None:
         count, total = len(result.not_converged_from), len(result.observables)
         found.append(f"Not converged: {count:,} of {total:,} observables, the first from layer {layer:,}.")
@@ -268,6 +279,10 @@ def _decimals(bar: Bar) -> int:
     if bar is None:
         return DECIMALS_NOT_CONVERGED
     return max(0, 1 - math.floor(math.log10(max(bar, 10.0 ** (1 - DECIMALS)))))
+
+
+def _with_bar(value: float, bar: Bar) -> str:
+    return f"{_number(value, _decimals(bar))} {_bar_text(bar)}"
 
 
 def _bar_text(bar: Bar) -> str:

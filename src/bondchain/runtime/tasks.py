@@ -12,17 +12,18 @@ from xxhash import xxh3_64_intdigest
 from bondchain.mps.cost import pair_cost_s
 from bondchain.mps.gate import advance
 from bondchain.mps.program import Program
-from bondchain.mps.site import read_sites, write_sites, zero_site
+from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
-from bondchain.protocol.files import Listing, checkpoint_folder, work_name
+from bondchain.protocol.files import Listing, checkpoint_folder, input_name, work_name
 from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.results.members import ListedCircuit, MemberList
+from bondchain.results.members import MemberList
+from bondchain.results.result import Result
 from bondchain.runtime.disk import Disk
-from bondchain.runtime.members import run_member
+from bondchain.runtime.members import MemberRunner
 from bondchain.schemas.shards import content_of
 
 
@@ -39,8 +40,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([new_left, new_right], Spent(modelled_s, cpu_s, gate_count=1))
         case tasks.RunReadingStep(reader, step, threads):
             return reader.run(step, threads)
-        case tasks.RunMember(opened, number, truncation):
-            return msgspec.msgpack.encode(run_member(opened.circuit(number), truncation))
+        case tasks.RunMember(opened, number):
+            return msgspec.msgpack.encode(opened.run_member(number))
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
@@ -77,20 +78,27 @@ def _read_list(name: str, disk: Disk) -> MemberList:
         return msgspec.msgpack.decode(file.read(), type=MemberList)
 
 
-def _open_list(program_name: str, list_name: str, disk: Disk) -> tasks.OpenList:
-    listed, file, lock = _read_list(list_name, disk), disk.open(program_name), threading.Lock()
+def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
+    listed, start = _read_list(list_name, disk), list[Site]()
+    for shard in task.inputs.start:
+        with disk.open(input_name(task.run, content_of(shard.file))) as shard_file:
+            start += read_sites(shard_file, range(listed.members[0].site_count))
+    runner = MemberRunner(task.inputs.truncation, sorted(start, key=lambda site: site.index))
+    file, lock = disk.open(program_name), threading.Lock()
 
-    def circuit(number: int) -> ListedCircuit:
+    def run_member(number: int) -> Result:
         with lock:
-            return listed.circuit(number, file)
+            circuit = listed.circuit(number, file)
+        return runner.run(circuit)
 
-    return tasks.OpenList(listed, circuit)
+    return tasks.OpenList(listed, run_member)
 
 
 def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Program, Request]:
     program_name, request_name = names
     if inputs.member is not None:
-        circuit = _open_list(program_name, request_name, disk).circuit(inputs.member)
+        with disk.open(program_name) as file:
+            circuit = _read_list(request_name, disk).circuit(inputs.member, file)
         return Program(io.BytesIO(circuit.data)), circuit.request
     with disk.open(request_name) as file:
         request = msgspec.msgpack.decode(file.read(), type=Request)
@@ -114,7 +122,7 @@ def _consult_policy(task: tasks.ConsultPolicy, disk: Disk) -> tasks.Consultation
 def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenList:
     names = work_name(task.run, task.inputs.program), work_name(task.run, task.inputs.request)
     if task.inputs.is_in_batches:
-        return _open_list(*names, disk)
+        return _open_list(*names, task, disk)
     program, request = _open_program(names, task.inputs, disk)
     program = program.for_trajectory(request.seed, request.trajectory)
     reader = Reader(program, request)

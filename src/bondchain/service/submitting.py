@@ -19,13 +19,20 @@ from msgspec.structs import replace
 from starlette.requests import Request
 
 from bondchain.circuit import options
-from bondchain.circuit.sandbox.parent import check_state, compile_file, compile_list, outline_state, warm_up
+from bondchain.circuit.sandbox.parent import (
+    check_state,
+    compile_file,
+    compile_list,
+    outline_state,
+    warm_up,
+    write_shots,
+)
 from bondchain.errors import BadInput, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.upkeep import copying_s
 from bondchain.protocol.ledger import Inputs, Spec
-from bondchain.readout.request import MAX_TEXT
+from bondchain.readout.request import MAX_TEXT, check_has_one_state, is_averaged
 from bondchain.reference.state import check_needs_no_state
 from bondchain.results.ladder import MOST_RESULTS
 from bondchain.results.members import SMALL_MEMBERS, ListOutline, decode_list
@@ -162,8 +169,17 @@ class Submissions:
             return replace(spec, compile_s=time.monotonic() - began_s)
         header = _take_as_it_is(upload.only("circuit"), path) if is_trusted else None
         header = header or self._compile(upload, path, submission, limits)
-        program = self._keep(path, folder, ".program")
         start = self._start_state(upload.parts.get("state", []), header, folder, limits)
+        if submission.keep_state:
+            check_has_one_state(submission.request, header)
+        if is_averaged(submission.request, header):
+            members = upload.folder / "shots"
+            outline = write_shots(
+                path, members, submission.request, submission.truncation, bool(start), limits
+            )
+            spec = self._spec_of_members(caller, submission, folder, (path, members), outline, start)
+            return replace(spec, compile_s=time.monotonic() - began_s)
+        program = self._keep(path, folder, ".program")
         raw = msgspec.msgpack.encode(submission.request)
         request = disk.write(folder, ".request", lambda file: file.write(raw))
         if submission.ladder:
@@ -200,14 +216,27 @@ class Submissions:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
             outline = compile_list(sources, members, programs, truncation, submission.key, limits)
+        return self._spec_of_members(caller, submission, folder, (programs, members), outline)
+
+    def _spec_of_members(
+        self,
+        caller: Caller,
+        submission: Submission,
+        folder: str,
+        programs_and_list: tuple[Path, Path],
+        outline: ListOutline,
+        start: tuple[Shard, ...] = (),
+    ) -> Spec:
         if outline.result_share > MOST_RESULTS and not caller.operator:  # The leader puts them together.
-            most_count = int(outline.member_count * MOST_RESULTS / outline.result_share)
             raise BadInput(
-                "the results of the list's circuits would be too large together.",
-                f"submit about {most_count:,} at a time, or ask for fewer shots or values.",
+                "the results of the circuits or shots would be too large together.",
+                f"submit about {MOST_RESULTS / outline.result_share:.0%} of them at a time, or ask for less.",
             )
+        programs, members = programs_and_list
         files = self._keep(programs, folder, ".program"), self._keep(members, folder, ".request")
-        inputs = Inputs(content_of(files[0]), content_of(files[1]), truncation, member=SMALL_MEMBERS)
+        inputs = Inputs(
+            content_of(files[0]), content_of(files[1]), submission.truncation, start, member=SMALL_MEMBERS
+        )
         sizes = outline.site_count, outline.gate_count
         return Spec(
             caller.user, submission.key, submission.name, inputs, *sizes, submission.tuning, outline=outline

@@ -88,13 +88,14 @@ class Chain:
         action = self.action(side([matrix]), condition=condition)
         self.gate(min(qubit, self.qubit_count - 2), recipe=Recipe((action,)))
 
-    def to_bytes(self):
+    def to_bytes(self, barrier_layers=()):
         layers, bonds, numbers, recipes = zip(*self.gates, strict=True)
         places = {recipe: place for place, recipe in enumerate(dict.fromkeys(filter(None, recipes)))}
         write_program(
             file := io.BytesIO(),
             self.qubit_count,
             *map(np.array, (layers, bonds, numbers, self.matrices)),
+            barrier_layers=barrier_layers,
             recipes=list(places),
             recipe_numbers=np.array([places.get(recipe, NO_RECIPE) for recipe in recipes]),
             wiring=Wiring.of({}, self.bit_count, [self.bit_count]),

@@ -18,7 +18,7 @@ from bondchain.mps.native import single_threaded
 from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.runtime.members import run_member
+from bondchain.runtime.members import MemberRunner
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.workloads import untimed_result
 
@@ -61,7 +61,7 @@ def substitutes(world, limits=None, moves_per_s=None):
     constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
     changes = {
         "runtime.tasks.advance": seeded_advance,
-        "runtime.tasks.run_member": lambda *arguments: untimed_result(run_member(*arguments)),
+        "runtime.tasks.MemberRunner": UntimedRunner,
         "protocol.node.gates.TileLoop": SeededLoop,
         "readout.reading.kernel.cpu_s": lambda: 0.0,
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
@@ -72,6 +72,11 @@ def substitutes(world, limits=None, moves_per_s=None):
         for name, value in changes.items():
             stack.enter_context(patch(f"bondchain.{name}", value))
         yield
+
+
+class UntimedRunner(MemberRunner):
+    def run(self, circuit):
+        return untimed_result(super().run(circuit))
 
 
 def overlapping_moves(moves_per_s):

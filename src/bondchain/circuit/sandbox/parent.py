@@ -78,6 +78,19 @@ def compile_list(
     return msgspec.convert(_answer(reply, "the list", out, limits), ListOutline, str_keys=True)
 
 
+def write_shots(
+    program: Path, out: Path, request: Request, truncation: Truncation, has_start: bool, limits: CompileLimits
+) -> ListOutline:
+    """Write what `members.list_shots` gives. That may run a shot, to see how large its bonds get."""
+    try:
+        reply = _ask(
+            "list_shots", (program.absolute(), out.absolute(), request, truncation, has_start), limits
+        )
+    except TimeoutError:
+        raise BadInput(f"trying the first shot took more than {limits.time_s:g} s.") from None
+    return msgspec.convert(_answer(reply, "the circuit", out, limits), ListOutline, str_keys=True)
+
+
 def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> list[tuple[int, ...]]:
     """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
     try:

@@ -26,7 +26,7 @@ from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.reference.state import check_needs_no_state, outline_of, rewrite_shards
-from bondchain.results.members import ListedCircuit, ListOutline, decode_list, write_list
+from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
 from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
 
@@ -62,9 +62,18 @@ def _compile_list(sources: Path, members: Path, out: Path, truncation: Truncatio
     return ListOutline.of(listed)
 
 
+def _list_shots(
+    program: Path, members: Path, request: Request, truncation: Truncation, has_start: bool
+) -> ListOutline:
+    listed = list_shots(program, request, truncation, has_start)
+    members.write_bytes(msgspec.msgpack.encode(listed))
+    return ListOutline.of(listed)
+
+
 TASKS: dict[str, Callable[..., object]] = {
     "compile": _compile,
     "compile_list": _compile_list,
+    "list_shots": _list_shots,
     "rewrite_shards": rewrite_shards,
     "outline_of": outline_of,
 }

@@ -52,7 +52,7 @@ class BatchShare(RunShare):
         held, run = next(held for held in self._held.values() if held.waiting), self.attempt.run
         number = held.waiting.popleft()
         member = self._list.listed.members[number]
-        task = RunMember(self._list, number, self.attempt.inputs.truncation, run=run, cost_s=member.cost_s)
+        task = RunMember(self._list, number, run=run, cost_s=member.cost_s)
         task.place, task.memory_bytes = ProgramPlace(run, "member", 0, 0, number, number), member.memory_bytes
         self._running[task] = held
         return task

@@ -173,6 +173,8 @@ class Controller(ABC):
                 return False
             files = [work_name(run.id, run.spec.inputs.program), work_name(run.id, run.spec.inputs.request)]
             files += [shard.file for shard in shards_for(participant, shards)]
+            if run.spec.inputs.is_in_batches:  # Each member needs the whole of a start state.
+                files += run.start_files
             for file in files:
                 self.replicator.supply(file, nodes[name].identity.machine)
         return True

@@ -1,0 +1,187 @@
+r"""The result of many shots of a dynamic circuit. Each shot is one trajectory, and values are their means.
+
+Rounding makes a sum depend on the order of its terms. So shots are always joined in the same binary tree:
+
+    shots   0   1   2   3   4   5   6        Whoever runs 2, 4, 8, ... shots, from a multiple of that number
+             \ /     \ /     \ /    |        on, makes one branch of it. The branch is saved as a result of
+              o       o       o     |        its own, and `average` takes such results as it takes single
+               \_____/         \___/         shots. So no bit depends on how the shots were divided up.
+                   \____________/
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
+from functools import reduce
+from itertools import islice, pairwise
+from typing import Any, NamedTuple, TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from bondchain.readout.point import Correlations
+from bondchain.results.result import Floats, Result, Series, totals_of, truncation_warning
+
+Part = TypeVar("Part", Result, Series)
+
+# Each field that is averaged and has a standard error, with the field that holds the error.
+_ERROR_FIELDS: dict[object, dict[str, str]] = {
+    Result: {
+        "observables": "standard_errors",
+        "plain_correlations": "plain_correlation_standard_errors",
+        "plain_entropies": "plain_entropy_standard_errors",
+    },
+    Series: {
+        "plain_observables": "plain_standard_errors",
+        "plain_correlations": "plain_correlation_standard_errors",
+        "plain_entropies": "plain_entropy_standard_errors",
+    },
+}
+_FIDELITIES = "log_fidelity_estimate", "log_fidelity_pessimistic"
+_TRUNCATION_FIELDS: dict[object, tuple[str, ...]] = {  # These are averaged too, and have none.
+    Result: ("truncation_error", *_FIDELITIES, "discarded_weights", "discarded_amplitudes"),
+    Series: ("plain_truncation_error", *_FIDELITIES),
+}
+
+
+class _Branch(NamedTuple):
+    """All the numbers of some shots' results, in flat arrays."""
+
+    shot_count: int
+    means: Floats
+    errors: Floats
+    truncation: Floats
+    bonds: Floats  # The largest that each has been.
+
+    @classmethod
+    def of(cls, result: Result) -> "_Branch":
+        parts: list[Any] = [result, *filter(None, [result.plain_series])]
+        means = _flat([getattr(part, name) for part in parts for name in _ERROR_FIELDS[type(part)]])
+        errors = _flat([getattr(part, name) for part in parts for name in _ERROR_FIELDS[type(part)].values()])
+        return cls(
+            result.trajectory_count,
+            means,
+            errors if result.trajectory_count > 1 else np.zeros(len(means)),
+            _flat([getattr(part, name) for part in parts for name in _TRUNCATION_FIELDS[type(part)]]),
+            _flat([part.plain_bond_dimensions for part in parts]),
+        )
+
+    def joined(self, later: "_Branch") -> "_Branch":
+        """By Chan's formula, which does not take a small variance as the difference of two large sums."""
+        count, gap = self.shot_count + later.shot_count, later.means - self.means
+        share = later.shot_count / count
+        squares = self._squared_deviations + later._squared_deviations + gap * gap * (self.shot_count * share)
+        return _Branch(
+            count,
+            self.means + gap * share,
+            np.sqrt(squares / (count * (count - 1))),
+            self.truncation + (later.truncation - self.truncation) * share,
+            np.maximum(self.bonds, later.bonds),
+        )
+
+    @property
+    def _squared_deviations(self) -> Floats:
+        return self.errors * self.errors * (self.shot_count * (self.shot_count - 1))
+
+
+def average(results: Iterable[Result]) -> Result:
+    """Of consecutive shots. Each result is of one shot, or of a branch. Only a few are in memory at once."""
+    remaining = iter(results)
+    first = whole = next(remaining)
+    branches, outcomes = [_Branch.of(first)], Counter(first.outcomes)
+    samples, classical_bits = list(first.plain_samples), list(first.plain_classical_bits)
+    for result in remaining:
+        branches.append(_Branch.of(result))
+        while len(branches) > 1 and branches[-2].shot_count == branches[-1].shot_count:
+            branches[-2:] = [branches[-2].joined(branches[-1])]
+        outcomes.update(result.outcomes)
+        samples += result.plain_samples
+        classical_bits += result.plain_classical_bits
+        whole = _with_totals(whole, result)
+    if whole is first:
+        return first
+
+    root = reduce(lambda later, earlier: earlier.joined(later), reversed(branches))
+    numbers = [iter(array.tolist()) for array in (*root[1:-1], root.bonds.astype(int))]
+    whole = _filled(whole, *numbers)
+    other_warnings = [warning for warning in first.warnings if warning != truncation_warning(first)]
+    return replace(
+        whole,
+        trajectory_count=root.shot_count,
+        plain_series=_filled(whole.plain_series, *numbers) if whole.plain_series else None,
+        plain_samples=samples,
+        plain_classical_bits=classical_bits,
+        outcomes=dict(sorted(outcomes.items())),
+        warnings=[*filter(None, [truncation_warning(whole)]), *other_warnings],
+        block_gates=[],
+        last_block_layers=[],
+        settings=replace(first.settings, request=replace(first.settings.request, shots=root.shot_count)),
+    )
+
+
+def by_circuit(results: Sequence[Result]) -> list[Result]:
+    """From those of a list's members. The shots of one circuit are consecutive members, from shot 0 on."""
+    firsts = [at for at, result in enumerate(results) if result.settings.request.trajectory == 0]
+    parts = (results[first:stop] for first, stop in pairwise([*firsts, len(results)]))
+    return [average(part) if len(part) > 1 else part[0] for part in parts]
+
+
+def _with_totals(whole: Result, result: Result) -> Result:
+    """What needs no fixed order. The digests are added as integers, so that every shot leaves its mark."""
+    digest = (int(whole.state_digest, 16) + int(result.state_digest, 16)) % 2**128
+    timing, counts = totals_of([whole, result])
+    return replace(
+        whole,
+        wiped_out=whole.wiped_out or result.wiped_out,
+        readout_mismatch=max(whole.readout_mismatch, result.readout_mismatch),
+        state_digest=f"{digest:032x}",
+        timing=timing,
+        counts=counts,
+    )
+
+
+def _filled(
+    part: Part, means: Iterator[float], errors: Iterator[float], truncation: Iterator[float], bonds: Any
+) -> Part:
+    """The inverse of `_Branch.of`."""
+    fields = {"plain_bond_dimensions": _shaped_like(part.plain_bond_dimensions, bonds)}
+    for name in _TRUNCATION_FIELDS[type(part)]:
+        fields[name] = _shaped_like(getattr(part, name), truncation)
+    for name, error_name in _ERROR_FIELDS[type(part)].items():
+        fields[name] = _shaped_like(getattr(part, name), means)
+        fields[error_name] = _shaped_like(getattr(part, name), errors)
+    return replace(part, **fields)
+
+
+def _flat(nested: list[Any]) -> Floats:
+    numbers = list[float]()
+
+    def add(item: Any) -> None:
+        if isinstance(item, dict):
+            add(list(item.values()))
+        elif isinstance(item, Correlations):
+            add(item.values)
+        elif _is_row(item):
+            numbers.extend(item)
+        elif isinstance(item, list):
+            for each in item:
+                add(each)
+        else:
+            numbers.append(item)
+
+    for item in nested:
+        add(item)
+    return np.array(numbers, float)
+
+
+def _shaped_like(item: Any, numbers: Iterator[float]) -> Any:
+    if isinstance(item, dict):
+        return {key: _shaped_like(each, numbers) for key, each in item.items()}
+    if isinstance(item, Correlations):
+        return replace(item, values=_shaped_like(item.values, numbers))
+    if _is_row(item):
+        return list(islice(numbers, len(item)))
+    return [_shaped_like(each, numbers) for each in item] if isinstance(item, list) else next(numbers)
+
+
+def _is_row(item: Any) -> bool:
+    return isinstance(item, list) and (not item or isinstance(item[0], float | int))
