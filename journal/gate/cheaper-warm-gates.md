@@ -130,7 +130,7 @@ got a limit of their own, and the head's guess none. Error against the full upda
 
 We first took 1e8, and guessed that a bond loses at least its cutoff. That was wrong for gates that do next to nothing: `held` with a cutoff of 1e-10 had 2.7 times the error.
 So the multiple is 3e7, the guess is in proportion to the gate's strength, and that run is a case of `make accuracy`. In 15 such settings with cutoffs from 1e-14 to 1e-9,
-the higher limit changed the error by −2 to 7%.
+the higher limit changed the error by −2 to 7%, as a mean of two seeds.
 
 These were timed on gates from all stages of one run at cap 256, with the builds taking turns in one process, on six cores of a busy EPYC. Ratios repeat to about 2%.
 

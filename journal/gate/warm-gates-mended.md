@@ -62,6 +62,18 @@ CPU time in gates, with the builds taking turns gate by gate on one core, and wi
 
 So small bonds pay a tenth, and a chain that is all small bonds of full rank gains nothing from warm gates.
 
+## Whole runs
+
+Seconds of gates on 12 cores of a busy EPYC, for three fresh seeds, with the three commits in turn. These chains are shorter than those of [the runs on 32 cores](../../docs/performance.md#small-trotter-steps).
+
+| Circuit, qubits × layers, cap | Now | Before the mending | `23a2faa` | Gain over that | Worst error of ⟨Z⟩, over its |
+|---|---|---|---|---|---|
+| `steps`, 44 × 1,600, cap 256 | 7.7, 16.5, 16.6 | 8.4, 18.8, 19.6 | 13.0, 35.3, 35.0 | 1.68, 2.13, 2.10 | 1.01, 1.05, 0.99 |
+| `wide_steps`, 32 × 44, cap 1,024 | 17.6, 16.9, 15.4 | 17.0, 17.0, 16.8 | 25.6, 26.4, 25.8 | 1.46, 1.57, 1.67 | 0.94, 1.03, 1.32 |
+
+At cap 256 runs became 1.09 to 1.18 times as fast, and two seeds of three pass 1.8. At 1,024 the change is within noise, and **1.8 is still missed.** That circuit has 32 strong layers and 12 weak ones.
+In a trace of 28 qubits, its strong gates took a third of the time, and half of its warm gates at the cap were thorough, as a bond's first is.
+
 ## Four tests that failed together
 
 Four cases of `test_the_kernel_follows_the_rule` once failed at d4d6179. Its parent had changed the number of rotated states, in C and in NumPy. With that commit's own kernel they pass.
