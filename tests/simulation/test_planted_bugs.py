@@ -6,6 +6,7 @@ import textwrap
 
 import pytest
 
+from bondchain.mps.site import write_sites
 from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import JobDraft
@@ -24,9 +25,16 @@ from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.quarantine import FailureTracker
 from bondchain.results.policies import CircuitList
+from bondchain.runtime import tasks
 from bondchain.runtime.disk import Disk
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.simulation import LADDERS_FROM, LISTS_FROM, node_count_of, simulate
+from tests.simulation.harness.simulation import (
+    DYNAMIC_FROM,
+    LADDERS_FROM,
+    LISTS_FROM,
+    node_count_of,
+    simulate,
+)
 from tests.simulation.harness.store import Store
 from tests.simulation.harness.world import Breach
 from tests.simulation.test_saving import holders_without_the_leader, switch_off
@@ -35,6 +43,18 @@ MOST_SEEDS = 400
 
 # The promise that must be found broken, the function, and the text in it that is replaced.
 BUGS = {
+    "a trajectory's classical bits are left out of its checkpoints": (
+        "whole checkpoint",
+        write_sites,
+        "for site in sites if site.bits}",
+        "for site in ()}",
+    ),
+    "a trajectory draws other random numbers after a restart": (
+        "exactly once",
+        tasks._load_sites,
+        "for_trajectory(request.seed,",
+        "for_trajectory(request.seed + task.layer,",
+    ),
     "a list's batch is lost: the gap that it leaves is overlooked": (
         "no member is lost",
         BatchController._gaps,
@@ -230,6 +250,7 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     promise, *change = BUGS[bug]
     plant(monkeypatch, *change)
     first = LADDERS_FROM if "ladder" in bug else LISTS_FROM if bug.startswith("a list") else 0
+    first = DYNAMIC_FROM if bug.startswith("a trajectory") else first
     for seed in (seed for seed in range(first, first + MOST_SEEDS) if not node_count_of(seed)):
         try:
             simulate(seed)

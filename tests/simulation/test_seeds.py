@@ -10,7 +10,13 @@ import pytest
 
 from bondchain.protocol import layout
 from tests.simulation.harm import handicaps
-from tests.simulation.harness.simulation import LADDERS_FROM, SINGLE_PRECISION_FROM, SYMMETRIC_FROM, simulate
+from tests.simulation.harness.simulation import (
+    DYNAMIC_FROM,
+    LADDERS_FROM,
+    SINGLE_PRECISION_FROM,
+    SYMMETRIC_FROM,
+    simulate,
+)
 from tests.simulation.harness.workloads import draw_ladder_workload
 
 # journal/testing/bugs-found.md says what they found. A seed tells another story once the code has changed, so
@@ -57,6 +63,11 @@ def test_faults_change_only_the_speed_of_gates_by_blocks(seed):
 
 @pytest.mark.parametrize("seed", range(SINGLE_PRECISION_FROM, SINGLE_PRECISION_FROM + 20))
 def test_faults_change_only_the_speed_of_gates_in_single_precision(seed):
+    simulate(seed)
+
+
+@pytest.mark.parametrize("seed", range(DYNAMIC_FROM, DYNAMIC_FROM + 60))
+def test_faults_change_no_outcome_of_a_trajectory(seed):
     simulate(seed)
 
 

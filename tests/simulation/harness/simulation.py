@@ -22,6 +22,7 @@ from tests.simulation.harness.limits import (
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.substitutes import overlapping_moves, substitutes
 from tests.simulation.harness.workloads import (
+    draw_dynamic_workload,
     draw_ladder_workload,
     draw_list_workload,
     draw_single_precision_workload,
@@ -41,7 +42,8 @@ WORKLOAD_COUNT = 256  # Few enough that each process soon has every reference.
 # A seed's number says what kind of runs it has. From each of these on:
 SYMMETRIC_FROM = 10**6  # their sites are in blocks;
 STRETCHES_FROM = 10**8  # they are read in many stretches;
-SINGLE_PRECISION_FROM = 10**12  # their bonds are also wide enough for single precision;
+DYNAMIC_FROM = 10**10  # they are trajectories, with measurements, feed-forward and noise;
+SINGLE_PRECISION_FROM = 10**12  # their bonds are wide enough for single precision;
 LADDERS_FROM = 10**15  # they have a tolerance or several caps;
 LISTS_FROM = 10**17  # they are lists of circuits;
 SMALL_LIMITS_FROM = 10**18  # they are of any kind but lists, and meet all the limits of limits.py.
@@ -115,6 +117,8 @@ def _workloads_and_limits(world):
         return draw_ladder_workload, limits | SHORT_STRETCHES
     if seed >= SINGLE_PRECISION_FROM:
         return draw_single_precision_workload, limits | SHORT_STRETCHES
+    if seed >= DYNAMIC_FROM:
+        return draw_dynamic_workload, limits
     if seed >= STRETCHES_FROM:
         return draw_workload_for_stretches, limits | SHORT_STRETCHES
     return draw_symmetric_workload if seed >= SYMMETRIC_FROM else draw_workload, limits

@@ -22,6 +22,7 @@ from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, ListOutline, write_list
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result, Timing
+from tests.mps.dynamic.chains import random_chain
 from tests.mps.symmetries import KINDS, symmetric_matrix
 
 
@@ -53,11 +54,23 @@ class Workload:
     ladder = first_ladder = outline = None
 
     def __init__(
-        self, qubit_count, places, request, max_bond=2, seed=0, start=None, start_cuts=(), symmetry=None
+        self,
+        qubit_count,
+        places,
+        request,
+        max_bond=2,
+        seed=0,
+        start=None,
+        start_cuts=(),
+        symmetry=None,
+        data=b"",
     ):
-        """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards."""
+        """`places` has a (layer, bond) for each gate. `start` is a state, to be submitted cut into shards.
+
+        `data` is the program, if it is not to be made here.
+        """
         self.request, self.truncation = request, Truncation(max_bond)
-        self.program_bytes = _program(qubit_count, places, seed, symmetry)
+        self.program_bytes = data or _program(qubit_count, places, seed, symmetry)
         self.request_bytes = msgspec.msgpack.encode(request)
         program = Program(io.BytesIO(self.program_bytes))
         self.site_count, self.gate_count = program.site_count, len(places)
@@ -202,6 +215,21 @@ def draw_symmetric_workload(number):
 def draw_workload_for_stretches(number):
     """Either kind, with a reference of its own, because short stretches give other bits."""
     return (draw_workload, draw_symmetric_workload)[number % 2].__wrapped__(number)
+
+
+@cache
+def draw_dynamic_workload(number):
+    """One trajectory with measurements, feed-forward and noise. Half of them conserve a charge."""
+    random = Random(f"dynamic {number}")
+    qubit_count, symmetry = random.randint(2, 10), random.choice([None, "U(1)"])
+    chain = random_chain(number, qubit_count, random.randint(2, 6), symmetry)
+    request = Request(
+        seed=number,
+        every_layers=random.choice([None, None, 13]),
+        start_bits="".join(random.choices("01", k=qubit_count)),
+    )
+    places = [gate[:2] for gate in chain.gates]
+    return Workload(qubit_count, places, request, random.choice([2, 4, 8]), data=chain.to_bytes())
 
 
 @cache
