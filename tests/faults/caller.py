@@ -35,17 +35,18 @@ class Caller:
         )
 
     def submit(self, key: str, job: Job, **tuning: Any) -> Line:
-        """The request's seed changes no answer, but gives each run a file that no other run has."""
+        """The request's seed changes only a trajectory, but gives each run a file that no other run has."""
+        seed = job.seed if job.is_trajectory else crc32(key.encode())
         submission = {
             "key": key,
             "name": key,
             "truncation": {"max_bond": job.max_bond, "cutoff": 1e-14},
-            "request": {"every_layers": job.every_layers, "seed": crc32(key.encode())},
+            "request": {"every_layers": job.every_layers, "seed": seed},
             "tuning": tuning,
         }
         if job.tolerance:
             submission["ladder"] = {"caps": [job.max_bond], "tolerance": job.tolerance}
-        files = {"submission": ("submission", json.dumps(submission)), "circuit": ("circuit", job.qasm())}
+        files = {"submission": ("submission", json.dumps(submission)), "circuit": ("circuit", job.source())}
         about = {"key": key, "job": job, "tuning": tuning}
         return self._call("submit", "POST", "/runs", about, wait_s=20, files=files)
 

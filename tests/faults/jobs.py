@@ -23,6 +23,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
 from bondchain.results.policies import policy_for
+from tests.mps.dynamic.chains import random_chain
 
 BONDCHAIN = [sys.executable, "-m", "bondchain.cli"]
 
@@ -35,6 +36,16 @@ class Job(NamedTuple):
     seed: int = 0
     every_layers: int | None = None
     tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
+
+    @property
+    def is_trajectory(self) -> bool:
+        """Then `layers` counts rounds of gates and of something dynamic, and `seed` also draws outcomes."""
+        return self.workload == "trajectory"
+
+    def source(self) -> bytes:
+        if self.is_trajectory:
+            return bytes(random_chain(self.seed, self.qubits, self.layers).to_bytes())
+        return self.qasm().encode()
 
     def qasm(self) -> str:
         return "\n".join(workloads.statements(self.workload, self.qubits, self.layers, self.seed)) + "\n"
@@ -61,6 +72,7 @@ def site_digest(scalars: Mapping[str, Any], shard: Mapping[str, np.ndarray]) -> 
     counts = [*(int(scalars[name]) for name in ("index", "clock", "layer", "history")), *shape]
     errors = [scalars["discarded"], scalars["log_fidelity"]]
     arrays = np.array(counts, "<u8"), np.array(errors, "<f8"), *stored, shard[f"schmidt_{index}"]
+    arrays += (shard[f"bits_{index}"],) if f"bits_{index}" in shard else ()
     return xxh3_128(b"".join(array.tobytes() for array in arrays)).hexdigest()
 
 
@@ -78,6 +90,7 @@ def reference(job: Job) -> Reference:
             for s in sites
             for name, array in (stored_arrays(s.tensor) | {"schmidt": s.schmidt}).items()
         }
+        arrays |= {f"bits_{site.index}": np.array(site.bits, "<u4") for site in sites}
         return [site_digest(msgspec.structs.asdict(site), arrays) for site in sites]
 
     def on_gate(done: int, sites: Sequence[Site]) -> None:
@@ -86,10 +99,12 @@ def reference(job: Job) -> Reference:
 
     with tempfile.TemporaryDirectory() as scratch:
         source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
-        source.write_text(job.qasm())
+        source.write_bytes(job.source())
         compile_file(source, compiled, CompileOptions(every_layers=job.every_layers))
         with compiled.open("rb") as file:
             program, request = Program(file), Request(every_layers=job.every_layers)
+            if job.is_trajectory:
+                request = Request(seed=job.seed)
             if job.tolerance:
                 ladder = Ladder((job.max_bond,), job.tolerance)
                 result, _ = run_job(program, policy_for(ladder, Truncation(job.max_bond, 1e-14)), request)
@@ -104,8 +119,9 @@ def digest_until(job: Job, gate_index: int) -> str:
     """What the command `bondchain reference --until` says."""
     with tempfile.TemporaryDirectory() as scratch:
         source, out = Path(scratch) / "circuit.qasm", Path(scratch) / "result.json"
-        source.write_text(job.qasm())
+        source.write_bytes(job.source())
         options = [f"--max-bond={job.max_bond}", f"--until={gate_index}", f"--out={out}"]
         options += [f"--every-layers={job.every_layers}"] * (job.every_layers is not None)
+        options += [f"--seed={job.seed}"] * job.is_trajectory
         subprocess.run([*BONDCHAIN, "reference", source, *options], check=True, capture_output=True)
         return str(json.loads(out.read_text())["state_digest"])

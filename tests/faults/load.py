@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
 from typing import NamedTuple
+from zlib import crc32
 
 from tests.faults.caller import UNSETTLED, Caller
 from tests.faults.jobs import Job
@@ -52,6 +53,8 @@ RESEARCHERS = {
         4.0,
         max_unsaved_s=1.0,
     ),
+    # Measurements, feed-forward and noise. Nearly all of such a run's time is spent in staircases.
+    "gus": Habits((Job("trajectory", qubits=32, layers=150, max_bond=16),), 0.1, 4.0),
 }
 CLIMBERS = {who for who, habits in RESEARCHERS.items() if any(job.tolerance for job in habits.jobs)}
 
@@ -81,6 +84,8 @@ class Researcher:
     def _see_through(self, key: str) -> str:
         caller, draw = self._caller, self._random
         job = draw.choice(self._habits.jobs)._replace(seed=self._seed)
+        if job.is_trajectory:
+            job = job._replace(seed=crc32(key.encode()))
         tuning = {"checkpoint_every_s": draw.choice([0.2, 1.0, None]), "balance": draw.random() < 0.8}
         if self._habits.max_unsaved_s:
             tuning["max_unsaved_s"] = self._habits.max_unsaved_s

@@ -60,7 +60,7 @@ class Chain:
 
     def draw(self, recipes):
         """Recipes that draw from the state, by their bonds, and the two staircases around them."""
-        for bond in range(min(recipes), self.qubit_count - 1):
+        for bond in range(self.qubit_count - 1):
             self.gate(bond, recipe=recipes.get(bond, Recipe(staircase=Staircase.RIGHTWARD)))
         for bond in reversed(range(max(recipes))):
             self.gate(bond, recipe=Recipe(staircase=Staircase.LEFTWARD))

@@ -149,7 +149,7 @@ def weak_chain(hop, between):
 
 def test_staircases_leave_the_chain_canonical_among_warm_gates():
     hop = np.kron(Z, Z) + np.kron(X, ONE) + 0.7 * np.kron(ONE, Y)
-    sites = run(weak_chain(hop, lambda chain: chain.channels([0, 6], damping(0.4))).program())
+    sites = run(weak_chain(hop, lambda chain: chain.channels([3, 6], damping(0.4))).program())
     assert sum(site.warm_gates for site in sites) > 0
     vector = vector_of(sites)
     for site in sites:

@@ -24,7 +24,9 @@ from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor, read_pattern
 
 IDENTITY = np.eye(4, dtype="<c16").tobytes()
-STAIR = (np.eye(4, dtype="<c16") / 2).tobytes()
+# A warm gate would leave a bond in its old basis, so no step of a staircase may be one. The kernel judges a
+# gate's strength as if it were unitary, and normalises what comes out. This factor makes any gate too strong.
+_NEVER_WARM = (np.eye(4, dtype="<c16") * (63 / 64)).tobytes()
 # For a product of two sites, the weights that hold the left qubit at 0 or at 1, and keep the right one's leg.
 _LEFT_QUBIT_AT = [weights_of(np.outer(value, [1, 0]), np.outer(value, [0, 1])) for value in np.eye(2)]
 
@@ -124,8 +126,8 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
             stops.append(page.layers.item(step))
         else:
             matrix = follow(page, step, trajectory, set())
-            if table.recipes[number].staircase:  # The kernel takes a scaled matrix for a strong gate.
-                matrix = _product(STAIR, matrix)
+            if table.recipes[number].staircase:
+                matrix = _product(_NEVER_WARM, matrix)
             slots[step] = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
     matrices = np.concatenate([page.matrices, as_array(b"".join(new_slots))])
     return replace(page, slots=slots, matrices=matrices, stops=tuple(stops))

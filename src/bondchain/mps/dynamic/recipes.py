@@ -20,15 +20,18 @@ own bits have the lowest numbers, and a reading takes one as 1 if any site has i
 **Drawing from the state needs sweeps.** Two sites give the right probabilities only while the chain is
 canonical around them, and a matrix that is not unitary spoils that everywhere. Two staircases restore it:
 
-    sites    0   1   2   3   4   5        K draws from the state, and so does a step to the right by itself.
-                 [K ]                     The steps > carry the news to the Schmidt values further right.
-                     [> ]                 They go from the first draw to the end of the chain.
-                         [K ]
-                     [< ]    [> ]         The steps < make the tensors isometries again. They go from the
-                 [< ]                     bond on the left of the last draw to the start of the chain.
-             [< ]
+    sites   0   1   2   3   4   5        K draws from the state, and is also a step to the right.
+            [ > ]
+                [ K ]                    The steps > make the Schmidt values on their right true, given all
+                    [ > ]                outcomes so far. They go from one end of the chain to the other.
+                        [ K ]
+                    [ < ]   [ > ]        The steps < make the tensors isometries again. They go from the bond
+                [ < ]                    on the left of the last draw back to the start.
+            [ < ]
 
-No other gate may come between the two staircases on a site. Either may end at a bond that is sure to be 1.
+No other gate may come between the two staircases on a site, but a step may have any matrix and actions. Both
+may end at a bond that is sure to be 1. The first begins before the first draw, because warm gates leave the
+Schmidt values rough (journal/gate/trajectories.md).
 """
 
 from enum import IntEnum
@@ -60,7 +63,7 @@ class Action(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
 
 
 class Staircase(IntEnum):
-    """Marks a gate that changes no qubit, and is there to make the chain canonical again."""
+    """Marks a step of a staircase. It is computed in full, even if its matrix is the identity."""
 
     NONE = 0
     RIGHTWARD = 1

@@ -1,0 +1,35 @@
+"""One trajectory on real processes, which die while a staircase is passing them."""
+
+from pathlib import Path
+
+from bondchain.mps.dynamic.recipes import Staircase
+from tests.faults.cluster import wait_for
+from tests.faults.jobs import Job
+from tests.faults.scene import scene
+from tests.mps.dynamic.chains import random_chain
+
+JOB = Job("trajectory", qubits=24, layers=30, max_bond=16, seed=5)
+
+
+def test_nodes_die_in_the_middle_of_both_staircases(tmp_path: Path) -> None:
+    gates = random_chain(JOB.seed, JOB.qubits, JOB.layers).gates
+
+    def step_on_bond_8(staircase: Staircase, after: int) -> int:
+        steps = (gate for gate in gates if gate[1] == 8 and gate[3] and gate[3].staircase == staircase)
+        return int(next(layer for layer, *_ in steps if layer > after))
+
+    rightward = step_on_bond_8(Staircase.RIGHTWARD, after=200)
+    leftward = step_on_bond_8(Staircase.LEFTWARD, after=rightward + 50)
+    with scene(tmp_path, job=JOB) as s:
+        for attempt, (layer, ahead) in enumerate([(rightward, "^m2-0 .*site=14,"), (leftward, "^m0-0 ")], 2):
+            saved = s.save_at(layer)  # The staircase stands on m1, and is about to reach the victim.
+            s.traps.arm("gate", "kill", where=ahead)
+            s.allow(layer + 8)
+            s.traps.wait("gate")
+            restart = s.wait_for_event("restart", lambda event, wanted=attempt: event["attempt"] == wanted)
+            assert restart["gate_index"] == saved["gate_index"]
+        moves = len(s.events("layout"))
+        s.traps.put("shuffle")
+        s.traps.put("sizes")
+        s.allow(leftward + 200)
+        wait_for("a few moves", lambda: len(s.events("layout")) >= moves + 4)
