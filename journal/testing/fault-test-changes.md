@@ -210,3 +210,11 @@ No limit, timing or seed of an existing test was changed. Seeds 0 to 59, 20 ladd
 
 **Checked: the simulator is as strict, and `test_execution.py` was weakened and is restored.** The neighbour was not unharmed: it shared the cluster
 whose processes were killed, and its series and state were compared. The test now also runs both caps as a ladder, and compares each. Nobody else has read that case yet.
+
+## Trajectories
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| The simulator's seeds from 10¹⁰ to 10¹² | They run trajectories, where they ran readings in stretches. No seed of the suite lay there | [Trajectories](../gate/trajectories.md) | Not yet checked |
+| The campaign's load | A seventh researcher, `gus`, submits trajectories. The other six draw what they drew | The same | Not yet checked |
+| `tests/faults/jobs.py`, `caller.py` | A job may be a trajectory, whose reference gets its seed. A site's digest covers its classical bits, if it has any | The same | Not yet checked |
