@@ -1,7 +1,7 @@
 """The compiler: a circuit goes in, and a program comes out.
 
 Its subfolders read files (readers/), fit the gates to a chain (chain/), find a conserved charge (symmetry/),
-and do it all in a confined process (sandbox/).
+lower measurements and noise (dynamic/), and do it all in a confined process (sandbox/).
 
     compiler.py     the passes, in order
     options.py      what a caller may choose

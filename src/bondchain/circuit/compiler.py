@@ -8,6 +8,7 @@
     symmetry   choose bases in which a conserved charge shows as zeros      symmetry/
     layers     each gate goes into the lowest layer that it can             operations.py
 
+After the barriers, a dynamic circuit takes other passes: see dynamic/.
 The program depends on the circuit and the options alone. Qiskit is imported only if the source needs it.
 """
 
@@ -19,6 +20,7 @@ import numpy as np
 from bondchain.circuit import library
 from bondchain.circuit.barriers import place_barriers
 from bondchain.circuit.chain.arranging import arrange
+from bondchain.circuit.dynamic.lowering import write_dynamic
 from bondchain.circuit.light_cone import among, light_cone
 from bondchain.circuit.operations import NONE, Operations, Parsed, RoutedGates, fuse, join
 from bondchain.circuit.options import CompileOptions, partial_path
@@ -64,7 +66,7 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     data = _read_file(source) if isinstance(source, Path) else None
     if data is not None and is_program(data):
         return _with_barriers_as_asked(copy_program(data, file), options)
-    qubit_count, batches, wiring, standard_names = _read_circuit(source, data, options)
+    qubit_count, batches, wiring, standard_names, events = _read_circuit(source, data, options)
     if qubit_count == 0:
         fix = "declare a register, and check that the file is complete."
         raise Refusal("the circuit has no qubits.", fix)
@@ -72,6 +74,12 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     del data, batches  # With millions of different gates, each copy is a gigabyte.
 
     operations, every_layers, every_barriers = place_barriers(operations, options)
+    is_transpiled = standard_names <= library.HARDWARE_GATES
+    facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True}
+    facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
+    if events:
+        return write_dynamic(file, qubit_count, operations, events, is_transpiled, options, facts)
+
     letters, kept_qubits = b"", tuple[int, ...]()
     if options.cone_of:
         letters = letters_read(options.cone_of, qubit_count)
@@ -85,13 +93,11 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
 
     gates = RoutedGates.of(operations)
     del operations
-    is_transpiled = standard_names <= library.HARDWARE_GATES
     gates, bases, symmetry = expose_symmetry(gates, site_count, is_transpiled, options)
     layers, barrier_layers = gates.layers(site_count)
     arrays = layers, gates.bonds, gates.numbers, gates.matrices
-    facts: dict[str, Any] = {"wiring": wiring, "symmetry": symmetry.on_qubits(start_order)}
-    facts |= {"start_order": start_order, "qubit_order": end_order, "is_compiled": True}
-    facts |= {"every_layers": every_layers, "every_barriers": every_barriers, "cone_letters": letters}
+    facts |= {"symmetry": symmetry.on_qubits(start_order), "cone_letters": letters}
+    facts |= {"start_order": start_order, "qubit_order": end_order}
     return write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
 
 
@@ -106,6 +112,10 @@ def _read_circuit(source: "Path | QuantumCircuit", data: bytes | None, options: 
 
 def _with_barriers_as_asked(header: Header, options: CompileOptions) -> Header:
     """A program no longer knows the order in which its circuit was written, so it cannot get new barriers."""
+    if options.noise:
+        raise Refusal(
+            "a program no longer has the gates that a noise model names.", "give the circuit itself."
+        )
     if header.wiring.needs_zero_start and not options.starts_from_zero:
         raise Refusal("this program was compiled to start from |0...0>.", "give the circuit itself.")
     if options.counts_layers and not header.is_compiled:

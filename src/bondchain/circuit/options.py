@@ -18,15 +18,14 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
     start: StartOutline | None = None  # If the run starts from a saved state.
     max_bond: int | None = None  # If known. A slow search for symmetry is given up where bonds are small.
     keep_layout: bool = True  # Note where a transpiler has moved the qubits, so that results can say so.
-    starts_from_zero: bool = True  # Not from other bits, nor from a saved state.
+    has_start_ones: bool = False  # The run starts from a bit string that is not all 0.
+    noise: str = ""  # A noise model, as JSON: see dynamic/noise.py.
     name: str = ""  # What messages call the circuit. Empty: its path.
     allow_includes: bool = True  # Of files beside or below the circuit. Turn this off for uploads.
 
     @classmethod
     def to_read(cls, request: Request, **others: Any) -> Self:
         """Those that let the state be read wherever the request asks."""
-        if "1" in request.start_bits:
-            others["starts_from_zero"] = False
         may_stop = request.stop_below_fidelity is not None
         return cls(
             keep_barriers=request.at_barriers,
@@ -34,8 +33,13 @@ class CompileOptions(Struct, frozen=True, kw_only=True):
             may_stop=may_stop,
             keep_order=request.needs_given_order,
             cone_of=request if request.light_cone else None,
+            has_start_ones="1" in request.start_bits,
             **others,
         )
+
+    @property
+    def starts_from_zero(self) -> bool:
+        return self.start is None and not self.has_start_ones
 
     @property
     def counts_layers(self) -> bool:

@@ -125,7 +125,6 @@ def _compile_circuit(job: JobDescription, path: Path) -> Header:
         start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
-        starts_from_zero=not job.start_state,
     )
     if isinstance(job.circuit, Path):
         header = compile_file(job.circuit, path, options)

@@ -268,7 +268,6 @@ class Submissions:
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,
-            starts_from_zero=not upload.parts.get("state"),
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         return compile_file(circuit, out, chosen, limits, request)

@@ -44,7 +44,7 @@ def test_what_is_known_beforehand_is_worked_out(text, plain):
         ("x q[1 / 0];", "zero"),
         ("x q[c[0] + 1];", "not supported|unsupported"),
         ("const int n = 1; n = 2;", ""),
-        ("int k; if (c[0]) k = 1;", "not supported"),
+        ("int k; if (c[0]) k = 1; x q[k];", "not supported"),
         ("for int i in [0:3] { if (c[0]) break; }", "length"),
     ],
 )
@@ -57,7 +57,7 @@ def test_refusals(text, words):
 def test_a_leading_reset_costs_nothing_if_the_run_starts_from_zero(head):
     text = head + "h q[0]; reset q[1]; reset q[1]; cx q[0], q[1];"
     assert compiled(text).header.digest == compiled(head + "h q[0]; cx q[0], q[1];").header.digest
-    assert "start from |0...0>" in refusal(compiled_bytes(text), starts_from_zero=False)
+    assert "start from |0...0>" in refusal(compiled_bytes(text), has_start_ones=True)
 
 
 def test_a_leading_initialize_prepares_the_state():

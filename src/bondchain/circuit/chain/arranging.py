@@ -67,6 +67,20 @@ def arrange(operations: Operations, site_count: int, options: CompileOptions) ->
     return Arranged(operations, router.swap_count, start_order, end_order)
 
 
+def in_one_order(
+    operations: Operations, site_count: int, options: CompileOptions
+) -> tuple[Operations, tuple[int, ...]]:
+    """Only the second decision, for a circuit whose rows must stay. The order is as in a header."""
+    order = np.arange(site_count)
+    if options.start and len(options.start.order) == site_count:
+        order = np.array(options.start.order)
+    elif not (options.start or options.keep_order) and is_distant(operations.rows).any():
+        is_blank = ~operations.matrices.any(axis=(1, 2), keepdims=True)  # An event has no strength.
+        weighed = Operations(operations.rows, np.where(is_blank, np.eye(4), operations.matrices))
+        order = _in_best_order(weighed, order).start_order
+    return _on_sites(operations, order), () if np.all(np.diff(order) > 0) else tuple(order.tolist())
+
+
 def _in_best_order(operations: Operations, ending_qubits: Array) -> _Placed:
     """`ending_qubits` has the user's qubit that each of this circuit's becomes."""
     best, cost = choose_order(operations.rows, len(ending_qubits))

@@ -3,6 +3,8 @@
     qasm.py         chooses the reader for an OpenQASM file
     qiskit.py       reads anything that Qiskit can. New syntax goes here alone
     qasm3.py        for it, the classical part of OpenQASM 3, which Qiskit lacks
+    dynamic.py      for it, measurement, reset, conditions and noise
+    classical.py    for that, classical bits and expressions on them
     bulk.py         a shortcut for large files with plain syntax
     expressions.py  the angles of many gate calls at once
 

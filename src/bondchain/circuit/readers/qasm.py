@@ -52,6 +52,8 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
     version = 3 if is_version_3 else 2
     if version == 2:
         _check_comment_ends(as_written)
+    if options.noise:  # It goes by the names of the gates, which the bulk reader does not keep.
+        return _read_with_qiskit(text, version, options, len(text))
     try:
         return read_plain(text, version, options)
     except NotPlain as stop:

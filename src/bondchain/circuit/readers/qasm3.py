@@ -9,8 +9,8 @@ import functools
 import io
 import math
 import operator
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager, redirect_stderr
+from collections.abc import Callable, Sequence
+from contextlib import redirect_stderr
 from typing import Any
 
 import openqasm3
@@ -20,6 +20,7 @@ from qiskit import QiskitError, QuantumCircuit
 from qiskit.circuit import CASE_DEFAULT, ClassicalRegister, Clbit, ParameterExpression
 from qiskit.circuit.classical import expr
 from qiskit.circuit.classical.types import Bool, Uint
+from qiskit.circuit.library import IGate
 from qiskit_qasm3_import import types
 from qiskit_qasm3_import.converter import ConvertVisitor
 from qiskit_qasm3_import.data import Scope, Symbol
@@ -28,12 +29,12 @@ from qiskit_qasm3_import.expression import ValueResolver
 from qiskit_qasm3_import.state import LocalScope
 
 from bondchain.circuit import refusals
+from bondchain.circuit.readers.qiskit import AS_DEFINED
 
 State = Any  # The importer's: the circuit so far, and the symbols that are in scope.
 
 INTEGER_BITS = 32  # Of an integer whose size is not given.
 MAX_INTEGER_BITS = 2**17  # Enough to compare the largest register with a constant.
-_OWN = " (as defined)"  # Follows the name of each gate that a file defines.
 
 # For each operator: what it does to known values, and what it does to measured ones.
 _OPERATORS: dict[str, tuple[Callable[[Any, Any], Any], Callable[[Any, Any], Any] | None]] = {
@@ -97,7 +98,7 @@ def _rename(tree: ast.Program) -> None:
     for node in tree.statements:
         RenameCalls().visit(node)
         if isinstance(node, ast.QuantumGateDefinition):
-            node.name.name = own.setdefault(node.name.name, node.name.name + _OWN)
+            node.name.name = own.setdefault(node.name.name, node.name.name + AS_DEFINED)
 
 
 class _Evaluator(ValueResolver):
@@ -107,7 +108,18 @@ class _Evaluator(ValueResolver):
         symbol = self._context.symbol_table.get(node.name, node)
         if symbol is not None and isinstance(symbol.definer, ast.ForInLoop) and not self._strict:
             return _typed(float(symbol.data))  # Qiskit writes `rx(i/2)`, and does not mean it to round.
+        if symbol is not None and symbol.data is None:
+            raise ConversionError(
+                f"`{node.name}` was set under a measured condition, which is not supported", node
+            )
         return super().visit_Identifier(node)
+
+    def _index_collection(
+        self, collection: Any, collection_type: Any, indexer: Any, base: ast.QASMNode
+    ) -> Any:
+        if isinstance(collection, expr.Expr) and isinstance(indexer, list) and len(indexer) == 1:
+            return _typed(expr.index(collection, self.visit(indexer[0])[0]))
+        return super()._index_collection(collection, collection_type, indexer, base)
 
     def visit_UnaryExpression(self, node: ast.UnaryExpression) -> Any:
         value, name = self.visit(node.expression)[0], node.op.name
@@ -166,8 +178,8 @@ class _Importer(ConvertVisitor):
     def __init__(self) -> None:
         super().__init__()
         self._repeats = 1  # How often the loops around the present statement run.
-        self._branch_depth = 0  # How many conditions on measured bits are around it.
-        self._depth_of: dict[Symbol, int] = {}  # That number, where each variable was declared.
+        self._variables: set[Symbol] = set()  # Other than bits.
+        self._assigned: list[Symbol] = []  # Those, in the order of their assignments.
 
     def visit(self, node: ast.QASMNode, context: State = None) -> State:
         try:
@@ -191,11 +203,17 @@ class _Importer(ConvertVisitor):
             for statement in block:
                 self.visit(statement, inner)
 
-    @contextmanager
-    def _in_branch(self) -> Iterator[None]:
-        self._branch_depth += 1
-        yield
-        self._branch_depth -= 1
+    def _run_branch(self, block: Sequence[Any], context: State) -> None:
+        """Under a condition on measured bits. What it assigns to a variable is unknown afterwards."""
+        first = len(self._assigned)
+        self._run(block, context)
+        for symbol in self._assigned[first:]:
+            symbol.data = None
+
+    def visit_Include(self, node: ast.Include, context: State) -> State:
+        super().visit_Include(node, context)
+        context.symbol_table.get("id").data = IGate  # The importer makes it a `u`, which has other noise.
+        return context
 
     def visit_QubitDeclaration(self, node: ast.QubitDeclaration, context: State) -> State:
         if node.size is not None:
@@ -220,7 +238,7 @@ class _Importer(ConvertVisitor):
         else:
             symbol = Symbol(node.identifier.name, *_typed(0), context.scope, node)
             context.symbol_table.insert(symbol)
-            self._depth_of[symbol] = self._branch_depth
+            self._variables.add(symbol)
         self._assign(node.identifier, 0 if given is None else self._value(given, context), context)
         return context
 
@@ -233,15 +251,12 @@ class _Importer(ConvertVisitor):
 
     def _assign(self, target: Any, value: Any, context: State) -> None:
         symbol = context.symbol_table.get(target.name, target) if isinstance(target, ast.Identifier) else None
-        if symbol not in self._depth_of:
+        if symbol not in self._variables:
             bits = self._resolve_carg(target, context)
             kind = _lift(bits).type
             context.circuit.store(bits, expr.cast(_lift(value), kind))
             return
-        if self._depth_of[symbol] != self._branch_depth:
-            raise ConversionError(
-                "under a measured condition, assigning is not supported but to bits", target
-            )
+        self._assigned.append(symbol)
         value = _Evaluator(context).cast(value, symbol.definer.type)
         if _is_measured(value):  # The variable must keep its value if the bits are measured again.
             value = context.circuit.add_var(context.unique_name("variable"), value)
@@ -279,12 +294,11 @@ class _Importer(ConvertVisitor):
         if not _is_measured(condition):
             self._run(node.if_block if condition else node.else_block, context)
             return context
-        with self._in_branch():
-            with context.circuit.if_test(expr.cast(_lift(condition), Bool())) as otherwise:
-                self._run(node.if_block, context)
-            if node.else_block:
-                with otherwise:
-                    self._run(node.else_block, context)
+        with context.circuit.if_test(expr.cast(_lift(condition), Bool())) as otherwise:
+            self._run_branch(node.if_block, context)
+        if node.else_block:
+            with otherwise:
+                self._run_branch(node.else_block, context)
         return context
 
     def visit_SwitchStatement(self, node: ast.SwitchStatement, context: State) -> State:
@@ -295,10 +309,10 @@ class _Importer(ConvertVisitor):
             chosen = (body.statements for values, body in cases if target in values or CASE_DEFAULT in values)
             self._run(next(chosen, []), context)
             return context
-        with self._in_branch(), context.circuit.switch(_lift(target)) as case:
+        with context.circuit.switch(_lift(target)) as case:
             for values, body in cases:
                 with case(*values):
-                    self._run(body.statements, context)
+                    self._run_branch(body.statements, context)
         return context
 
 

@@ -1,4 +1,4 @@
-"""Qiskit's loaders, and the code that turns any unitary QuantumCircuit into operations.
+"""Qiskit's loaders, and the code that turns a QuantumCircuit into operations.
 
 An operation is known by its type, its matrix or its definition. Its name is for messages only: a user may
 call anything `h` or `barrier`, and give one name to many gates.
@@ -10,7 +10,8 @@ import math
 import re
 import warnings
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -34,6 +35,7 @@ _STANDARD_NAMES = {
     if isinstance(gate, qk.Gate)
 }
 _POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
+AS_DEFINED = " (as defined)"  # Follows the name of each gate that an OpenQASM 3 file defines.
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
 _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
@@ -89,35 +91,40 @@ def _guarded(call: Callable[[], Any], fix: str) -> Any:
 def legacy_gate(name: str, options: CompileOptions) -> Gate:
     """One of the gates of qelib1.inc on three or more qubits."""
     (operation,) = (gate.constructor() for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name == name)
-    return _GateConverter(options).of(operation)
+    return GateConverter(options).of(operation)
 
 
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
-    converter = _GateConverter(options, is_one_file)
-    calls = _CallCollector(converter, circuit.num_qubits, options.starts_from_zero)
-    calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
-    batches, wiring = calls.flush(), _wiring(circuit, calls.qubit_of_bit, options.keep_layout)
-    wiring = replace(wiring, needs_zero_start=calls.has_skipped_reset)
-    return Parsed(circuit.num_qubits, batches, wiring, converter.standard_names)
+    converter = GateConverter(options, is_one_file)
+    if not options.noise:
+        with suppress(NotUnitary):
+            calls = CallCollector(converter, circuit.num_qubits, options.starts_from_zero)
+            calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+            wiring = wiring_of(circuit, calls, options)
+            return Parsed(circuit.num_qubits, calls.flush(), wiring, converter.standard_names)
+    from bondchain.circuit.readers.dynamic import read_dynamic  # It builds on this module.
+
+    return read_dynamic(circuit, converter)
 
 
-def _wiring(circuit: QuantumCircuit, qubit_of_bit: dict[int, int], keep_layout: bool) -> Wiring:
+def wiring_of(circuit: QuantumCircuit, calls: "CallCollector", options: CompileOptions) -> Wiring:
     in_order = [bit for register in circuit.cregs for bit in register] == list(circuit.clbits)
     register_sizes = [register.size for register in circuit.cregs] if in_order else []
     # The OpenQASM 3 loader gives a layout to a circuit on qubits $0, $1, ..., but not what it started from.
     was_transpiled = getattr(circuit.layout, "_input_qubit_count", None) is not None
     layout = []
-    if was_transpiled and keep_layout:
+    if was_transpiled and options.keep_layout:
         layout = _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
-    return Wiring.of(qubit_of_bit, circuit.num_clbits, register_sizes, layout)
+    wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
+    return replace(wiring, needs_zero_start=calls.has_skipped_reset)
 
 
-class _CallCollector:
-    """Gathers the calls of each gate, a batch at a time."""
+class CallCollector:
+    """Gathers the calls of each gate, a batch at a time. It raises NotUnitary at anything dynamic."""
 
-    def __init__(self, converter: "_GateConverter", qubit_count: int, starts_from_zero: bool = False) -> None:
+    def __init__(self, converter: "GateConverter", qubit_count: int, starts_from_zero: bool = False) -> None:
         self.size = 0  # In standard gates.
         self.has_skipped_reset = False
         self._fresh = set(range(qubit_count) if starts_from_zero else ())  # The qubits that are still in |0>.
@@ -128,6 +135,7 @@ class _CallCollector:
         self._call_count = self._row_count = 0
         self._measured: set[int] = set()
         self._batches = [operations.NOTHING]
+        self._keeps_steps = converter.options.keeps_steps
 
     def add(
         self, circuit: QuantumCircuit, wires: Sequence[int], bits: Sequence[int] = (), repeats: int = 1
@@ -139,19 +147,22 @@ class _CallCollector:
         wire_of = dict(zip(circuit.qubits, wires, strict=True))
         bit_of = dict(zip(circuit.clbits, bits, strict=False))
         for item in circuit.data:
-            name, qubits = item.name, [wire_of[qubit] for qubit in item.qubits]
-            gate = self._converter.from_library(item)
-            if gate is None and self._add_structure(item, qubits, [bit_of[b] for b in item.clbits], repeats):
-                continue
-            if gate is not None:
-                self._converter.standard_names.add(name)
-                self._call(gate, _angles(name, item.params), qubits)
-            elif gate := self._as_gate(self._converter.of, item.operation):
-                self._call(gate, [], qubits)
-            else:
-                self.add(_definition(item.operation), qubits, [], repeats)
-                continue
-            self._touch(name, qubits)
+            self._add_item(item, [wire_of[qubit] for qubit in item.qubits], bit_of, repeats)
+
+    def _add_item(
+        self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
+    ) -> None:
+        if gate := self._converter.from_library(item):
+            self._converter.standard_names.add(name := item.name)
+            self._call(gate, _angles(name, item.params), qubits)
+        elif self._add_structure(item, qubits, [bit_of[bit] for bit in item.clbits], repeats):
+            return
+        elif gate := self._as_gate(self._converter.of, item.operation):
+            self._call(gate, [], qubits)
+        else:
+            self.add(_definition(item.operation), qubits, [], repeats)
+            return
+        self._touch(qubits)
 
     def flush(self) -> list[Operations]:
         """End the present batch. Returns all batches so far."""
@@ -163,8 +174,7 @@ class _CallCollector:
             self._row_count += placed.rows.size // 3
             refusals.check_gate_count(self._row_count)
         batch, _ = operations.weave(groups, self._call_count)
-        keeps_steps = self._converter.options.keeps_steps
-        self._batches.append(operations.shrink(batch, self._qubit_count, keeps_steps))
+        self._batches.append(operations.shrink(batch, self._qubit_count, self._keeps_steps))
         self._calls.clear()
         self._call_count = 0
         return self._batches
@@ -193,6 +203,8 @@ class _CallCollector:
                 raise refusals.unknown_length(operation.name.removesuffix("_loop"))
             case qk.ControlFlowOp() | qk.Store():
                 raise NotUnitary(operation.name)
+            case _ if is_channel(operation):
+                raise NotUnitary(operation.name)
             case _ if item.clbits or not qubits:
                 self.add(_definition(operation), qubits, bits, repeats)
             case _:
@@ -202,10 +214,10 @@ class _CallCollector:
     def _add_loop(self, loop: qk.ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
         values, variable, body = loop.params
         count = _guarded(lambda: len(values), "loop over a fixed range.")
-        is_one_gate = bool(qubits) and not bits and variable not in body.parameters
-        if count > 1 and is_one_gate and (gate := self._as_gate(self._converter.of_body, body, "for")):
+        is_unchanging = bool(qubits) and not bits and variable not in body.parameters
+        if count > 1 and is_unchanging and (gate := self._as_gate(self._converter.of_body, body, "for")):
             refusals.check_gate_count(repeats * count * len(qubits))
-            self._touch("for", qubits)
+            self._touch(qubits)
             for _ in range(count):
                 self._call(gate, [], qubits)
             return
@@ -220,9 +232,9 @@ class _CallCollector:
         except NotUnitary:
             return None
 
-    def _touch(self, name: str, qubits: list[int]) -> None:
+    def _touch(self, qubits: list[int]) -> None:
         if self._measured and not self._measured.isdisjoint(qubits):
-            raise NotUnitary(f"{name} after measure")
+            raise NotUnitary("measure")
         if self._fresh:
             self._fresh.difference_update(qubits)
 
@@ -237,8 +249,12 @@ class _CallCollector:
                 f"a measurement has {len(qubits)} qubits but {len(bits)} classical bits.",
                 "give it one bit for each qubit.",
             )
-        self._measured.update(qubits)
-        self.qubit_of_bit.update(zip(bits, qubits, strict=True))
+        for qubit, bit in zip(qubits, bits, strict=True):
+            self._measure_one(qubit, bit)
+
+    def _measure_one(self, qubit: int, bit: int) -> None:
+        self._measured.add(qubit)
+        self.qubit_of_bit[bit] = qubit
 
     def _call(self, gate: Gate, angles: list[float], qubits: list[int]) -> None:
         positions, all_angles, all_qubits = self._calls[gate]
@@ -251,7 +267,7 @@ class _CallCollector:
             self.flush()
 
 
-class _GateConverter:
+class GateConverter:
     """Turns Qiskit's operations into gates, each once."""
 
     def __init__(self, options: CompileOptions, is_one_file: bool = False) -> None:
@@ -296,13 +312,26 @@ class _GateConverter:
 
     def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
         qubit_count = circuit.num_qubits
-        calls = _CallCollector(self, qubit_count)
+        calls = CallCollector(self, qubit_count)
         calls.add(circuit, range(qubit_count))
         if calls.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)
         body, keeps_steps = operations.join(calls.flush()), self.options.keeps_steps
         one_call = Operations(body.rows[None], body.matrices)
         return operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, keeps_steps)
+
+
+def is_channel(operation: Any) -> bool:
+    """One of Aer's errors, or an instruction of Qiskit's or Aer's that has only its name and its numbers."""
+    is_bare = type(operation) is qk.Instruction and operation.params and operation.definition is None
+    return hasattr(operation, "_quantum_error") or bool(is_bare and operation.name in ("kraus", "roerror"))
+
+
+def is_one_gate(operation: Any) -> bool:
+    """Is it from Qiskit's library, or does it have a matrix of its own? Otherwise it is a user's block."""
+    kind = getattr(operation, "base_class", type(operation))
+    has_matrix = hasattr(operation, "__array__") and not isinstance(operation, _DefinedGate)
+    return has_matrix or kind.__module__.startswith("qiskit.circuit.library")
 
 
 def _is_standard(operation: Any) -> bool:

@@ -14,7 +14,9 @@ complex products round differently on different processors, and a program must n
 See journal/compiler/finding-symmetries.md and journal/compiler/lasting-symmetries.md.
 """
 
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -69,9 +71,16 @@ class _Choice(RebasedCircuit, frozen=True):
 
 
 def expose_symmetry(
-    gates: RoutedGates, site_count: int, is_transpiled: bool, options: CompileOptions
+    gates: RoutedGates,
+    site_count: int,
+    is_transpiled: bool,
+    options: CompileOptions,
+    may_rewrite: bool = True,
 ) -> tuple[RoutedGates, SiteBases | None, Symmetry]:
-    """The same circuit with exact zeros where it conserves a charge, and the bases it is now written in."""
+    """The same circuit with exact zeros where it conserves a charge, and the bases it is now written in.
+
+    Unless `may_rewrite`, each gate still does what it did, and so the state between any two is the same.
+    """
     if len(gates.numbers) == 0:
         return gates, None, Symmetry()
     # A saved state that does not suit the circuit is refused when it is loaded.
@@ -82,7 +91,8 @@ def expose_symmetry(
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
         savings_s = _savings_s(site_count, options.max_bond)
         with suppress(NotWorthIt):
-            if turned := _in_best_bases(gates, starts, savings_s, is_transpiled):
+            finish = partial(_with_hops, is_transpiled=is_transpiled) if may_rewrite else _as_traced
+            if turned := _in_best_bases(gates, starts, savings_s, finish):
                 choices.append(turned)
     if unturned and _is_symmetric(unturned, site_count):
         choices.append(unturned)
@@ -129,7 +139,9 @@ def _savings_s(site_count: int, max_bond: int | None) -> Array:
     return np.asarray(gate_cost_s(bonds[:-2], bonds[2:]) - gate_cost_s(bonds[:-2], bonds[2:], 0.5))
 
 
-def _in_best_bases(gates: RoutedGates, starts: Array, saved_s: Array, is_transpiled: bool) -> _Choice | None:
+def _in_best_bases(
+    gates: RoutedGates, starts: Array, saved_s: Array, finish: Callable[[AxisTracer], _Choice]
+) -> _Choice | None:
     """Try each way to start the axes on the first gates, and follow the best one through the circuit."""
     site_count = len(starts)
     trial = gates.first(TRIAL_GATES_PER_SITE * site_count)
@@ -137,20 +149,24 @@ def _in_best_bases(gates: RoutedGates, starts: Array, saved_s: Array, is_transpi
     trial = trial.only(layers < TRIAL_LAYERS)
 
     tracer = AxisTracer(trial, starts, saved_s)
-    tried = {WAYS[0]: _with_hops(tracer, is_transpiled)}
+    tried = {WAYS[0]: finish(tracer)}
     for way in WAYS[1:] if tracer.has_other_ways() else ():
-        tried[way] = _with_hops(AxisTracer(trial, starts, saved_s, way), is_transpiled)
+        tried[way] = finish(AxisTracer(trial, starts, saved_s, way))
     way, best = min(tried.items(), key=lambda each: each[1].cost())
     if not best.lasts(len(np.unique(trial.bonds))):
         return None
     if len(trial.bonds) < len(gates.bonds):
-        best = _with_hops(AxisTracer(gates, starts, saved_s, way), is_transpiled)
+        best = finish(AxisTracer(gates, starts, saved_s, way))
     return best if best.lasts(site_count) else None
+
+
+def _as_traced(tracer: AxisTracer) -> _Choice:
+    return _as_choice(tracer.rebased())
 
 
 def _with_hops(tracer: AxisTracer, is_transpiled: bool) -> _Choice:
     """The traced circuit, with its Pauli strings rewritten where they make hops (strings.py)."""
-    choice, tolerance = _as_choice(tracer.rebased()), LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
+    choice, tolerance = _as_traced(tracer), LARGEST_NOISE if is_transpiled else 4 * OWN_ROUNDING
     if not strings.has_strings(choice.gates, choice.is_count()):
         return choice
     for _ in range(2):  # The second round finds the windows that shared a gate with one of the first.

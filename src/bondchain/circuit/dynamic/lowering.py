@@ -1,0 +1,124 @@
+"""From a dynamic circuit to gates with recipes, in these passes:
+
+fuse     gates, as far as the next event
+route    in the cheapest order of qubits that is found           chain/
+sweeps   gates and events become steps on neighbouring sites     sweeps.py
+carry    bits reach the steps that read them                     carrying.py
+bases    a conserved charge shows as zeros                       bases.py
+"""
+
+from typing import IO, Any
+
+import numpy as np
+
+from bondchain.circuit import refusals
+from bondchain.circuit.chain.arranging import in_one_order
+from bondchain.circuit.chain.routing import route
+from bondchain.circuit.dynamic.bases import with_symmetry
+from bondchain.circuit.dynamic.carrying import Carrier, Moves
+from bondchain.circuit.dynamic.events import IDENTITY, Events, is_event, is_fixed, on_left
+from bondchain.circuit.dynamic.sweeps import Step, StepScheduler
+from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe
+from bondchain.mps.program import Header, write_program
+from bondchain.mps.tensor import Array
+
+
+def write_dynamic(
+    file: IO[bytes],
+    qubit_count: int,
+    operations: Operations,
+    events: Events,
+    is_transpiled: bool,
+    options: CompileOptions,
+    facts: dict[str, Any],
+) -> Header:
+    """`facts` are the fields of the header that are known already."""
+    if options.cone_of:
+        raise Refusal(
+            "a light cone is not found for a circuit that measures, resets or has noise.",
+            "drop --light-cone.",
+        )
+    site_count = max(2, qubit_count)
+    operations, order = in_one_order(_fuse_between(operations, events), site_count, options)
+    operations, swap_count = route(_fuse_between(operations, events), site_count)
+    carrier = Carrier(len(facts["wiring"].measured_qubits))
+    for step in _schedule(_fuse_between(operations, events), events, site_count, options):
+        carrier.add(step)
+    steps = carrier.steps
+    refusals.check_gate_count(len(steps))
+
+    bonds = np.array([step.bond for step in steps], np.int32)
+    is_barrier = bonds == NONE
+    barriers = np.flatnonzero(is_barrier) - np.arange(np.sum(is_barrier))
+    gates = RoutedGates(bonds[~is_barrier], np.zeros_like(bonds[~is_barrier]), NO_MATRICES, barriers)
+    layers, barrier_layers = gates.layers(site_count)
+    steps, bases, symmetry = with_symmetry(steps, layers, events.matrices, site_count, is_transpiled, options)
+    numbers, recipe_numbers, recipes = _recipes(steps, carrier.moves())
+    arrays = layers, gates.bonds, numbers, np.array(events.matrices.all)
+    facts = facts | {"symmetry": symmetry.on_qubits(order), "start_order": order, "qubit_order": order}
+    return write_program(
+        file, qubit_count, *arrays, swap_count, barrier_layers, bases, recipes, recipe_numbers, **facts
+    )
+
+
+def _fuse_between(operations: Operations, events: Events) -> Operations:
+    """As `fuse`, but no gate passes an event. An event that is the wrong way round is mirrored in place."""
+    rows, is_blank = operations.rows.copy(), is_event(operations.rows, operations.matrices)
+    is_backward = (rows[:, 0] > rows[:, 1]) & (rows[:, 1] != NONE)
+    for number in np.flatnonzero(is_backward[is_blank]).tolist():
+        events.actions[number] = events.matrices.mirror(events.actions[number])
+
+    # Each event cuts the wires of its qubits. Number the pieces in the qubits' order, and fuse on those.
+    is_leg = rows[:, :2] != NONE
+    qubits = rows[:, :2][is_leg]
+    order = np.argsort(qubits, kind="stable")
+    is_cut = is_blank[np.nonzero(is_leg)[0]][order]
+    begins_piece = (np.diff(qubits[order], prepend=NONE) != 0) | is_cut | np.roll(is_cut, 1)
+    pieces = np.empty_like(qubits)
+    pieces[order] = np.cumsum(begins_piece) - 1
+    rows[:, :2][is_leg] = pieces
+    qubit_of_piece = np.append(qubits[order][begins_piece], NONE)  # So that NONE stays NONE.
+    fused = fuse(Operations(rows, operations.matrices), len(qubit_of_piece))
+    fused.rows[:, :2] = qubit_of_piece[fused.rows[:, :2]]
+    return fused
+
+
+def _schedule(operations: Operations, events: Events, site_count: int, options: CompileOptions) -> list[Step]:
+    scheduler = StepScheduler(site_count, events.matrices, starts_as_product=options.starts_from_zero)
+    rows, actions = operations.rows, iter(events.actions)
+    gates: dict[tuple[int, bool], Action] = {}
+    for first, second, number, is_blank in zip(
+        *(column.data for column in (*rows.T, is_event(rows, operations.matrices))), strict=True
+    ):
+        sites = (first,) if second == NONE else (first, second)
+        if first == NONE:
+            scheduler.add_barrier()
+        elif is_blank:
+            scheduler.add(sites, next(actions))
+        else:
+            if (key := (number, second == NONE)) not in gates:
+                size = 2 ** len(sites)
+                gates[key] = Action(
+                    (events.matrices.number(on_left(operations.matrices[number, :size, :size])),)
+                )
+            scheduler.add(sites, gates[key])
+    scheduler.finish()
+    return scheduler.steps
+
+
+def _recipes(steps: list[Step], moves: Moves) -> tuple[Array, Array, list[Recipe]]:
+    """The numbers of each gate's first matrix and of its recipe, and the recipes."""
+    recipes, rows = {Recipe(): NO_RECIPE}, []
+    for at, (bond, actions, staircase) in enumerate(steps):
+        number = IDENTITY
+        if actions and is_fixed(actions[0]):
+            number, actions = actions[0].matrices[0], actions[1:]
+        if bond != NONE:
+            to_left, to_right, dropped = map(tuple, moves.get(at, ((), (), ())))
+            recipe = Recipe(actions, to_left, to_right, dropped, staircase)
+            rows.append((number, recipes.setdefault(recipe, len(recipes) - 1)))
+    numbers, recipe_numbers = np.array(rows, np.int32).T
+    return numbers, recipe_numbers, list(recipes)[1:]

@@ -1,0 +1,237 @@
+"""Noise models, in the JSON of Aer's `NoiseModel.to_dict(serializable=True)`. Aer itself is not needed.
+
+An error there is a list of small circuits, each with a probability. Here it becomes a *channel*. If it can
+be, that is a mixture of unitaries, whose outcome does not depend on the state and so needs no sweep.
+"""
+
+import json
+import math
+from collections.abc import Sequence
+from typing import Annotated, Any, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec import Meta, Struct
+
+from bondchain.circuit import library
+from bondchain.circuit.dynamic.events import RESET, mirrored, on_left
+from bondchain.circuit.operations import adjoint, are_unitary, multiply
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.dynamic.recipes import MAX_OUTCOMES
+from bondchain.mps.tensor import Array
+
+TOLERANCE = 1e-6  # By which probabilities may miss a sum of 1.
+NEGLIGIBLE = 1e-15  # An outcome with less weight is left out.
+_FIX = "give an Aer NoiseModel, or the JSON of its to_dict(serializable=True)."
+_PAULIS = np.array([np.eye(2), [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
+_PAULI_PAIRS = np.array([np.kron(left, right) for left in _PAULIS for right in _PAULIS])
+
+Weight = Annotated[float, Meta(ge=0)]
+Qubits = tuple[Annotated[int, Meta(ge=0)], ...]
+
+
+class _Instruction(Struct, frozen=True):
+    name: str
+    qubits: Qubits
+    params: list[float | str | list[list[float | tuple[float, float]]]] = []
+
+
+class _Error(Struct, frozen=True):
+    type: Literal["qerror", "plerror", "roerror"]  # A quantum, a Pauli-Lindblad or a readout error.
+    operations: list[str] = []
+    gate_qubits: list[Qubits] = []  # If there are none, it holds on all qubits.
+    instructions: list[list[_Instruction]] = []
+    probabilities: list[Weight | list[Weight]] = []
+    rates: list[Weight] = []
+
+
+class _Model(Struct, frozen=True):
+    errors: list[_Error]
+    has_noise_passes: bool = False  # Aer's are code, so they cannot be sent. They act on delays.
+
+
+class Channel(NamedTuple):
+    matrices: Array  # [outcome, 4, 4], as in events.py.
+    chances: tuple[float, ...] = ()  # If the matrices are unitary. Otherwise they are Kraus operators.
+
+
+Readout = tuple[tuple[float, ...], ...]  # For each true value, the chances to record 0 and 1.
+
+
+def as_json(source: Any) -> str:
+    """From a noise model or an error of Aer's, or from the dictionary of one."""
+
+    def plain(value: Any) -> Any:
+        return [value.real, value.imag] if isinstance(value, complex) else value.tolist()
+
+    fields = source if isinstance(source, dict) else source.to_dict()
+    if getattr(source, "_custom_noise_passes", None):
+        fields["has_noise_passes"] = True
+    return json.dumps(fields, default=plain)
+
+
+class NoiseModel:
+    """Which channels follow which operation. An error on named qubits replaces that on all."""
+
+    def __init__(self, text: str) -> None:
+        model = _decode(text or '{"errors": []}', _Model)
+        self.has_noise_passes = model.has_noise_passes
+        self._errors: dict[tuple[str, Qubits], _Error] = {}
+        self._readouts: dict[Qubits, Readout] = {}
+        for error in model.errors:
+            for qubits in error.gate_qubits or [()]:
+                if error.type == "roerror":
+                    self._readouts[qubits] = readout_of(error.probabilities)
+                else:
+                    self._errors.update({(name, qubits): error for name in error.operations})
+        self.names = {name for name, _ in self._errors}
+        self._channels: dict[tuple[int, int], list[Channel]] = {}
+
+    def channels(self, name: str, qubits: Qubits) -> list[Channel]:
+        if (error := self._errors.get((name, qubits)) or self._errors.get((name, ()))) is None:
+            return []
+        if (key := (id(error), len(qubits))) not in self._channels:
+            try:
+                self._channels[key] = _channels(error, len(qubits))
+            except Refusal as refusal:
+                raise Refusal(f"in the noise of `{name}`, {refusal.problem}", refusal.fix) from None
+        return self._channels[key]
+
+    def readout(self, qubit: int) -> Readout | None:
+        return self._readouts.get((qubit,)) or self._readouts.get(())
+
+
+def channels_of_error(error: Any, qubit_count: int) -> list[Channel]:
+    """Of one of Aer's errors that was appended to a circuit."""
+    return _channels(_decode(as_json(error), _Error), qubit_count)
+
+
+def channels_of_kraus(operators: Sequence[Array], qubit_count: int) -> list[Channel]:
+    """In Qiskit's order of qubits."""
+    _check_width(qubit_count)
+    return _simplest(_on_pair(np.array(operators, complex), tuple(range(qubit_count))))
+
+
+def readout_of(rows: Sequence[Any]) -> Readout:
+    if [np.shape(row) for row in rows] != [(2,), (2,)]:
+        raise Refusal("a readout error is not on one qubit.", "give each qubit a readout error of its own.")
+    return tuple(_normalised(row) for row in rows)
+
+
+def _decode(text: str, kind: type[Any]) -> Any:
+    try:
+        return msgspec.json.decode(text, type=kind)
+    except (msgspec.MsgspecError, UnicodeError) as error:
+        raise Refusal(f"the noise model cannot be read: {str(error)[:300]}.", _FIX) from None
+
+
+def _check_width(qubit_count: int) -> None:
+    if not 0 < qubit_count <= 2:
+        raise Refusal(
+            f"a channel acts on {qubit_count} qubits.",
+            "transpile the circuit to gates on one and two qubits, and give those the noise.",
+        )
+
+
+def _normalised(chances: Sequence[Any]) -> tuple[float, ...]:
+    are_chances = all(isinstance(chance, float | int) and chance >= 0 for chance in chances)
+    if not (are_chances and abs((total := math.fsum(chances)) - 1) <= TOLERANCE):
+        raise Refusal("the probabilities of an error do not add up to 1.", _FIX)
+    return tuple(float(chance / total) for chance in chances)
+
+
+def _channels(error: _Error, qubit_count: int) -> list[Channel]:
+    _check_width(qubit_count)
+    terms = [_operators(circuit, qubit_count) for circuit in error.instructions]
+    if len(terms) != len(error.rates if error.type == "plerror" else error.probabilities):
+        raise Refusal("an error does not have one probability for each of its circuits.", _FIX)
+    if error.type != "plerror":
+        return _mixed(terms, _normalised(error.probabilities))
+    flips = [-math.expm1(-2 * rate) / 2 for rate in error.rates]  # Each term happens or not by itself.
+    each = (_mixed([_PAULI_PAIRS[:1], term], (1 - p, p)) for term, p in zip(terms, flips, strict=True))
+    return [channel for channels in each for channel in channels]
+
+
+def _mixed(terms: list[Array], chances: Sequence[float]) -> list[Channel]:
+    """Each term has the Kraus operators of one circuit."""
+    matrices = np.concatenate(terms)
+    if len(terms) == len(matrices) <= MAX_OUTCOMES and are_unitary(matrices):
+        return _mixture(matrices, np.array(chances))
+    scales = np.sqrt(np.repeat(chances, [len(term) for term in terms]))
+    return _simplest(matrices * scales[:, None, None])
+
+
+def _mixture(unitaries: Array, chances: Array) -> list[Channel]:
+    unitaries, chances = unitaries[chances > NEGLIGIBLE], chances[chances > NEGLIGIBLE]
+    return [Channel(unitaries, _normalised(chances.tolist()) if len(chances) > 1 else ())]
+
+
+def _simplest(operators: Array) -> list[Channel]:
+    """The channel with these Kraus operators: as a mixture, if they show one or if it is a Pauli channel."""
+    if not abs(multiply(adjoint(operators), operators).sum(axis=0) - np.eye(4)).max() <= TOLERANCE:
+        raise Refusal("the Kraus operators of a channel do not keep the norm.", "check that sum K†K = 1.")
+    operators = _fewest(operators)
+    weights = np.sum(operators.real**2 + operators.imag**2, axis=(1, 2)) / 4
+    operators, weights = operators[weights > NEGLIGIBLE], weights[weights > NEGLIGIBLE]
+    if are_unitary(unitaries := operators * (1 / np.sqrt(weights))[:, None, None], 1e-12):
+        return _mixture(unitaries, weights)
+    process = _gram(np.sum(operators[:, None] * _PAULI_PAIRS.conj(), axis=(2, 3)) / 4)
+    if abs(process - np.diag(process.diagonal())).max() < 1e-14:
+        return _mixture(_PAULI_PAIRS, process.diagonal().real)
+    return [Channel(operators)]
+
+
+def _gram(vectors: Array) -> Array:
+    """The sum of v v† over the rows, with the same bits on every processor."""
+    return np.asarray(library.times(vectors[:, :, None], vectors[:, None, :].conj()).sum(axis=0))
+
+
+def _fewest(operators: Array) -> Array:
+    """At most 16 operators for the same channel, by Cholesky's method, which keeps exact zeros."""
+    if len(operators) <= 16:
+        return operators
+    choi, found = _gram(operators.reshape(-1, 16)), list[Array]()
+    while len(found) < 16 and (weights := choi.diagonal().real).max() > NEGLIGIBLE:
+        found.append(choi[:, weights.argmax()] * (1 / math.sqrt(weights.max())))
+        choi = choi - _gram(found[-1][None])
+    return np.reshape(found, (-1, 4, 4))
+
+
+def _operators(circuit: list[_Instruction], qubit_count: int) -> Array:
+    operators = _PAULI_PAIRS[:1]
+    for instruction in circuit:
+        qubits = instruction.qubits
+        if not qubits or len(set(qubits)) < len(qubits) or max(qubits) >= qubit_count:
+            raise Refusal(f"an error does not fit on {qubit_count} qubits.", "give it the size of its gate.")
+        later = _fewest(_on_pair(_matrices(instruction), qubits))
+        operators = _fewest(multiply(later[:, None], operators[None]).reshape(-1, 4, 4))
+    return operators
+
+
+def _on_pair(matrices: Array, qubits: Qubits) -> Array:
+    """From Qiskit's order, in which the first qubit is the least significant."""
+    is_sound = matrices.shape[1:] == (2 ** len(qubits),) * 2 and 0 < len(matrices) <= MAX_OUTCOMES
+    if not (is_sound and np.all(abs(matrices) <= 1 + TOLERANCE)):
+        raise Refusal("the matrices of a channel have the wrong shape or size.", _FIX)
+    return mirrored(on_left(matrices)) if qubits[-1] == 1 else on_left(matrices)
+
+
+def _matrices(instruction: _Instruction) -> Array:
+    """Its Kraus operators, in Qiskit's order."""
+    name, gate = instruction.name, library.GATES.get(instruction.name)
+    params: list[Any] = instruction.params
+    try:
+        if name == "reset":
+            return RESET
+        if name in ("kraus", "unitary"):
+            entries = np.array(params, float)
+            return entries.view(complex)[..., 0] if entries.shape[3:] == (2,) else entries.astype(complex)
+        if name == "pauli" and len(params[0]) <= 2:
+            letters = [_PAULIS["IXYZ".index(letter)] for letter in params[0]]
+            return (np.kron(*letters) if len(letters) == 2 else letters[0])[None]
+        if gate and gate.angle_count == len(params):
+            matrices = gate.unfold(np.array([params], float)).matrices
+            return mirrored(matrices) if gate.qubit_count == 2 else matrices[:, :2, :2]
+    except (TypeError, ValueError, LookupError):
+        pass
+    raise Refusal(f"an error's `{name[:60]}` cannot be read.", "write the error with Kraus operators.")

@@ -1,0 +1,177 @@
+"""Put a routed circuit's gates and events into as few steps as we can.
+
+An event that draws from the state needs two staircases of steps, a *sweep* (mps/dynamic/recipes.py). So the
+scheduler works in rounds. It runs all that needs no sweep, until only such draws are ready. Then one sweep
+serves them all. Each of its steps also takes in whatever has become ready on its two sites, so the staircases
+do gates of the circuit on their way.
+
+A sweep stops at a *closed* bond, which nothing is entangled across. In a product state all bonds are closed.
+A gate opens its bond, and measuring the qubit at the end of an open stretch closes one again. A qubit that
+has been measured, and has met no other since, is *lone*. A draw on it needs no sweep.
+See journal/compiler/dynamic-circuits.md.
+"""
+
+from collections import defaultdict, deque
+from typing import NamedTuple
+
+from bondchain.circuit.dynamic.events import MEASURE, RESET, Matrices, bits_in, is_fixed, on_left
+from bondchain.circuit.operations import NONE, multiply
+from bondchain.mps.dynamic.recipes import MAX_ACTIONS, Action, Staircase
+
+
+class Step(NamedTuple):
+    bond: int  # NONE for a barrier.
+    actions: tuple[Action, ...] = ()
+    staircase: Staircase = Staircase.NONE
+
+
+class _Operation:
+    """A gate or an event, on one site or on two neighbours."""
+
+    __slots__ = "action", "missing_bits", "sites"
+
+    def __init__(self, sites: tuple[int, ...], action: Action) -> None:
+        self.sites, self.action = sites, action
+        self.missing_bits = 0  # How many of those that it reads have yet to be written.
+
+
+class StepScheduler:
+    """Give it the operations in the circuit's order. After `finish`, `steps` has them all."""
+
+    def __init__(self, site_count: int, matrices: Matrices, starts_as_product: bool) -> None:
+        self.steps: list[Step] = []
+        self._matrices, self._last_bond = matrices, site_count - 2
+        self._projections = {matrices.numbers(on_left(operators)) for operators in (MEASURE, RESET)}
+        self._products: dict[tuple[int, int], Action] = {}
+        self._queues: list[deque[_Operation]] = [deque() for _ in range(site_count)]
+        self._held: dict[int, list[Action]] = defaultdict(list)  # On one site, waiting for its next step.
+        self._woken: list[int] = []  # The sites whose next operation may have become ready.
+        self._written: set[int] = set()
+        self._readers: dict[int, list[_Operation]] = defaultdict(list)  # Of the bits not yet written.
+        # The last entry stands for the missing bonds beyond both ends.
+        self._is_open = [not starts_as_product] * (site_count - 1) + [False]
+        self._is_lone = [starts_as_product] * site_count
+
+    def add(self, sites: tuple[int, ...], action: Action) -> None:
+        operation = _Operation(sites, action)
+        for bit in sorted(bits_in(action.condition) - self._written) if action.condition != 1 else ():
+            self._readers[bit].append(operation)
+            operation.missing_bits += 1
+        for site in sites:
+            if not self._queues[site]:
+                self._woken.append(site)
+            self._queues[site].append(operation)
+
+    def add_barrier(self) -> None:
+        self.finish()
+        self.steps.append(Step(NONE))
+
+    def finish(self) -> None:
+        while self._woken:
+            for site in sorted(self._run_until_draws()):
+                if (operation := self._ready(site)) and self._needs_sweep(operation):
+                    is_at_an_end = len(operation.sites) == 1 and not self._is_open[site]
+                    self._sweep(site - 1 if is_at_an_end else operation.sites[0])
+        for site in sorted(self._held):
+            if site in self._held:
+                self._step(min(site, self._last_bond))
+
+    def _run_until_draws(self) -> set[int]:
+        """Returns the sites that wait for a sweep."""
+        waiting = set()
+        while self._woken:
+            if (operation := self._ready(site := self._woken.pop())) is None:
+                continue
+            action = operation.action
+            if self._needs_sweep(operation):
+                waiting.add(site)
+            elif len(operation.sites) == 1 and not (action.bits or action.draws_from_state):
+                self._held[site].append(self._take(operation))
+            else:
+                self._step(min(operation.sites[0], self._last_bond))
+        return waiting
+
+    def _sweep(self, drawing_bond: int) -> None:
+        """Sweep the open stretch around a bond on which a draw is ready."""
+        bond = last_draw = drawing_bond
+        while self._is_open[bond - 1]:  # Warm gates have left the Schmidt values rough, so begin at its end.
+            bond -= 1
+        while True:
+            last_draw = bond if self._step(bond, Staircase.RIGHTWARD) else last_draw
+            if bond >= drawing_bond and not self._is_open[bond + 1]:
+                break
+            bond += 1
+        last_site, first_site = bond + 1, last_draw
+        while self._is_open[first_site - 1]:
+            first_site -= 1
+            self._step(first_site, Staircase.LEFTWARD)
+
+        while first_site < last_site and self._is_lone[first_site]:
+            self._is_open[first_site], first_site = False, first_site + 1
+        while first_site < last_site and self._is_lone[last_site]:
+            self._is_open[last_site - 1], last_site = False, last_site - 1
+        self._is_lone[first_site] |= first_site == last_site
+
+    def _step(self, bond: int, staircase: Staircase = Staircase.NONE) -> bool:
+        """Take in all that is ready on the bond's sites. Returns whether any of it needed a sweep."""
+        actions = self._held.pop(bond, [])
+        actions += map(self._matrices.mirror, self._held.pop(bond + 1, []))
+        has_drawn = False
+        while operation := self._next_on(bond, may_draw=staircase == Staircase.RIGHTWARD):
+            has_drawn |= self._needs_sweep(operation)
+            action = self._take(operation)
+            actions.append(action if operation.sites[0] == bond else self._matrices.mirror(action))
+        actions = self._with_gates_fused(actions)
+        for first in range(0, len(actions) or 1, MAX_ACTIONS):
+            self.steps.append(Step(bond, tuple(actions[first : first + MAX_ACTIONS]), staircase))
+        return has_drawn
+
+    def _next_on(self, bond: int, may_draw: bool) -> _Operation | None:
+        for site in bond, bond + 1:
+            operation = self._ready(site)
+            is_here = operation and operation.sites in ((site,), (bond, bond + 1))
+            if operation and is_here and (may_draw or not self._needs_sweep(operation)):
+                return operation
+        return None
+
+    def _ready(self, site: int) -> _Operation | None:
+        """The site's next operation, if nothing else must come before it."""
+        if not self._queues[site]:
+            return None
+        operation = self._queues[site][0]
+        is_first = self._queues[operation.sites[0]][0] is self._queues[operation.sites[-1]][0]
+        return operation if is_first and not operation.missing_bits else None
+
+    def _needs_sweep(self, operation: _Operation) -> bool:
+        is_lone = len(operation.sites) == 1 and self._is_lone[operation.sites[0]]
+        return operation.action.draws_from_state and not is_lone
+
+    def _take(self, operation: _Operation) -> Action:
+        """Count it as done."""
+        sites, action = operation.sites, operation.action
+        for site in sites:
+            self._queues[site].popleft()
+        self._woken += sites
+        if len(sites) == 2:
+            self._is_open[sites[0]] = True
+            self._is_lone[sites[0]] = self._is_lone[sites[1]] = False
+        elif action.matrices in self._projections and action.condition == 1:
+            self._is_lone[sites[0]] = True
+        for bit in action.bits:
+            self._written.add(bit)
+            for reader in self._readers.pop(bit, ()):
+                reader.missing_bits -= 1
+                self._woken += () if reader.missing_bits else reader.sites
+        return action
+
+    def _with_gates_fused(self, actions: list[Action]) -> list[Action]:
+        fused = actions[:1]
+        for action in actions[1:]:
+            if is_fixed(action) and is_fixed(fused[-1]):
+                if (pair := (action.matrices[0], fused[-1].matrices[0])) not in self._products:
+                    product = multiply(*(self._matrices.all[number] for number in pair))
+                    self._products[pair] = Action((self._matrices.number(product),))
+                fused[-1] = self._products[pair]
+            else:
+                fused.append(action)
+        return fused

@@ -1,0 +1,138 @@
+"""A circuit's classical bits and variables, and Qiskit's expressions on them, in the program's terms."""
+
+from collections.abc import Hashable, Mapping
+from typing import Any
+
+from qiskit.circuit import ClassicalRegister, Clbit
+from qiskit.circuit.classical import expr
+from qiskit.circuit.classical.types import Bool, Uint
+
+from bondchain.circuit.dynamic.events import NEVER_WRITTEN, bits_in
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.dynamic.expressions import MAX_WIDTH, Expression, Formula, Register, evaluate, is_sound
+
+_OPERATORS = {
+    **{"BIT_AND": "&", "BIT_OR": "|", "BIT_XOR": "^", "LOGIC_AND": "&", "LOGIC_OR": "|"},
+    **{
+        "EQUAL": "==",
+        "NOT_EQUAL": "!=",
+        "LESS": "<",
+        "LESS_EQUAL": "<=",
+        "GREATER": "<",
+        "GREATER_EQUAL": "<=",
+    },
+    **{"SHIFT_LEFT": "<<", "SHIFT_RIGHT": ">>", "ADD": "+", "SUB": "-", "MUL": "*", "DIV": "/"},
+}
+_TOO_LARGE = Refusal("a classical expression is too wide or too deep.", "store its parts in bits first.")
+
+# A *cell* is one bit of a circuit's memory: the number of a classical bit, or a variable and a digit.
+Cell = Hashable
+
+
+def formula(name: str, *operands: Expression, width: int = 1) -> Expression:
+    """It is worked out at once if it can be. A chain such as a ^ b ^ c stays flat."""
+    first = operands[0]
+    if isinstance(first, Formula) and (first.operator, first.width) == (name, width):
+        operands = *first.operands, *operands[1:]
+    whole = Formula(name, operands, width)
+    return evaluate(whole, set()) if all(isinstance(operand, int) for operand in operands) else whole
+
+
+def both(outer: Expression, inner: Expression) -> Expression:
+    """Of two conditions, each of which is 0 or 1."""
+    if isinstance(outer, int) or isinstance(inner, int):
+        return 0 if 0 in (outer, inner) else inner if outer == 1 else outer
+    return formula("&", outer, inner)
+
+
+def negated(condition: Expression) -> Expression:
+    return formula("==", condition, 0)
+
+
+def digit(value: Expression, place: Expression) -> Expression:
+    if isinstance(value, Register) and isinstance(place, int):
+        return register(value.bits[place : place + 1])
+    return formula(">>", value, place)
+
+
+def register(bits: tuple[int, ...]) -> Expression:
+    while bits and bits[-1] == NEVER_WRITTEN:
+        bits = bits[:-1]
+    return Register(bits) if bits else 0
+
+
+def checked_bits(condition: Expression) -> set[int]:
+    """The bits that it reads, if a program can hold it."""
+    if not is_sound(condition):
+        raise _TOO_LARGE
+    return bits_in(condition)
+
+
+class Memory:
+    """Which of the program's bits each cell holds at present. `bit_of` gives Qiskit's bits their numbers."""
+
+    def __init__(self) -> None:
+        self.bits: dict[Cell, int] = {}
+
+    def value_of(self, cells: list[Cell]) -> Expression:
+        return register(tuple(self.bits.get(cell, NEVER_WRITTEN) for cell in cells))
+
+    def cells(self, node: Any, bit_of: Mapping[Clbit, int]) -> list[Cell]:
+        """Of a bit, a register, a variable, or one digit of those."""
+        if isinstance(node, expr.Index) and isinstance(node.index, expr.Value):
+            if cells := self.cells(node.target, bit_of)[node.index.value :][:1]:
+                return cells
+        elif isinstance(node, expr.Var):
+            width = _width(node)
+            if node.standalone:
+                return [(node.var, place) for place in range(width)]
+            bits = list(node.var) if isinstance(node.var, ClassicalRegister) else [node.var]
+            if all(bit in bit_of for bit in bits):
+                return [bit_of[bit] for bit in bits]
+        raise Refusal("it is not clear beforehand which classical bit is meant.", "name the bit itself.")
+
+    def condition(self, node: Any, bit_of: Mapping[Clbit, int]) -> Expression:
+        """From an expression, or from the pair of a bit or register and its value."""
+        if isinstance(node, tuple):
+            return formula("==", self.translate(expr.lift(node[0]), bit_of), int(node[1]))
+        return self.translate(node, bit_of)
+
+    def translate(self, node: Any, bit_of: Mapping[Clbit, int]) -> Expression:
+        chain = []  # A parity of many bits nests to the left, too deeply for recursion.
+        while isinstance(node, expr.Binary):
+            chain.append((node.op.name, _width(node), self.translate(node.right, bit_of)))
+            node = node.left
+        value = self._translate_other(node, bit_of)
+        for name, width, right in reversed(chain):
+            operands = (right, value) if name.startswith("GREATER") else (value, right)
+            value = formula(_OPERATORS[name], *operands, width=width)
+        return value
+
+    def _translate_other(self, node: Any, bit_of: Mapping[Clbit, int]) -> Expression:
+        width = _width(node)
+        if isinstance(node, expr.Value):
+            return int(node.value)
+        if isinstance(node, expr.Var):
+            return self.value_of(self.cells(node, bit_of))
+        if isinstance(node, expr.Index):
+            return digit(self.translate(node.target, bit_of), self.translate(node.index, bit_of))
+        operand, all_ones = self.translate(node.operand, bit_of), (1 << width) - 1
+        if isinstance(node, expr.Unary) and node.op.name in ("BIT_NOT", "LOGIC_NOT"):
+            return formula("^", operand, all_ones, width=width)
+        if not isinstance(node, expr.Cast):
+            raise Refusal(f"the classical expression {node} is not supported.", "write it in another way.")
+        if _width(node.operand) <= width:
+            return operand
+        return (
+            formula("!=", operand, 0) if node.type == Bool() else formula("&", operand, all_ones, width=width)
+        )
+
+
+def _width(node: Any) -> int:
+    if not isinstance(node.type, Bool | Uint):
+        raise Refusal(
+            f"a classical expression has the type {node.type}.", "use only bits and unsigned integers."
+        )
+    if (width := getattr(node.type, "width", 1)) > MAX_WIDTH:
+        raise _TOO_LARGE
+    return int(width)

@@ -1,0 +1,270 @@
+"""Turn a dynamic or noisy QuantumCircuit into operations and events (dynamic/events.py).
+
+Blocks under `if` and `switch` are flattened: each operation in them gets the conditions of all blocks around
+it. A measurement stays a sample of the final state if nothing later acts on its qubit or reads its bit.
+
+Noise is placed as Aer places it: after each operation that the model names, by its label if it has one, and
+before a measurement. A block of the user's that the model does not name is opened, and its parts get noise.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator, Mapping
+from contextlib import contextmanager
+from itertools import count
+from typing import Any
+
+import numpy as np
+from msgspec.structs import replace
+from qiskit import QuantumCircuit
+from qiskit import circuit as qk
+from qiskit.circuit.classical import expr
+
+from bondchain.circuit import library, operations, refusals
+from bondchain.circuit.dynamic import noise
+from bondchain.circuit.dynamic.events import (
+    MEASURE,
+    RESET,
+    Events,
+    Matrices,
+    bits_in,
+    is_event,
+    on_left,
+    renamed,
+)
+from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
+from bondchain.circuit.readers import classical
+from bondchain.circuit.readers.classical import both, formula, negated
+from bondchain.circuit.readers.qiskit import (
+    AS_DEFINED,
+    CallCollector,
+    GateConverter,
+    is_channel,
+    is_one_gate,
+    wiring_of,
+)
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.dynamic.expressions import Expression, Register
+from bondchain.mps.dynamic.recipes import Action
+
+_BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for size in (1, 2)}
+_SURELY_ONE = 0.0, 1.0  # The chances of a bit that is set.
+
+
+def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
+    if inputs := [variable.name for variable in circuit.iter_input_vars()]:
+        raise refusals.unbound("input", ", ".join(inputs[:5]))
+    collector = _EventCollector(converter, circuit.num_qubits, circuit.num_clbits)
+    collector.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+    joined, events = collector.finish()
+    wiring = wiring_of(circuit, collector, converter.options)
+    if not events.actions:
+        return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names)
+    # Sweeps stop at the bonds that are closed from the start.
+    wiring = replace(wiring, needs_zero_start=converter.options.starts_from_zero)
+    return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names, events)
+
+
+class _EventCollector(CallCollector):
+    def __init__(self, converter: GateConverter, qubit_count: int, bit_count: int) -> None:
+        super().__init__(converter, qubit_count, converter.options.starts_from_zero)
+        self._keeps_steps = True
+        self._actions: list[Action] = []
+        self._matrices = Matrices()
+        self._measuring, self._resetting = (
+            self._matrices.numbers(on_left(each)) for each in (MEASURE, RESET)
+        )
+        self._noise = noise.NoiseModel(converter.options.noise)
+        self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
+        self._guard: Expression = 1  # The condition on all that is added now.
+        self._memory, self._bit_count, self._new_bits = classical.Memory(), bit_count, count(bit_count)
+        self._read_bits: set[int] = set()
+        self._qubit_near: dict[int, int] = {}  # For each bit, where it is written.
+        self._last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
+        self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
+        self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
+
+    def finish(self) -> tuple[Operations, Events]:
+        """Leave out the final measurements, and give the last values of the circuit's bits their numbers."""
+        names = {self._memory.bits[bit]: bit for bit in range(self._bit_count) if bit in self._memory.bits}
+        is_kept = np.ones(len(self._actions), bool)
+        for qubit, numbers in self._last_measurements.items():
+            for number in numbers:
+                (bit,) = self._actions[number].bits
+                is_kept[number] = bit in self._read_bits
+                if bit in names and not is_kept[number]:
+                    self.qubit_of_bit[names[bit]] = qubit
+        actions = []
+        for number in np.flatnonzero(is_kept).tolist():
+            action = self._actions[number]
+            bits = tuple(names.get(bit, bit) for bit in action.bits if bit in names or bit in self._read_bits)
+            actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
+        joined = operations.join(self.flush())
+        rows = np.delete(
+            joined.rows, np.flatnonzero(is_event(joined.rows, joined.matrices))[~is_kept], axis=0
+        )
+        return Operations(rows, joined.matrices), Events(actions, self._matrices)
+
+    def _add_item(
+        self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int
+    ) -> None:
+        operation = None if item.is_standard_gate() else item.operation
+        bits = [bit_of[bit] for bit in item.clbits]
+        if isinstance(operation, qk.IfElseOp | qk.SwitchCaseOp):
+            for condition, block in list(self._branches(operation, bit_of)):
+                with self._under(condition):
+                    if self._guard != 0:
+                        self.add(block, qubits, bits, repeats)
+        elif isinstance(operation, qk.Store):
+            value = self._memory.translate(operation.rvalue, bit_of)
+            for place, cell in enumerate(self._memory.cells(operation.lvalue, bit_of)):
+                self._write(cell, both(self._guard, classical.digit(value, place)))
+        elif is_channel(operation):
+            self._add_channel(operation, qubits, bits)
+        elif self._adds_noise:
+            self._add_with_noise(item, operation, qubits, bit_of, repeats)
+        else:
+            super()._add_item(item, qubits, bit_of, repeats)
+
+    def _branches(self, operation: Any, bit_of: Mapping[qk.Clbit, int]) -> Iterator[tuple[Expression, Any]]:
+        if isinstance(operation, qk.IfElseOp):
+            condition = self._memory.condition(operation.condition, bit_of)
+            yield from zip((condition, negated(condition)), operation.blocks, strict=False)
+            return
+        target, taken = self._memory.translate(expr.lift(operation.target), bit_of), list[Expression]([0])
+        for values, block in operation.cases_specifier():
+            if any(value is qk.CASE_DEFAULT for value in values):  # Qiskit lets no case follow it.
+                yield negated(formula("|", *taken)), block
+            else:
+                taken.append(formula("|", 0, *(formula("==", target, int(value)) for value in values)))
+                yield taken[-1], block
+
+    @contextmanager
+    def _under(self, condition: Expression) -> Iterator[None]:
+        outer, self._guard = self._guard, both(self._guard, condition)
+        yield
+        self._guard = outer
+
+    def _add_with_noise(
+        self,
+        item: qk.CircuitInstruction,
+        operation: Any,
+        qubits: list[int],
+        bit_of: Mapping[qk.Clbit, int],
+        repeats: int,
+    ) -> None:
+        name = item.label or item.name.removesuffix(AS_DEFINED)
+        if isinstance(operation, qk.Delay) and self._noise.has_noise_passes:
+            raise Refusal(
+                "the noise model relaxes qubits during a `delay`, by a pass that only Aer can run.",
+                "run qiskit_aer.noise.RelaxationNoisePass on the circuit, and remove the delays.",
+            )
+        is_named = name in self._noise.names and not isinstance(operation, qk.Barrier | qk.ControlFlowOp)
+        is_whole = operation is None or is_one_gate(operation)
+        is_measurement = isinstance(operation, qk.Measure)
+        if is_named and is_measurement:
+            self._add_noise(name, qubits)
+        self._adds_noise = not (is_named or is_whole)
+        super()._add_item(item, qubits, bit_of, repeats)
+        self._adds_noise = True
+        if is_named and not is_measurement:
+            self._add_noise(name, qubits)
+
+    def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
+        return None if self._adds_noise else super()._as_gate(convert, *arguments)
+
+    def _add_noise(self, name: str, qubits: list[int]) -> None:
+        self._add_channels(self._noise.channels(name, tuple(qubits)), qubits)
+
+    def _add_channel(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
+        if operation.name == "roerror":
+            readout = noise.readout_of([np.asarray(row, float).tolist() for row in operation.params])
+            self._write(bits[0], self._misread(self._memory.value_of([bits[0]]), readout))
+            return
+        error = getattr(operation, "_quantum_error", None)
+        key = (
+            id(error) if error is not None else tuple(np.asarray(each).tobytes() for each in operation.params)
+        )
+        if key not in self._known_channels:
+            channels = (
+                noise.channels_of_kraus(operation.params, len(qubits))
+                if error is None
+                else noise.channels_of_error(error, len(qubits))
+            )
+            self._known_channels[key] = channels, error  # The error is kept so that its id is too.
+        self._add_channels(self._known_channels[key][0], qubits)
+
+    def _add_channels(self, channels: list[noise.Channel], qubits: list[int]) -> None:
+        for channel in channels:
+            if (key := id(channel)) not in self._channel_numbers:
+                self._channel_numbers[key] = self._matrices.numbers(channel.matrices)
+            self._add_event(Action(self._channel_numbers[key], channel.chances, (), self._guard), qubits)
+
+    def _call(self, gate: Gate, angles: list[float], qubits: list[int]) -> None:
+        if self._guard == 1 or gate is BARRIER:
+            super()._call(gate, angles, qubits)
+        elif gate is not library.GLOBAL_PHASE:  # The phase of one trajectory means nothing.
+            placed = operations.place(gate, np.array([angles], float), np.array([qubits]))
+            for first, second, number in placed.rows[0].tolist():
+                if wires := [qubit for qubit in (first, second) if qubit != NONE]:
+                    matrix = placed.matrices[number, : 2 ** len(wires), : 2 ** len(wires)]
+                    self._add_event(
+                        Action((self._matrices.number(on_left(matrix)),), (), (), self._guard), wires
+                    )
+                else:
+                    super()._call(BARRIER, [], [])
+
+    def _touch(self, qubits: list[int]) -> None:
+        self._fresh.difference_update(qubits)
+        for qubit in qubits:
+            self._last_measurements.pop(qubit, None)
+
+    def _reset(self, qubit: int) -> None:
+        if qubit in self._fresh:
+            self.has_skipped_reset = True
+        else:
+            self._add_event(Action(self._resetting, condition=self._guard), [qubit])
+
+    def _measure_one(self, qubit: int, bit: int) -> None:
+        outcome = next(self._new_bits)
+        self._qubit_near[outcome] = qubit
+        if self._guard == 1:
+            self._last_measurements[qubit].append(len(self._actions))
+        self._append(Action(self._measuring, (), (outcome,), self._guard), [qubit])
+        value: Expression = Register((outcome,))
+        if readout := self._noise.readout(qubit):
+            value = self._misread(value, readout)
+        if self._guard == 1 and not readout:
+            self._memory.bits[bit] = outcome
+        else:
+            self._write(bit, value)
+
+    def _misread(self, value: Expression, readout: noise.Readout) -> Expression:
+        """What is recorded for a bit with this value. It is 0 where the guard is."""
+        cases = zip(readout, (negated(value), value), strict=True)
+        return formula("|", *(self._toss(chances, both(self._guard, case), value) for chances, case in cases))
+
+    def _write(self, cell: classical.Cell, value: Expression) -> None:
+        """The value must be 0 where the guard is. There, the cell keeps what it holds."""
+        if (kept := both(negated(self._guard), self._memory.value_of([cell]))) != 0:
+            value = formula("|", value, kept)
+        self._memory.bits.pop(cell, None)
+        if isinstance(copy := self._toss(_SURELY_ONE, value, value), Register):
+            self._memory.bits[cell] = copy.bits[0]
+
+    def _toss(self, chances: tuple[float, ...], condition: Expression, near: Expression) -> Expression:
+        """A new bit, which is drawn if the condition holds. That is done beside the newest bit of `near`."""
+        if condition == 0:
+            return 0
+        bit = next(self._new_bits)
+        self._qubit_near[bit] = self._qubit_near.get(max(bits_in(near), default=NONE), 0)
+        self._append(Action((), chances, (bit,), condition), [self._qubit_near[bit]])
+        return Register((bit,))
+
+    def _add_event(self, action: Action, qubits: list[int]) -> None:
+        self._touch(qubits)
+        self._append(action, qubits)
+
+    def _append(self, action: Action, qubits: list[int]) -> None:
+        self._read_bits |= classical.checked_bits(action.condition)
+        self._actions.append(action)
+        super()._call(_BLANK_GATES[len(qubits)], [], qubits)

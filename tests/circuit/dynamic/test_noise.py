@@ -1,0 +1,150 @@
+import json
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, qasm2, qasm3
+from qiskit.quantum_info import Kraus, SuperOp, random_quantum_channel, random_unitary
+from qiskit_aer import AerSimulator
+from qiskit_aer import noise as aer
+
+from bondchain.circuit.dynamic.noise import as_json
+from tests.circuit.dynamic.mixtures import assert_same_mixture, of_program
+from tests.circuit.dynamic.test_lowering import as_qpy
+from tests.circuit.programs import QASM2, compiled, compiled_bytes, refusal
+
+RELAXING = aer.thermal_relaxation_error(1, 0.7, 0.2, excited_state_population=0.1)
+ERRORS = {
+    "depolarizing": aer.depolarizing_error(0.2, 2),
+    "pauli": aer.PauliError(["II", "XZ"], [0.7, 0.3]),
+    "lindblad": aer.PauliLindbladError(["IY", "XZ"], [0.1, 0.2]),
+    "coherent": aer.coherent_unitary_error(random_unitary(4, seed=1)),
+    "unitaries": aer.mixed_unitary_error([(random_unitary(4, seed=2).data, 0.4), (np.eye(4), 0.6)]),
+    "kraus": aer.kraus_error(Kraus(random_quantum_channel(4, rank=3, seed=3)).data),
+    "one side": aer.amplitude_damping_error(0.3).tensor(aer.pauli_error([("X", 0.1), ("I", 0.9)])),
+    "device": aer.depolarizing_error(0.1, 2).compose(RELAXING.expand(aer.reset_error(0.1, 0.2))),
+}
+
+
+def model_with(error, *names, qubits=None):
+    model = aer.NoiseModel()
+    if qubits:
+        model.add_quantum_error(error, names, qubits)
+    else:
+        model.add_all_qubit_quantum_error(error, names)
+    return model
+
+
+def entangled(qubit_count=4, bit_count=0):
+    circuit = QuantumCircuit(qubit_count, bit_count)
+    for qubit in range(qubit_count):
+        circuit.ry(0.4 + qubit, qubit)
+    for qubit in range(qubit_count - 1):
+        circuit.rxx(1.1, qubit, qubit + 1)
+    return circuit
+
+
+@pytest.mark.parametrize("qubits", [(1, 2), (3, 0)])
+@pytest.mark.parametrize("error", ERRORS.values(), ids=ERRORS)
+def test_each_kind_of_error_in_a_model_and_in_the_circuit(error, qubits):
+    circuit = entangled()
+    circuit.cx(*qubits)
+    with_channel = circuit.copy()
+    with_channel.append(error, qubits)
+    for each in circuit, with_channel:
+        each.ch(1, 0)
+    assert_same_mixture(compiled(circuit, noise=as_json(model_with(error, "cx"))), with_channel)
+    assert_same_mixture(compiled(with_channel), with_channel)
+    assert_same_mixture(compiled(as_qpy(with_channel)), with_channel)
+
+
+@pytest.mark.parametrize(
+    "write", [lambda circuit: circuit, qasm2.dumps, qasm3.dumps], ids=["object", "2", "3"]
+)
+def test_noise_is_placed_as_aer_places_it(write):
+    flip = aer.pauli_error([("X", 0.2), ("I", 0.8)])
+    model = model_with(flip, "id", "reset", "measure", "y")
+    model.add_quantum_error(aer.amplitude_damping_error(0.4), "id", [1])
+    model.add_quantum_error(ERRORS["pauli"], "rzz", [2, 1])
+    circuit = entangled(3, 1)
+    circuit.id([0, 1])
+    circuit.rzz(0.3, 2, 1)
+    circuit.rzz(0.4, 1, 2)
+    circuit.measure(2, 0)
+    circuit.reset(2)
+    circuit.save_density_matrix()
+    # The measurement's outcome is forgotten by the reset, so Aer's channel for it can be written out.
+    exact = circuit.copy_empty_like()
+    for item in circuit.data:
+        exact.append(*((flip, item.qubits) if item.name == "measure" else (item,)))
+    expected = AerSimulator(method="density_matrix", noise_model=model).run(exact, shots=1).result().data()
+    circuit.data.pop()
+    program = compiled(write(circuit), noise=json.dumps(model.to_dict(serializable=True)))
+    assert sum(of_program(program).values()) == pytest.approx(expected["density_matrix"].data, abs=1e-9)
+
+
+def test_readout_errors_reach_conditions_and_final_measurements():
+    model = model_with(aer.pauli_error([("X", 0.2), ("I", 0.8)]), "measure", "y")
+    model.add_all_qubit_readout_error([[0.9, 0.1], [0.3, 0.7]])
+    circuit = entangled(3, 2)
+    circuit.measure(0, 0)
+    with circuit.if_test((0, 1)):
+        circuit.y(2)
+    circuit.measure(2, 1)
+    assert_same_mixture(compiled(circuit, noise=as_json(model)), circuit, model)
+
+
+def test_a_label_names_a_gate_and_a_users_block_is_opened():
+    flip, block, circuit = aer.pauli_error([("Y", 0.2), ("I", 0.8)]), QuantumCircuit(1), QuantumCircuit(3)
+    block.x(0)
+    circuit.append(block.to_gate(), [0])
+    circuit.x(1, label="quiet")
+    circuit.z(2, label="loud")
+    (rho,) = of_program(compiled(circuit, noise=as_json(model_with(flip, "x", "loud")))).values()
+    assert rho[0b011, 0b011] == pytest.approx(0.8**2)
+
+
+def test_mixtures_of_unitaries_cost_no_gates():
+    model = model_with(ERRORS["depolarizing"], "rxx")
+    model.add_all_qubit_quantum_error(aer.phase_damping_error(0.1), "ry")
+    circuit = entangled(8).compose(entangled(8))
+    written_as_kraus = circuit.copy()
+    written_as_kraus.append(Kraus(SuperOp(ERRORS["depolarizing"])), [6, 7])
+    for noisy in compiled(circuit, noise=as_json(model)), compiled(written_as_kraus):
+        assert noisy.is_dynamic and noisy.header.gate_count == compiled(circuit).header.gate_count
+
+
+def error_on_x(*instructions, chances=(1,)):
+    error = {"type": "qerror", "operations": ["x"], "instructions": [instructions], "probabilities": chances}
+    return json.dumps({"errors": [error]})
+
+
+@pytest.mark.parametrize(
+    ("noise", "words"),
+    [
+        ("\x80\x04 a pickle", "cannot be read"),
+        ('{"errors": [{"type": "other"}]}', "cannot be read"),
+        ('{"errors": [{"type": "roerror", "probabilities": [[1, 0]]}]}', "readout"),
+        (error_on_x(chances=[0.5]), "add up"),
+        (error_on_x(chances=[[1]]), "add up"),
+        (error_on_x(chances=[0.5, 0.5]), "one probability"),
+        (error_on_x({"name": "x", "qubits": [1]}), "does not fit"),
+        (error_on_x({"name": "cx", "qubits": [0]}), "shape"),
+        (error_on_x({"name": "rx", "qubits": [0], "params": ["a"]}), "`rx`"),
+        (error_on_x({"name": "pauli", "qubits": [0], "params": [""]}), "`pauli`"),
+        (error_on_x({"name": "kraus", "qubits": [0], "params": [[[1, 0], [0]]]}), "`kraus`"),
+        (error_on_x({"name": "kraus", "qubits": [0], "params": [[[1, 0], [0, 0]]]}), "norm"),
+        (as_json(model_with(aer.depolarizing_error(0.1, 3), "ccx")), "transpile"),
+    ],
+    ids=lambda text: ascii(text[-30:]),
+)
+def test_refusals(noise, words):
+    assert words in refusal(QASM2 + "x q[0]; ccx q[0],q[1],q[2];", noise=noise)
+
+
+def test_noise_that_cannot_be_placed_is_refused():
+    model = model_with(RELAXING, "x")
+    assert "circuit itself" in refusal(compiled_bytes(QASM2 + "x q[0];"), noise=as_json(model))
+    model._custom_noise_passes.append(aer.RelaxationNoisePass([1], [1], dt=1e-9))
+    circuit = QuantumCircuit(1)
+    circuit.delay(16, 0)
+    assert "RelaxationNoisePass" in refusal(circuit, noise=as_json(model))
