@@ -31,7 +31,11 @@ of `rx(0.2)` and `rzz(0.2)`, and we read Z500. Times are CPU seconds of one run 
 The five steps are held against Aer's state vector of the qubits within four bonds of 62, and the chain against our own cone at cap 128.
 
 The price is that the readers may not fuse, since an `rx` folded into an `rzz` commutes with nothing. Compiling three million gates takes 6.8 s and 0.9 GB,
-against 4.4 s and 0.6 GB. An `rzz` that is spelled as `cx`, `rz`, `cx` gets little more than the plain cone. Following any axis through fused gates would mend that, and was not built.
+against 4.4 s and 0.6 GB.
+
+The first version (df79f05) missed an `rzz` that is spelled as `cx`, `rz`, `cx`, as many files have it: the five steps then kept 84 qubits, and were off by 1e-2.
+Now such three gates are fused first, if they stand in a row, and 19 qubits remain. A transpiler that turns the basis around a `cz` or `ecr` can still hide
+what commutes. Following any axis through fused gates would mend that, and was not built.
 
 ## What stays true
 - **The numbering.** The cone's qubits are numbered anew before the compiler orders them, and the program's two orders then list only those. No second mapping was needed.

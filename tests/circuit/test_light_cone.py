@@ -34,7 +34,11 @@ def random_step(rng: np.random.Generator) -> QuantumCircuit:
     for name in rng.choice([*FIXED, *TURNING, *TURNING], rng.integers(1, 7)):
         width = 3 if name == "ccz" else 2 if len(name) > 2 or name[0] == "c" else 1
         angles = [rng.uniform(-3, 3)] if name in TURNING else []
-        getattr(step, name)(*angles, *rng.permutation(QUBITS)[:width].tolist())
+        qubits = rng.permutation(QUBITS)[:width].tolist()
+        getattr(step, name)(*angles, *qubits)
+        while width == 2 and rng.random() < 0.4:  # A sandwich.
+            getattr(step, rng.choice(["rx", "rz"]))(rng.uniform(-3, 3), int(rng.choice(qubits)))
+            getattr(step, name)(*angles, *qubits)
     return step
 
 
@@ -77,7 +81,7 @@ def test_values_are_those_of_the_whole_circuit(seed):
 def test_commuting_gates_widen_the_cone_by_one_qubit_a_step(tmp_path):
     circuit, path = kicked_ising(1000, 4), tmp_path / "circuit.qasm"
     qasm2.dump(circuit, path)
-    for source in circuit, path:
+    for source in circuit, path, circuit.decompose("rzz"):
         result = run(source, "Z500")
         assert result.qubit_order == tuple(range(497, 504)) and result.gate_count == 2 + 4 + 6
         assert result.values[0] == pytest.approx(mean(Statevector(kicked_ising(9, 4)), "Z", [4]))
@@ -87,6 +91,9 @@ def test_a_cone_may_have_no_gate_or_no_qubit():
     circuit = QuantumCircuit(5)
     circuit.cx(3, 4)
     assert run(circuit, "Z3", start_bits="00010").values == [-1]
+    circuit.id(4)
+    circuit.cx(3, 4)
+    assert run(circuit, "Z4", start_bits="00010").qubit_order == (4,)
     assert run(circuit, "2 I").values == [2]
     assert run(QuantumCircuit(5), "Z4").values == [1]
 

@@ -18,7 +18,7 @@ only ever added, so the gates that are kept also serve any earlier reading of th
 
 import numpy as np
 
-from bondchain.circuit.operations import NONE, Operations
+from bondchain.circuit.operations import NONE, Operations, fuse
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import LETTER_BITS
 
@@ -30,6 +30,7 @@ def light_cone(operations: Operations, letters_read: bytes) -> tuple[Operations,
 
     The circuit must not be fused yet, as that would hide which gates commute. Its barriers stay.
     """
+    operations = _with_sandwiches_fused(operations)
     rows, is_read = operations.rows.copy(), np.frombuffer(letters_read, np.uint8) != 0
     is_barrier, is_kept = rows[:, 0] == NONE, _is_kept(operations, letters_read)
     wires = rows[is_kept, :2]
@@ -53,6 +54,29 @@ def light_cone(operations: Operations, letters_read: bytes) -> tuple[Operations,
 def among(kept_qubits: tuple[int, ...], order: tuple[int, ...]) -> tuple[int, ...]:
     """An order of the kept qubits, in their old numbers. The empty order is the ascending one."""
     return tuple(kept_qubits[each] for each in order) or kept_qubits
+
+
+def _with_sandwiches_fused(operations: Operations) -> Operations:
+    """A *sandwich* is three gates in a row such as cx, rz, cx. As one `rzz` it commutes with far more."""
+    rows = operations.rows.copy()
+    before, filling, after = rows[:-2], rows[1:-1], rows[2:]
+    has_one_pair = (before[:, 1] != NONE) & np.all(before[:, :2] == after[:, :2], axis=1)
+    is_filled = (filling[:, 1] == NONE) & np.any(filling[:, :1] == before[:, :2], axis=1)
+    starts = np.flatnonzero(has_one_pair & is_filled)
+    starts = starts[~np.isin(starts - 2, starts)]  # Two sandwiches must not share a gate.
+    if len(starts) == 0:
+        return operations
+
+    # Sandwich k moves to the qubits 2k and 2k + 1, so that it is fused with nothing else.
+    apart = rows[starts[:, None] + np.arange(3)]
+    wires = apart[:, :, :2]
+    moved = 2 * np.arange(len(starts))[:, None, None] + (wires != wires[:, :1, :1])
+    apart[:, :, :2] = np.where(wires == NONE, NONE, moved)
+    fused = fuse(Operations(apart.reshape(-1, 3), operations.matrices), 2 * len(starts))
+    assert len(fused.rows) == len(starts), "a sandwich did not become one gate"
+    rows[starts[fused.rows[:, 0] // 2], 2] = fused.rows[:, 2] + len(operations.matrices)
+    rows = np.delete(rows, np.append(starts + 1, starts + 2), axis=0)
+    return Operations(rows, np.concatenate([operations.matrices, fused.matrices]))
 
 
 def _is_kept(operations: Operations, letters_read: bytes) -> Array:
