@@ -344,7 +344,9 @@ class Execution:
     def _finished(self, result: Result) -> Result:
         self._feed.tell(result)
         self._display.finish()
-        origin = Origin(self._job.name, str(self._job.start_state or ""), library_versions())
+        origin = Origin(
+            self._job.name, str(self._job.start_state or ""), library_versions(), bool(self._job.noise)
+        )
         wall_s, compile_s = time.monotonic() - self._began_s, self._compiled.compile_s
         timing = replace(result.timing, wall_s=wall_s, compile_s=compile_s)
         return replace(result, timing=timing).with_origin(origin, result.timeline)

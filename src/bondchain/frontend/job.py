@@ -45,14 +45,15 @@ class JobDescription:
     save_state: Path | None = None
     warn_of_layout: bool = True  # Qiskit's primitives expect operators on a transpiled circuit's own qubits.
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
+    noise: str = ""  # A noise model, as JSON.
     members: "tuple[JobDescription, ...]" = ()  # If it is a list. Its own circuit is then the first's.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
-        """They must all have one truncation."""
+        """They must all have one truncation, and one noise model."""
         if not 0 < len(members) <= MOST_MEMBERS:
             raise BadInput(f"a list cannot have {len(members):,} circuits.", f"give 1 to {MOST_MEMBERS:,}.")
-        return cls(members[0].circuit, members[0].truncation, members=tuple(members))
+        return cls(members[0].circuit, members[0].truncation, noise=members[0].noise, members=tuple(members))
 
     def for_each(self, circuits: "Iterable[Path | QuantumCircuit]") -> "JobDescription":
         """The list that does this for each of these circuits."""
@@ -125,6 +126,7 @@ def _compile_circuit(job: JobDescription, path: Path) -> Header:
         start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
+        noise=job.noise,
     )
     if isinstance(job.circuit, Path):
         header = compile_file(job.circuit, path, options)
@@ -158,7 +160,7 @@ def _compile_members(job: JobDescription, path: Path) -> MemberList:
     if not all(isinstance(member.circuit, Path) for member in job.members):
         return write_members(job, path, compiled, job.truncation)
     list_path.write_bytes(msgpack.encode(write_members(job, scratch)))
-    compile_list(scratch, list_path, path, job.truncation, "", CompileLimits())
+    compile_list(scratch, list_path, path, job.truncation, "", job.noise, CompileLimits())
     return decode_list(list_path.read_bytes())
 
 

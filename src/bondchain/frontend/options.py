@@ -12,11 +12,13 @@ from typing import Any, NamedTuple, get_args
 
 import numpy as np
 
+from bondchain.circuit.dynamic.noise import FIX_OF_MODELS, as_json
 from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
+from bondchain.schemas.submission import MAX_NOISE_TEXT
 
 
 class JobOption(NamedTuple):
@@ -24,14 +26,17 @@ class JobOption(NamedTuple):
     kind: Any
     default: object
     help: str
-    singular: str = ""  # The name of the flag, if that is repeated to give a list of another name.
+    flag_name: str = ""  # If it differs, as where a flag is repeated to give a list.
 
     @property
     def flag(self) -> str:
-        return "--" + (self.singular or self.name).replace("_", "-")
+        return "--" + (self.flag_name or self.name).replace("_", "-")
 
 
 ACCURACY = [
+    JobOption(
+        "noise_model", Path, None, "An Aer NoiseModel, or a file with the JSON of its to_dict(True).", "noise"
+    ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
     JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
     JobOption("update", str, "auto", "auto: a weak gate may start from its bond's old basis. full: never."),
@@ -63,6 +68,7 @@ JOB_OPTIONS = ACCURACY + READINGS + START_AND_TIMES
 def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given: Any) -> JobDescription:
     """The circuit is a path or a `QuantumCircuit`. An option that is None has its default."""
     check_names(given, JOB_OPTIONS)
+    noise = _noise_text(given.pop("noise_model", None))
     values: dict[str, Any] = {option.name: option.default for option in JOB_OPTIONS}
     for option in JOB_OPTIONS:
         if given.get(option.name) is not None:
@@ -72,12 +78,32 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
     request = Request(tuple(observables), **of_request)
     ladder = choose_ladder(caps, values["error_bars"], values["tolerance"])
-    return JobDescription(circuit, truncation, request, values["start_state"], ladder=ladder)
+    return JobDescription(circuit, truncation, request, values["start_state"], ladder=ladder, noise=noise)
 
 
 def check_names(given: Iterable[str], known: Iterable[JobOption]) -> None:
     if unknown := set(given) - {option.name for option in known}:
         raise TypeError(f"got an unexpected keyword argument {min(unknown)!r}")
+
+
+def _noise_text(given: Any) -> str:
+    """The compiler checks what it says."""
+    if given is None:
+        return ""
+    try:
+        if isinstance(given, str | Path):
+            with Path(given).open(encoding="utf-8") as file:
+                text = file.read(MAX_NOISE_TEXT + 1) or " "  # An empty file is no model.
+        else:
+            text = as_json(given)
+    except (OSError, AttributeError, TypeError, ValueError) as error:
+        raise BadInput(f"cannot read the noise model: {error}.", FIX_OF_MODELS) from None
+    if len(text) > MAX_NOISE_TEXT:
+        raise BadInput(
+            f"the noise model has more than {MAX_NOISE_TEXT:,} characters as JSON.",
+            "keep only the errors of the qubits and gates that the circuit uses.",
+        )
+    return text
 
 
 def _convert(name: str, kind: Any, value: Any) -> Any:

@@ -3,6 +3,8 @@
 import tempfile
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
@@ -17,15 +19,15 @@ COMPILED_HERE_FROM_BYTES = 2**25  # Sending so much takes longer than the cluste
 
 def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     """Return the run's id. A large file is compiled here, as its program is often a hundred times smaller."""
-    path, members = Path(job.circuit), None
+    path, members, noise = Path(job.circuit), None, job.noise
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if job.members:
             path = Path(scratch, "circuits")
             members = write_members(job, path)
         elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
-            path = compile_job(job.seeded(submission.key), Path(scratch, "program")).path
+            path, noise = compile_job(job.seeded(submission.key), Path(scratch, "program")).path, ""
         try:
-            return client.submit(path, submission, job.start_state, members)
+            return client.submit(path, replace(submission, noise=noise), job.start_state, members)
         except Unreachable as error:
             raise Unreachable(
                 f"{error}\nThe run is not confirmed, but may yet start. To be sure of exactly one, "

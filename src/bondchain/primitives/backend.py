@@ -7,7 +7,7 @@ from importlib.metadata import version
 from typing import Any
 
 from qiskit import QuantumCircuit
-from qiskit.circuit import BoxOp, ForLoopOp, library
+from qiskit.circuit import BoxOp, ForLoopOp, IfElseOp, Instruction, SwitchCaseOp, library
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qiskit.providers import BackendV2, Options
 from qiskit.result import Result as QiskitResult
@@ -32,6 +32,11 @@ _KEPT_WHOLE = {
     "unitary": library.UnitaryGate,
     "box": BoxOp,
     "for_loop": ForLoopOp,
+    "if_else": IfElseOp,
+    "switch_case": SwitchCaseOp,
+    "initialize": library.Initialize,
+    "kraus": Instruction,
+    "quantum_channel": Instruction,
 }
 
 

@@ -112,7 +112,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         """Most circuits have only gates, and need not be compiled twice to find that out."""
         others = (item.operation for item in circuit.data if not item.is_standard_gate())
         has_only_gates = all(isinstance(operation, Gate | Barrier | Delay) for operation in others)
-        return not has_only_gates and is_dynamic(self._launcher.job(circuit, observables=("I",)))
+        job = self._launcher.job(circuit, observables=("I",))
+        return bool(job.noise or not has_only_gates) and is_dynamic(job)
 
 
 def _numbered(array: Array) -> Array:

@@ -61,6 +61,7 @@ def command(result: Result) -> list[str]:
         words += [word for text in result.settings.request.observables for word in ("--observe", text)]
     given = asdict(result.settings) | asdict(result.settings.request)
     given["start_state"] = result.origin.start_state or None
+    given["noise_model"] = "NOISE_MODEL" if result.origin.has_noise_model else None
     for option in JOB_OPTIONS:
         value = given.get(option.name, option.default)
         if value is True:

@@ -120,6 +120,7 @@ class Origin(Struct, frozen=True):
     circuit: str = ""
     start_state: str = ""
     versions: dict[str, str] = {}  # On the machine that asked for the run.
+    has_noise_model: bool = False
 
 
 class Frame(Struct, frozen=True):

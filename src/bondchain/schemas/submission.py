@@ -11,6 +11,7 @@ from bondchain.readout.request import Request, check_truncation
 from bondchain.results.ladder import Ladder
 
 MAX_UNSAVED_S = 300.0  # By default, the most computing that a crash should cost.
+MAX_NOISE_TEXT = 12 * 2**20  # Characters. With its quotes escaped, it still fits a submission.
 
 Priority = Annotated[int, Meta(ge=-1000, le=1000)]
 # No control characters, because these end up on other people's terminals.
@@ -39,6 +40,8 @@ class Submission(Struct, frozen=True, forbid_unknown_fields=True):
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
     # The circuit is a program that the sender has itself just compiled. Only an operator's word counts.
     freshly_compiled: bool = False
+    # The JSON of an Aer NoiseModel, for each circuit. Only the confined compiler looks inside it.
+    noise: Annotated[str, Meta(max_length=MAX_NOISE_TEXT)] = ""
 
     def __post_init__(self) -> None:
         force_setattr(self, "request", self.request.seeded(self.key))

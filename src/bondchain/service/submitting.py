@@ -215,7 +215,9 @@ class Submissions:
         else:
             check_size(members.stat().st_size, MOST_LIST_BYTES)
             sources, programs = programs, upload.folder / "program"
-            outline = compile_list(sources, members, programs, truncation, submission.key, limits)
+            outline = compile_list(
+                sources, members, programs, truncation, submission.key, submission.noise, limits
+            )
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 
     def _spec_of_members(
@@ -268,6 +270,7 @@ class Submissions:
             max_bond=None if submission.ladder else submission.truncation.max_bond,
             name=submission.name,
             allow_includes=False,
+            noise=submission.noise,
         )
         request = replace(submission.request, probes=True) if submission.ladder else submission.request
         return compile_file(circuit, out, chosen, limits, request)

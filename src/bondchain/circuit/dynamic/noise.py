@@ -22,7 +22,7 @@ from bondchain.mps.tensor import Array
 
 TOLERANCE = 1e-6  # By which probabilities may miss a sum of 1.
 NEGLIGIBLE = 1e-15  # An outcome with less weight is left out.
-_FIX = "give an Aer NoiseModel, or the JSON of its to_dict(serializable=True)."
+FIX_OF_MODELS = "give an Aer NoiseModel, or the JSON of its to_dict(serializable=True)."
 _PAULIS = np.array([np.eye(2), [[0, 1], [1, 0]], [[0, -1j], [1j, 0]], [[1, 0], [0, -1]]])
 _PAULI_PAIRS = np.array([np.kron(left, right) for left in _PAULIS for right in _PAULIS])
 
@@ -67,7 +67,7 @@ def as_json(source: Any) -> str:
     fields = source if isinstance(source, dict) else source.to_dict()
     if getattr(source, "_custom_noise_passes", None):
         fields["has_noise_passes"] = True
-    return json.dumps(fields, default=plain)
+    return json.dumps(fields, default=plain, separators=(",", ":"))
 
 
 class NoiseModel:
@@ -122,7 +122,7 @@ def _decode(text: str, kind: type[Any]) -> Any:
     try:
         return msgspec.json.decode(text, type=kind)
     except (msgspec.MsgspecError, UnicodeError) as error:
-        raise Refusal(f"the noise model cannot be read: {str(error)[:300]}.", _FIX) from None
+        raise Refusal(f"the noise model cannot be read: {str(error)[:300]}.", FIX_OF_MODELS) from None
 
 
 def _check_width(qubit_count: int) -> None:
@@ -136,7 +136,7 @@ def _check_width(qubit_count: int) -> None:
 def _normalised(chances: Sequence[Any]) -> tuple[float, ...]:
     are_chances = all(isinstance(chance, float | int) and chance >= 0 for chance in chances)
     if not (are_chances and abs((total := math.fsum(chances)) - 1) <= TOLERANCE):
-        raise Refusal("the probabilities of an error do not add up to 1.", _FIX)
+        raise Refusal("the probabilities of an error do not add up to 1.", FIX_OF_MODELS)
     return tuple(float(chance / total) for chance in chances)
 
 
@@ -144,7 +144,7 @@ def _channels(error: _Error, qubit_count: int) -> list[Channel]:
     _check_width(qubit_count)
     terms = [_operators(circuit, qubit_count) for circuit in error.instructions]
     if len(terms) != len(error.rates if error.type == "plerror" else error.probabilities):
-        raise Refusal("an error does not have one probability for each of its circuits.", _FIX)
+        raise Refusal("an error does not have one probability for each of its circuits.", FIX_OF_MODELS)
     if error.type != "plerror":
         return _mixed(terms, _normalised(error.probabilities))
     flips = [-math.expm1(-2 * rate) / 2 for rate in error.rates]  # Each term happens or not by itself.
@@ -212,7 +212,7 @@ def _on_pair(matrices: Array, qubits: Qubits) -> Array:
     """From Qiskit's order, in which the first qubit is the least significant."""
     is_sound = matrices.shape[1:] == (2 ** len(qubits),) * 2 and 0 < len(matrices) <= MAX_OUTCOMES
     if not (is_sound and np.all(abs(matrices) <= 1 + TOLERANCE)):
-        raise Refusal("the matrices of a channel have the wrong shape or size.", _FIX)
+        raise Refusal("the matrices of a channel have the wrong shape or size.", FIX_OF_MODELS)
     return mirrored(on_left(matrices)) if qubits[-1] == 1 else on_left(matrices)
 
 

@@ -64,13 +64,19 @@ def compile_file(
 
 
 def compile_list(
-    sources: Path, members: Path, out: Path, truncation: Truncation, key: str, limits: CompileLimits
+    sources: Path,
+    members: Path,
+    out: Path,
+    truncation: Truncation,
+    key: str,
+    noise: str,
+    limits: CompileLimits,
 ) -> ListOutline:
     """Compile all circuits of an uploaded list in one child, so the limits are on their sum.
 
     Their programs go to `out`, and `members` is written afresh to describe those.
     """
-    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, key
+    arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, key, noise
     try:
         reply = _ask("compile_list", arguments, limits, CIRCUIT)
     except TimeoutError:

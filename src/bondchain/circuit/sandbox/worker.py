@@ -39,7 +39,9 @@ def _compile(path: Path, out: Path, options: CompileOptions, readout: Request | 
     return header
 
 
-def _compile_list(sources: Path, members: Path, out: Path, truncation: Truncation, key: str) -> ListOutline:
+def _compile_list(
+    sources: Path, members: Path, out: Path, truncation: Truncation, key: str, noise: str
+) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
     def compiled(number: int, circuit: ListedCircuit) -> ListedCircuit:
@@ -47,7 +49,9 @@ def _compile_list(sources: Path, members: Path, out: Path, truncation: Truncatio
         if ladder:
             ladder.check(truncation, request)
         name, max_bond = f"member {number} ({circuit.name!r})", None if ladder else truncation.max_bond
-        options = CompileOptions.to_read(request, max_bond=max_bond, name=name, allow_includes=False)
+        options = CompileOptions.to_read(
+            request, max_bond=max_bond, name=name, allow_includes=False, noise=noise
+        )
         source.write_bytes(circuit.data)
         header = _compile(source, program, options, replace(request, probes=True) if ladder else request)
         check_needs_no_state(header)
