@@ -116,6 +116,13 @@ def test_what_belongs_to_the_whole_state_is_refused(option):
         run(kicked_ising(4, 1), "Z0", **option)
 
 
+def test_a_dynamic_circuit_is_refused():
+    circuit = kicked_ising(4, 1)
+    circuit.reset(1)
+    with pytest.raises(BadInput, match="only for a unitary circuit"):
+        run(circuit.compose(kicked_ising(4, 1)), "Z0", shots=10)
+
+
 def test_a_cone_neither_saves_a_state_nor_starts_from_one(tmp_path):
     circuit, state = kicked_ising(4, 1), tmp_path / "state"
     with pytest.raises(BadInput, match="none to keep"):

@@ -77,6 +77,9 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     is_transpiled = standard_names <= library.HARDWARE_GATES
     facts: dict[str, Any] = {"wiring": wiring, "is_compiled": True}
     facts |= {"every_layers": every_layers, "every_barriers": every_barriers}
+    if events and options.cone_of:
+        problem = "a light cone is found only for a unitary circuit, and this one is dynamic or noisy."
+        raise Refusal(problem, "drop --light-cone.")
     if events:
         return write_dynamic(file, qubit_count, operations, events, is_transpiled, options, facts)
 
