@@ -126,12 +126,9 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
             stops.append(page.layers.item(step))
         else:
             matrix = follow(page, step, trajectory, set())
-            staircase = table.recipes[number].staircase
-            bare_staircase = staircase * (matrix == IDENTITY)
-            if staircase:
+            if table.recipes[number].staircase:
                 matrix = _product(_NEVER_WARM, matrix)
             slots[step] = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
-            slots[step] += bare_staircase << 16
     matrices = np.concatenate([page.matrices, as_array(b"".join(new_slots))])
     return replace(page, slots=slots, matrices=matrices, stops=tuple(stops))
 

@@ -17,7 +17,6 @@
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
-#define SLOT_MASK 0xFFFFu    /* Above these bits, a slot holds the Staircase of a bare step. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -114,56 +113,25 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
 }
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
-static Outcome apply_to_pair(const Batch *b, Tensor left, Tensor right, const void *matrix, Record *bond) {
+static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
+    if (!are_alike(bond_of(&left->tensor, true), bond_of(&right->tensor, false)) ||
+        left->slots[left->step] >= left->matrix_count)
+        return (Outcome){MISFIT};
+    const void *matrix = left->matrices[left->slots[left->step]];
+    Record *bond = &right->record;
     Settings settings = b->settings;
-    if (b->allows_warm && right.left >= WARM_BOND_FROM && right.left <= settings.max_bond) {
-        Outcome out = try_warm(left, right, matrix, b, bond);
+    if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
+        Outcome out = try_warm(left->tensor, right->tensor, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
     }
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= bond->clock &&
-        may_suit_single(left, right, matrix, settings.max_bond, settings.least_discarded)) {
-        Outcome out = apply_gate_in_single(left, right, matrix, settings);
+        may_suit_single(left->tensor, right->tensor, matrix, settings.max_bond, settings.least_discarded)) {
+        Outcome out = apply_gate_in_single(left->tensor, right->tensor, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out;
         bond->single_misses++;
     }
-    return apply_gate(left, right, matrix, settings);
-}
-
-/* The identity on a site's left bond, as a site whose qubit is 0. */
-static bool make_unit(Tensor *unit, Tensor site) {
-    Bond bond = bond_of(&site, false);
-    *unit = (Tensor){.left = bond.size, .right = bond.size};
-    for (Size i = 0; i < bond.count; i++) unit->entry_count += (Size)bond.sizes[i] * bond.sizes[i];
-    if (!allocate(unit, bond.count, bond.count, bond.count)) return false;
-    Complex *row = memset(unit->data, 0, unit->entry_count * sizeof(Complex));
-    for (int32_t i = 0; i < bond.count; i++) {
-        int32_t size = unit->table->lists[i] = unit->table->lists[bond.count + i] = bond.sizes[i];
-        places(unit->table)[unit->table->block_count++] = (Place){i, 0, i};
-        for (Size j = 0; j < size; j++, row += size) row[j].re = 1;
-    }
-    return unit->schmidt = site.schmidt, true;
-}
-
-/* A bare step of a staircase splits only the site that it leaves, and turns the other with the bond. */
-static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
-    uint32_t slot = left->slots[left->step] & SLOT_MASK, staircase = left->slots[left->step] / (SLOT_MASK + 1);
-    if (!are_alike(bond_of(&left->tensor, true), bond_of(&right->tensor, false)) || slot >= left->matrix_count)
-        return (Outcome){MISFIT};
-    Tensor pair[] = {left->tensor, right->tensor}, turned;
-    int ahead = staircase == 1;
-    if (staircase && !make_unit(pair + ahead, right->tensor)) return (Outcome){OUT_OF_MEMORY};
-    Outcome out = apply_to_pair(b, pair[0], pair[1], left->matrices[slot], &right->record);
-    if (staircase) free(pair[ahead].data);
-    if (!staircase || out.route >= NO_ROUTE_PASSED) return out;
-    Tensor *turn = ahead ? &out.right : &out.left;
-    pair[!ahead] = *turn, pair[ahead] = ahead ? right->tensor : left->tensor;
-    Contraction c = {0, 1, .factor = 1, .weights[0][0][0][0] = 1};
-    c.weights[1][!ahead][ahead][0] = 1;
-    Route route = (turn->is_single ? contract_in_single : contract)(&c, pair, &turned, (double[8]){0}, false);
-    if (route != SUCCESS) return free(out.left.data), free(out.right.data), (Outcome){route};
-    memcpy(turned.schmidt, pair[0].schmidt, turned.left * sizeof(double));
-    return free(turn->data), *turn = turned, out;
+    return apply_gate(left->tensor, right->tensor, matrix, settings);
 }
 
 static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
@@ -216,7 +184,7 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
             Size layer = left->layers[left->step];
             Site *next = MIN(right + 1, end - 1); /* Fetching its matrix would show in a tiny gate. */
             for (int i = 0; i <= 32 && next->step < next->step_count; i += 8)
-                __builtin_prefetch(next->matrices[next->slots[next->step] & SLOT_MASK] + i);
+                __builtin_prefetch(next->matrices[next->slots[next->step]] + i);
 
             Outcome out = apply_next_gate(b, left, right);
             if (out.route >= NO_ROUTE_PASSED) {
