@@ -218,3 +218,4 @@ whose processes were killed, and its series and state were compared. The test no
 | The simulator's seeds from 10¹⁰ to 10¹² | They run trajectories, where they ran readings in stretches. No seed of the suite lay there | [Trajectories](../gate/trajectories.md) | Not yet checked |
 | The campaign's load | A seventh researcher, `gus`, submits trajectories. The other six draw what they drew | The same | Not yet checked |
 | `tests/faults/jobs.py`, `caller.py` | A job may be a trajectory, whose reference gets its seed. A site's digest covers its classical bits, if it has any | The same | Not yet checked |
+| `tests/simulation/harness/substitutes.py` | It imports `MemberRunner` from `reference/` | The class moved: see [sweeps](../sharing/sweeps.md) | Not yet checked |

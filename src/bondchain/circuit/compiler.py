@@ -12,6 +12,9 @@ After the barriers, a dynamic circuit takes other passes: see dynamic/.
 The program depends on the circuit and the options alone. Qiskit is imported only if the source needs it.
 """
 
+import io
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, TYPE_CHECKING, Any
 
@@ -41,10 +44,27 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Compile
     name = options.name or (str(source) if isinstance(source, Path) else source.name)
     partial = partial_path(out)
     try:
-        with partial.open("wb") as file, np.errstate(all="ignore"):
+        with refusals_named(name), partial.open("wb") as file, np.errstate(all="ignore"):
             header = _compile(source, file, options)
-        _check_size(header)
+            _check_size(header)
         partial.replace(out)
+    finally:
+        partial.unlink(missing_ok=True)
+    return header
+
+
+def program_of(source: "QuantumCircuit | Parsed", options: CompileOptions) -> bytes:
+    """The same in memory. It raises Refusal."""
+    with io.BytesIO() as file, np.errstate(all="ignore"):
+        _check_size(_compile(source, file, options))
+        return file.getvalue()
+
+
+@contextmanager
+def refusals_named(name: str) -> Iterator[None]:
+    """Turns what is wrong with a circuit into BadInput."""
+    try:
+        yield
     except Refusal as refusal:
         place = f"{name}:{refusal.line}" if refusal.line else name
         raise BadInput(f"{place}: {refusal.problem}", refusal.fix) from None
@@ -52,12 +72,9 @@ def compile_circuit(source: "Path | QuantumCircuit", out: Path, options: Compile
         raise BadInput(f"{name}: {error}.", "compile the circuit again.") from None
     except RecursionError:
         raise BadInput(f"{name}: gates or expressions are nested too deeply.", "flatten them.") from None
-    finally:
-        partial.unlink(missing_ok=True)
-    return header
 
 
-def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileOptions) -> Header:
+def _compile(source: "Path | QuantumCircuit | Parsed", file: IO[bytes], options: CompileOptions) -> Header:
     if options.cone_of and options.start:
         raise Refusal(
             "a light cone leaves out qubits, which a saved state may have entangled with the others.",
@@ -104,8 +121,12 @@ def _compile(source: "Path | QuantumCircuit", file: IO[bytes], options: CompileO
     return write_program(file, qubit_count, *arrays, swap_count, barrier_layers, bases, **facts)
 
 
-def _read_circuit(source: "Path | QuantumCircuit", data: bytes | None, options: CompileOptions) -> Parsed:
+def _read_circuit(
+    source: "Path | QuantumCircuit | Parsed", data: bytes | None, options: CompileOptions
+) -> Parsed:
     """`data` is the content of `source`, if that is a file."""
+    if isinstance(source, Parsed):
+        return source
     if data is not None and not data.startswith(b"QISKIT"):
         return read_qasm(data, source.parent if options.allow_includes else None, options)
     from bondchain.circuit.readers.qiskit import load_qpy, read_circuit

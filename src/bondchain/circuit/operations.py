@@ -91,13 +91,16 @@ class RoutedGates(Struct, frozen=True):
         is_on_one_wire = sites[order[:-1]] == sites[order[1:]]
         return order[:-1][is_on_one_wire], order[1:][is_on_one_wire]
 
-    def is_on_fresh_qubit(self, site_count: int) -> Array:
-        """For each gate: is it the first on either of its two qubits?"""
+    def first_on_sites(self, site_count: int) -> Array:
+        """The first gate on each site, or the number of gates if it has none."""
         count = len(self.bonds)
         first_on_bond = np.full(site_count + 1, count)  # With a bond that has no gates beyond each end.
         np.minimum.at(first_on_bond, self.bonds + 1, np.arange(count))
-        first_on_site = np.minimum(first_on_bond[:-1], first_on_bond[1:])
-        return np.isin(np.arange(count), first_on_site)
+        return np.minimum(first_on_bond[:-1], first_on_bond[1:])
+
+    def is_on_fresh_qubit(self, site_count: int) -> Array:
+        """For each gate: is it the first on either of its two qubits?"""
+        return np.isin(np.arange(len(self.bonds)), self.first_on_sites(site_count))
 
 
 # From angles[call, angle] to rows[call, step, 3] on qubits 0, 1, ... Only the matrices differ by call.

@@ -57,7 +57,7 @@ def unknown_length(name: str) -> Refusal:
 def unbound(name: str, parameters: str, line: int | None = None) -> Refusal:
     return Refusal(
         f"`{name}` has unbound parameters: {parameters}.",
-        "give them values, for example with circuit.assign_parameters.",
+        "give them values, with circuit.assign_parameters, or as a sweep with --parameters.",
         line,
     )
 

@@ -3,11 +3,13 @@
 import math
 import os
 import sys
+import warnings
 from functools import partial
 from inspect import Parameter
 from pathlib import Path
 from typing import Annotated, Any
 
+import numpy as np
 from msgspec.structs import replace
 from typer import Argument, Option
 
@@ -67,6 +69,12 @@ def _make_job(
         _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
     ] = None,
     observables: Annotated[Path | None, _read(help="A file with one observable a line.")] = None,
+    parameters: Annotated[
+        Path | None,
+        Option(
+            help="Sweep: a .npy or CSV file with a row for each point, and the parameters sorted by name."
+        ),
+    ] = None,
     *,
     options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
 ) -> JobDescription:
@@ -77,6 +85,10 @@ def _make_job(
             f"the bond cap cannot be {max_bond[:60]!r}.", "give a whole number, or several as in 64,128,256."
         ) from None
     job = make_job(circuits[0], caps, [*(observe or ()), *_read_observables(observables)], **options)
+    if parameters and len(circuits) > 1:
+        raise BadInput("a sweep has one circuit.", "run one for each.")
+    if parameters:
+        return job.for_points(_read_values(parameters))
     return job.for_each(circuits) if len(circuits) > 1 else job
 
 
@@ -118,6 +130,16 @@ def _read_observables(path: Path | None) -> list[str]:
     except (OSError, UnicodeError) as error:
         raise BadInput(f"{path}: cannot read it: {error}.", "give a text file of observables.") from None
     return [line for line in lines if line and not line.startswith("#")]
+
+
+def _read_values(path: Path) -> Any:
+    try:
+        with warnings.catch_warnings(action="error"):  # NumPy only warns of an empty file.
+            return np.load(path) if path.suffix == ".npy" else np.loadtxt(path, delimiter=",", ndmin=2)
+    except (OSError, ValueError, EOFError, UserWarning) as error:
+        raise BadInput(
+            f"{path}: cannot read it: {error}", "give a .npy file, or numbers with commas and no heading."
+        ) from None
 
 
 def check_writable(path: Path | None) -> None:

@@ -3,7 +3,6 @@
 The bits are the same in all three, so where a job runs is only a question of speed.
 """
 
-import dataclasses
 import io
 import math
 import secrets
@@ -11,12 +10,13 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import cache, partial
 from importlib.metadata import version
 from pathlib import Path
 from typing import IO
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.client import Client
@@ -29,13 +29,14 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.readout.request import single_shots
 from bondchain.reference.loop import OnGate, is_users_state, run_job, run_reference
+from bondchain.reference.members import MemberRunner
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, ListOutline, MemberList
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
-from bondchain.runtime.members import MemberRunner
+from bondchain.runtime.members import WORKER_START_S, pool
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
@@ -43,11 +44,12 @@ from bondchain.system.rate import MovingRate
 CLUSTER_START_S = 1.2  # What a cluster costs before it is any faster than this process,
 CLUSTER_RUN_S = 0.15  # and what each run on it costs. Both are measured in journal/cores/small-runs.md.
 PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
-MANY_MEMBERS = 32  # Such a job gets a node for each core, since a node's threads share one interpreter.
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
+
+_RESULTS = msgpack.Decoder(Result)
 
 OnPoints = Callable[[Result], object]
 
@@ -125,11 +127,6 @@ class _Patience:
         self._was_slow = is_slow
 
 
-def _shaped_for(member_count: int, host: HostOptions) -> HostOptions:
-    may_choose = not (host.nodes or host.threads)
-    return dataclasses.replace(host, threads=1) if may_choose and member_count >= MANY_MEMBERS else host
-
-
 class Execution:
     """A job, to be run once. `on_points` gets the result so far whenever its series has grown."""
 
@@ -156,19 +153,14 @@ class Execution:
     def on_this_host(self, host: HostOptions) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
-        host = _shaped_for(len(self._job.members), host)
-        with ExitStack() as stack, ExitStack() as early:
+        with ExitStack() as stack:
             # The cluster starts while we compile.
-            cluster = early.enter_context(HostCluster(host)) if needs_cluster else None
+            cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
             stack.enter_context(self._compiling(cluster.identity if cluster else None))
             if cluster is None:
                 with suppress(_TooSlow):
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
-            listed = self._compiled.listed  # Only now is it known whether the shots are members.
-            shaped = _shaped_for(sum(not each.is_large for each in listed.members), host) if listed else host
-            if cluster is None or shaped != host:
-                early.close()
-                cluster = stack.enter_context(HostCluster(shaped))
+                cluster = stack.enter_context(HostCluster(host))
             cluster.wait_for_nodes()
             # Our own cluster runs the same release, and need not check our programs.
             submission = self._job.submission("run", self._tuning, freshly_compiled=True)
@@ -221,8 +213,15 @@ class Execution:
             yield
 
     def _run_here(self, patience_s: float, until: int | None = None) -> Result:
-        """Give up once the gates or the readings that are left would take longer than `patience_s`."""
-        job, listed, for_gates = self._job, self._compiled.listed, _Patience(patience_s)
+        """Give up once the gates or the readings that are left would take longer than `patience_s`.
+
+        Small members need no cluster, and go to worker processes instead.
+        """
+        job, listed = self._job, self._compiled.listed
+        is_small = listed is not None and not any(member.is_large for member in listed.members)
+        may_use_workers = is_small and patience_s < math.inf and not job.start_state
+        patience_s = WORKER_START_S if may_use_workers else patience_s
+        for_gates = _Patience(patience_s)
         gate_count = self._compiled.gate_count if until is None else until
 
         def on_gate(own_done: int, sites: Sequence[Site]) -> None:
@@ -239,8 +238,28 @@ class Execution:
                     "a gate index belongs to one circuit and one trajectory.",
                     "give one, and --shots 1 at most.",
                 )
-            results = dict(enumerate(self._run_members(listed, file, on_gate, patience_s)))
+            results: dict[int, Result] = {}
+            if not (may_use_workers and pool.has_idle_workers()):
+                with suppress(_TooSlow) if may_use_workers else nullcontext():
+                    for result in self._run_members(listed, file, on_gate, patience_s):
+                        results[len(results)] = result
+            results |= sorted(self._run_in_workers(listed, file, len(results)))
         return policy_for_list(ListOutline.of(listed), job.truncation).combine(Decision(()), results)
+
+    def _run_in_workers(
+        self, listed: MemberList, file: IO[bytes], first: int
+    ) -> Iterator[tuple[int, Result]]:
+        """The members from `first` on, with their numbers, as they end."""
+        members, circuit_of = listed.members, partial(listed.circuit, file=file)
+        gates_done = sum(member.gate_count for member in members[:first])
+        with closing(pool.run_all(range(first, len(members)), circuit_of, self._job.truncation)) as rounds:
+            for ended in rounds:
+                for number, encoded in ended.items():
+                    yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))
+                    gates_done += members[number].gate_count
+                self._check_cancelled()
+                if time.monotonic() - self._shown_s > SHOW_EVERY_S:
+                    self._show_sites(gates_done, self._compiled.gate_count, ())
 
     def _run_members(
         self, listed: MemberList, file: IO[bytes], on_gate: OnGate, patience_s: float
@@ -257,6 +276,10 @@ class Execution:
 
         for number, member in enumerate(listed.members):
             circuit, gates_after = listed.circuit(number, file), self._gates_before + member.gate_count
+            if circuit.shape:
+                from bondchain.circuit.shape import with_program  # Only a sweep needs the compiler here.
+
+                circuit = with_program(circuit)
             if not member.first_shot:
                 asked = next(circuits_asked)
             if member.cost_s < UNWATCHED_S and patience_s < math.inf:

@@ -2,12 +2,14 @@
 
 import tempfile
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
-from operator import attrgetter
+from functools import lru_cache
+from itertools import groupby
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
+import numpy as np
 from msgspec import msgpack, structs
 
 from bondchain.circuit.options import CompileLimits, CompileOptions
@@ -15,6 +17,7 @@ from bondchain.circuit.sandbox.parent import compile_file, compile_list
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
+from bondchain.mps.tensor import Array
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_has_one_state, is_averaged
 from bondchain.reference.state import check_destination, check_needs_no_state, outline_of, stream_state
@@ -47,6 +50,7 @@ class JobDescription:
     ladder: Ladder | None = None  # Its largest cap is the truncation's.
     noise: str = ""  # A noise model, as JSON.
     members: "tuple[JobDescription, ...]" = ()  # If it is a list. Its own circuit is then the first's.
+    values: Array | None = None  # Of the circuit's parameters, if it has any, in Qiskit's order.
 
     @classmethod
     def of_list(cls, members: "Sequence[JobDescription]") -> "JobDescription":
@@ -58,6 +62,17 @@ class JobDescription:
     def for_each(self, circuits: "Iterable[Path | QuantumCircuit]") -> "JobDescription":
         """The list that does this for each of these circuits."""
         return self.of_list([replace(self, circuit=circuit) for circuit in circuits])
+
+    def for_points(self, values: Any) -> "JobDescription":
+        """The sweep that does this for each row of values."""
+        fix = "give a table of real numbers, with a row for each point and a column for each parameter."
+        try:
+            table = np.asarray(values).astype(float, casting="same_kind")
+        except (TypeError, ValueError):
+            raise BadInput("the parameters' values are not a table of real numbers.", fix) from None
+        if table.ndim != 2 or not table.shape[1]:
+            raise BadInput(f"the parameters' values have the shape {table.shape}.", fix)
+        return self.of_list([replace(self, values=row) for row in table])
 
     def __post_init__(self) -> None:
         if self.members and (self.save_state or any(member.start_state for member in self.members)):
@@ -119,21 +134,28 @@ def is_dynamic(job: JobDescription) -> bool:
         return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).dynamic_from is not None
 
 
-def _compile_circuit(job: JobDescription, path: Path) -> Header:
-    """It also checks the rest of the job against the program."""
-    options = CompileOptions.to_read(
+def _options_for(job: JobDescription) -> CompileOptions:
+    return CompileOptions.to_read(
         job.request,
         start=outline_of(sorted(job.start_state.glob("*.npz"))) if job.start_state else None,
         max_bond=None if job.ladder else job.truncation.max_bond,
         keep_layout=job.warn_of_layout,
         noise=job.noise,
     )
-    if isinstance(job.circuit, Path):
-        header = compile_file(job.circuit, path, options)
-    else:
-        from bondchain.circuit.compiler import compile_circuit
 
-        header = compile_circuit(job.circuit, path, options)
+
+def _compile_circuit(job: JobDescription, path: Path) -> Header:
+    """It also checks the rest of the job against the program."""
+    circuit, options = job.circuit, _options_for(job)
+    if isinstance(circuit, Path):
+        header = compile_file(circuit, path, options)
+    else:
+        from bondchain.circuit.compiler import compile_circuit, refusals_named
+        from bondchain.circuit.readers.sweep import bound
+
+        with refusals_named(job.name):
+            circuit = circuit if job.values is None else bound(circuit, job.values)
+        header = compile_circuit(circuit, path, options)
 
     with path.open("rb") as file:  # Making a reader checks the request against the program.
         Reader(Program(file), structs.replace(job.request, probes=True) if job.ladder else job.request)
@@ -153,31 +175,50 @@ def _compile_members(job: JobDescription, path: Path) -> MemberList:
     """Files are compiled as a cluster does it, in one child. A child for each took nearly twice as long."""
     scratch, list_path = path.with_suffix(".circuits"), path.with_suffix(".list")
 
-    def compiled(member: JobDescription) -> Path:
-        _compile_circuit(member, scratch)
-        return scratch
+    if all(isinstance(member.circuit, Path) for member in job.members):
+        list_path.write_bytes(msgpack.encode(write_sources(job, scratch)))
+        compile_list(scratch, list_path, path, job.truncation, "", job.noise, CompileLimits())
+        return decode_list(list_path.read_bytes())
 
-    if not all(isinstance(member.circuit, Path) for member in job.members):
-        return write_members(job, path, compiled, job.truncation)
-    list_path.write_bytes(msgpack.encode(write_members(job, scratch)))
-    compile_list(scratch, list_path, path, job.truncation, "", job.noise, CompileLimits())
-    return decode_list(list_path.read_bytes())
+    def compiled() -> Iterator[ListedCircuit]:
+        from bondchain.circuit.sweep import compile_points
+
+        for (_, options), alike in groupby(job.members, lambda each: (id(each.circuit), _options_for(each))):
+            members = list(alike)
+            if members[0].values is not None:
+                points = [_listed(member, _packed_values(member)) for member in members]
+                yield from compile_points(members[0].circuit, points, options, job.truncation)
+                continue
+            for member in members:
+                _compile_circuit(member, scratch)
+                yield _listed(member, scratch.read_bytes())
+
+    with path.open("wb") as file:
+        return write_list(file, compiled(), job.truncation)
 
 
-def write_members(
-    job: JobDescription,
-    path: Path,
-    file_of: Callable[[JobDescription], Path] = attrgetter("circuit"),
-    truncation: Truncation | None = None,
-) -> MemberList:
-    """As `write_list`, with a file for each member: by default its circuit's."""
+def write_sources(job: JobDescription, path: Path) -> MemberList:
+    """As `write_list`, for members whose circuits are files."""
 
-    def listed(member: JobDescription) -> ListedCircuit:
-        source = file_of(member)
+    @lru_cache(maxsize=1)
+    def content_of(source: Path) -> bytes:
         try:
-            return ListedCircuit(member.name, member.request, member.ladder, source.read_bytes())
+            return source.read_bytes()
         except OSError as error:
             raise BadInput(f"{source}: cannot read it: {error.strerror}.") from None
 
+    def listed(member: JobDescription) -> ListedCircuit:
+        if member.values is None:
+            return _listed(member, content_of(member.circuit))
+        return _listed(member, _packed_values(member))._replace(shape=content_of(member.circuit))
+
     with path.open("wb") as file:
-        return write_list(file, map(listed, job.members), truncation)
+        return write_list(file, map(listed, job.members), None)
+
+
+def _listed(member: JobDescription, data: bytes) -> ListedCircuit:
+    return ListedCircuit(member.name, member.request, member.ladder, data)
+
+
+def _packed_values(member: JobDescription) -> bytes:
+    return np.asarray(member.values, "<f8").tobytes()

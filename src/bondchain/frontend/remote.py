@@ -9,7 +9,7 @@ from bondchain.client import Client
 from bondchain.errors import Unreachable
 from bondchain.frontend.display import Display
 from bondchain.frontend.execution import OnPoints, SeriesFeed
-from bondchain.frontend.job import JobDescription, compile_job, write_members
+from bondchain.frontend.job import JobDescription, compile_job, write_sources
 from bondchain.results.result import Origin, Result
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission
@@ -23,7 +23,7 @@ def submit(client: Client, job: JobDescription, submission: Submission) -> str:
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
         if job.members:
             path = Path(scratch, "circuits")
-            members = write_members(job, path)
+            members = write_sources(job, path)
         elif path.is_file() and path.stat().st_size >= COMPILED_HERE_FROM_BYTES:
             path, noise = compile_job(job.seeded(submission.key), Path(scratch, "program")).path, ""
         try:

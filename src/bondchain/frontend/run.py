@@ -33,6 +33,7 @@ def run(
     max_bond: int | Iterable[int],
     observables: Any = None,
     *,
+    parameters: Any = None,
     on_series: Callable[[Series], object] | None = None,
     save_state: PathLike | None = None,
     nodes: int | None = None,
@@ -54,6 +55,8 @@ def run(
         max_bond: The bond cap. Several make a ladder, which gives error bars: see `Result.ladder`.
         observables: A string such as "X10 Y11" or "0.5 Z0 Z1 - X3", a `Pauli` or a `SparsePauliOp`; a list
             of them; or a dictionary that names them. By default, Z on every qubit.
+        parameters: Values for a parametrised circuit: a row for each point, in the order of
+            `circuit.parameters`. Such a *sweep* is one job too, and reads its circuit only once.
         on_series: Called with the series so far whenever it has grown. In a ladder, the largest cap's.
         save_state: Write the final state to this new folder.
         nodes: Node processes on this host. By default one, or none if the circuit is tiny.
@@ -70,7 +73,9 @@ def run(
     widths = {getattr(source, "num_qubits", None) for source in sources} or {None}
     texts, *_ = (observable_texts(observables, width) for width in widths)  # Operators must fit them all.
     job = make_job(next(iter(sources), Path()), max_bond, texts, **options)
-    job = job.for_each(sources) if is_list else job
+    if is_list and parameters is not None:
+        raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
+    job = job.for_each(sources) if is_list else job if parameters is None else job.for_points(parameters)
     job = dataclasses.replace(job, save_state=_optional_path(save_state))
     if on_series and not job.request.wants_series:
         raise BadInput(

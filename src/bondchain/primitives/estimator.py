@@ -7,7 +7,7 @@ from numbers import Real
 from typing import Any
 
 import numpy as np
-from qiskit.circuit import Barrier, Delay, Gate, QuantumCircuit
+from qiskit.circuit import Barrier, Delay, Gate
 from qiskit.primitives import BaseEstimatorV2, DataBin, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
@@ -15,7 +15,7 @@ from bondchain.errors import BadInput
 from bondchain.frontend.job import JobDescription, is_dynamic
 from bondchain.frontend.operators import observable_texts
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, pub_metadata
+from bondchain.primitives.jobs import Launcher, PubPoint, PubWork, QiskitJob, points_of, pub_metadata
 from bondchain.results.result import Result
 
 PRECISION_OF_MEANS = 1 / 64  # Unless another is given. It is that of Qiskit's BackendEstimatorV2.
@@ -80,12 +80,12 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         return self._launcher.start([self._work_for(pub, rng) for pub in coerced])
 
     def _work_for(self, pub: EstimatorPub, rng: np.random.Generator) -> PubWork:
-        circuits = pub.parameter_values.bind_all(pub.circuit)
+        points = points_of(pub)
         operators = pub.observables.sparse_observables_array()
         texts = observable_texts(dict(enumerate(operators.flat)), pub.circuit.num_qubits)
         # Circuits and operators are broadcast against each other. Each run reads only the operators it meets.
-        pairs = list(np.broadcast(_numbered(circuits), _numbered(operators)))
-        wanted: list[dict[str, None]] = [{} for _ in range(circuits.size)]  # Sets that keep their order.
+        pairs = list(np.broadcast(_numbered(pub.parameter_values), _numbered(operators)))
+        wanted: list[dict[str, None]] = [{} for _ in points]  # Sets that keep their order.
         for run, operator in pairs:
             wanted[run][texts[operator]] = None
 
@@ -98,23 +98,23 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             metadata = pub_metadata(pub, results, *of_a_tolerance) | {"target_precision": pub.precision}
             return PubResult(data, metadata | ({"shots": shots} if shots else {}))
 
-        def job(circuit: QuantumCircuit, own: Iterable[str]) -> JobDescription:
+        def job(point: PubPoint, own: Iterable[str]) -> JobDescription:
             if shots:
                 seed = int(rng.integers(2**63))
-                return self._launcher.job(circuit, observables=tuple(own), shots=shots, seed=seed)
-            return self._launcher.job(circuit, pub.precision, observables=tuple(own))
+                return self._launcher.job(point, observables=tuple(own), shots=shots, seed=seed)
+            return self._launcher.job(point, pub.precision, observables=tuple(own))
 
-        is_mixed = circuits.size and self._is_dynamic(circuits.flat[0])
+        is_mixed = points and self._is_dynamic(points[0])
         shots = max(2, math.ceil((pub.precision or PRECISION_OF_MEANS) ** -2)) if is_mixed else 0
-        return PubWork(list(map(job, circuits.flat, wanted)), finish)
+        return PubWork(list(map(job, points, wanted)), finish)
 
-    def _is_dynamic(self, circuit: QuantumCircuit) -> bool:
+    def _is_dynamic(self, point: PubPoint) -> bool:
         """Most circuits have only gates, and need not be compiled twice to find that out."""
-        others = (item.operation for item in circuit.data if not item.is_standard_gate())
+        others = (item.operation for item in point[0].data if not item.is_standard_gate())
         has_only_gates = all(isinstance(operation, Gate | Barrier | Delay) for operation in others)
-        job = self._launcher.job(circuit, observables=("I",))
+        job = self._launcher.job(point, observables=("I",))
         return bool(job.noise or not has_only_gates) and is_dynamic(job)
 
 
-def _numbered(array: Array) -> Array:
+def _numbered(array: Any) -> Array:
     return np.arange(array.size).reshape(array.shape)

@@ -23,6 +23,7 @@ from bondchain.frontend.job import JobDescription
 from bondchain.frontend.options import ACCURACY, check_names, make_job
 from bondchain.frontend.run import choose_runner
 from bondchain.launch.one_host import HostOptions
+from bondchain.mps.tensor import Array
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import LargeLadder
 from bondchain.results.result import Result
@@ -35,6 +36,18 @@ class PubWork(NamedTuple):
 
     jobs: list[JobDescription]  # One for each set of values.
     finish: Callable[[list[Result]], Any]  # From their results to Qiskit's result for the pub.
+
+
+PubPoint = tuple[Any, Array | None]  # A circuit, and the values of its parameters if it has any.
+
+
+def points_of(pub: Any) -> list[PubPoint]:
+    """They are copies, as the caller may change its own while the job runs."""
+    circuit, given = pub.circuit.copy(), pub.parameter_values
+    if not circuit.num_parameters:
+        return [(circuit, None)] * given.size
+    table = np.array(given.as_array(circuit.parameters), float).reshape(-1, circuit.num_parameters)
+    return [(circuit, row) for row in table]
 
 
 def _primitive_result(pub_results: list[Any], job_id: str) -> PrimitiveResult:
@@ -66,10 +79,11 @@ class Launcher:
         self._runner = choose_runner(HostOptions(nodes, threads), server, token, keep=False)
         self._progress = progress
 
-    def job(self, circuit: Any, tolerance: float | None = None, **to_read: Any) -> JobDescription:
-        job = self.template
+    def job(self, point: PubPoint, tolerance: float | None = None, **to_read: Any) -> JobDescription:
+        job, (circuit, values) = self.template, point
         ladder = Ladder((job.truncation.max_bond,), float(tolerance)) if tolerance else job.ladder
-        return replace(job, circuit=circuit, request=structs.replace(job.request, **to_read), ladder=ladder)
+        request = structs.replace(job.request, **to_read)
+        return replace(job, circuit=circuit, values=values, request=request, ladder=ladder)
 
     def start(
         self,

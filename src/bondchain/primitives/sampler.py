@@ -13,7 +13,7 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from bondchain.errors import BadInput
 from bondchain.mps.tensor import Array
-from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, pub_metadata
+from bondchain.primitives.jobs import Launcher, PubWork, QiskitJob, points_of, pub_metadata
 from bondchain.readout.request import SEED_BYTES
 from bondchain.results.result import Result
 
@@ -100,7 +100,7 @@ def work_for_shots(
         # The identity is the cheapest observable. With none, Z would be read on every qubit.
         jobs = [
             launcher.job(each, observables=("I",), shots=shots, seed=int(rng.integers(2**63)))
-            for each in pub.parameter_values.bind_all(pub.circuit).flat
+            for each in points_of(pub)
         ]
         return PubWork(jobs, partial(finish, pub))
 

@@ -21,7 +21,6 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.steps import Step
 from bondchain.results.members import MemberList
 from bondchain.results.policies import Decision, Policy
-from bondchain.results.result import Result
 from bondchain.schemas.shards import Shard
 
 
@@ -83,7 +82,7 @@ class OpenList(NamedTuple):
     """The inputs of a list of circuits. Like a `Program`, it is shared by all threads of the node."""
 
     listed: MemberList
-    run_member: Callable[[int], Result]  # Given its number.
+    run_member: Callable[[int], bytes]  # From its number to its `Result`, encoded.
 
 
 class RunMember(ComputeTask):

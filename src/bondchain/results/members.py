@@ -6,6 +6,8 @@ any format in place of the programs.
 
 A *small* member runs whole on one core, and needs no checkpoint. A *large* one is an ordinary run.
 
+The points of a sweep share a *shape* (circuit/shape.py), and each has only its angles in place of a program.
+
 A dynamic circuit with many shots becomes several consecutive members, which share one program. Each is one
 shot if those are large, and else a group of them. The result does not depend on the groups: see mixture.py.
 """
@@ -48,6 +50,7 @@ WORTH_A_RUN_FROM_SHARE = 1 / 32  # since one core for each member would then lea
 LARGE_SHOT_FROM_S = 300.0  # The same for a shot, whose sweeps are serial: one core for each is best.
 OVERHEAD_S = 2e-3  # Of any member or shot,
 DYNAMIC_GATE_S = 2e-5  # and of a dynamic program's average gate.
+COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
 GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
 # Measurements often keep bonds far below the cap. A trial of one shot, at this cap, finds that out.
@@ -68,6 +71,7 @@ class Member(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     request: Count  # Its place among the list's requests.
     seed: int | None = None
     ladder: Ladder | None = None
+    shape: Count | None = None  # Its place among the list's shapes, if it is a point of a sweep.
     # The rest is found from its program, whatever a client says.
     site_count: int = 0
     gate_count: int = 0
@@ -86,12 +90,17 @@ class ListedCircuit(NamedTuple):
     ladder: Ladder | None
     data: bytes  # Its program, or else its source.
     is_of_shots: bool = False  # It is dynamic, and the request names some of its shots.
+    shape: bytes = (
+        b""  # Or else the source of a parametrised circuit. The data are then its values, as float64.
+    )
+    typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
 
 
 class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     members: Annotated[tuple[Member, ...], Meta(min_length=1, max_length=MOST_MEMBERS)]
     requests: tuple[Request, ...]  # Without seeds, and each only once: a sweep repeats one Hamiltonian.
     is_one_circuit: bool = False  # The job is no list, and has members only for its shots.
+    shapes: tuple[bytes, ...] = ()
 
     @cached_property
     def _ends(self) -> list[int]:
@@ -108,7 +117,12 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
     def circuits(self, file: IO[bytes]) -> Iterator[ListedCircuit]:
         """As they were given to `write_list`."""
         has_requests = all(member.request < len(self.requests) for member in self.members)
-        if not has_requests or self.members[0].first_shot or self._ends[-1] != file.seek(0, io.SEEK_END):
+        has_shapes = all(each.shape is None or each.shape < len(self.shapes) for each in self.members)
+        if (
+            not (has_requests and has_shapes)
+            or self.members[0].first_shot
+            or self._ends[-1] != file.seek(0, io.SEEK_END)
+        ):
             raise BadInput("the list of members does not match the circuits that were sent with it.")
         return (self._whole_circuit(at, file) for at, each in enumerate(self.members) if not each.first_shot)
 
@@ -116,7 +130,8 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         member = self.members[number]
         file.seek(self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
-        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes))
+        shape = b"" if member.shape is None else self.shapes[member.shape]
+        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes), shape=shape)
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -134,16 +149,38 @@ def write_list(
     With `has_start` they begin from a saved state, whose bonds are taken to be at the cap.
     """
     members, places = list[Member](), dict[Request, int]()
-    for name, request, ladder, data, _ in circuits:
+    shapes, typical_members = dict[bytes, int](), dict[object, Member]()
+    for name, request, ladder, data, _, shape, typical_program in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
         shown_name = "".join(letter if letter.isprintable() else "?" for letter in name[:255])
         member = Member(shown_name, file.write(data), place, request.seed, ladder)
-        if truncation:
+        if shape:
+            member = replace(member, shape=shapes.setdefault(shape, len(shapes)))
+        if truncation and shape:
+            if (kind := (member.shape, place, ladder)) not in typical_members:
+                typical_members[kind] = _as_point(member, typical_program, request, truncation)
+            member = replace(typical_members[kind], name=shown_name, seed=request.seed)
+        elif truncation:
             member = _measured(member, Program(io.BytesIO(data)), request, truncation, has_start)
         members.append(member)
-    return MemberList(tuple(_with_shots_in_groups(_with_large_ones_marked(members))), tuple(places))
+    members = _with_shots_in_groups(_with_large_ones_marked(members))
+    return MemberList(tuple(members), tuple(places), shapes=tuple(shapes))
+
+
+def are_all_small(kinds: Iterable[ListedCircuit], count: int, truncation: Truncation) -> bool:
+    """Should so many points all go out in batches, if each is like one of these, which have programs?"""
+    limit_s = LARGE_FROM_S if count * WORTH_A_RUN_FROM_SHARE >= 1 else WORTH_A_RUN_FROM_S
+    members = (
+        _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation) for each in kinds
+    )
+    return all(member.cost_s <= limit_s for member in members)
+
+
+def _as_point(member: Member, program: bytes, request: Request, truncation: Truncation) -> Member:
+    member = _modelled(member, Program(io.BytesIO(program)), request, truncation, has_start=False)
+    return replace(member, cost_s=member.cost_s + OVERHEAD_S + COMPILED_GATE_S * member.gate_count)
 
 
 def list_shots(program: Path, request: Request, truncation: Truncation, has_start: bool) -> MemberList:
@@ -222,7 +259,7 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
 
     def is_large(member: Member) -> bool:
         limit_s = min(worth_a_run_s, LARGE_SHOT_FROM_S if member.shot_count else LARGE_FROM_S)
-        return member.cost_s > limit_s and not member.ladder
+        return member.cost_s > limit_s and not member.ladder and member.shape is None
 
     marked = [replace(each, is_large=is_large(each)) for each in members]
     if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:

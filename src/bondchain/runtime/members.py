@@ -1,83 +1,202 @@
-"""Running one small member of a job, whole and on this thread, with the bits of the reference.
+"""Worker processes for small members, which are mostly Python, so that threads would only take turns.
 
-Its gates go through the native loop, so that other threads can have the interpreter meanwhile.
+A process has one pool. A worker (circuit/sandbox/member_worker.py) is started when it is first needed. It
+ends when it has long been idle, and dies with us. See journal/sharing/sweeps.md.
 """
 
-import io
-from collections.abc import Sequence
-from functools import lru_cache, partial
+import atexit
+import ctypes
+import os
+import pickle
+import socket
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Generator
+from contextlib import suppress
+from multiprocessing.connection import Connection, wait
 
-from msgspec.structs import replace
+import psutil
+from msgspec import msgpack
 
+from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
-from bondchain.mps.native import single_threaded
-from bondchain.mps.program import Program
-from bondchain.mps.site import Site, zero_site
-from bondchain.mps.tiles import run_to_end
-from bondchain.readout.point import Point
-from bondchain.readout.reading import Reader
-from bondchain.readout.request import Request, one_shot, single_shots
-from bondchain.readout.step_queue import read
-from bondchain.reference.loop import own_arithmetic, run_job, run_reference
-from bondchain.results.members import PACE, ListedCircuit
-from bondchain.results.mixture import average
-from bondchain.results.policies import policy_for
-from bondchain.results.result import Result, assemble
+from bondchain.reference.loop import own_arithmetic
+from bondchain.reference.members import WorkerReply
+from bondchain.results.members import ListedCircuit
+from bondchain.system import children
+
+WORKER_START_S = 0.4
+CHUNK_S = 0.03  # So much work is sent at once, by the clock, which makes the wait between two negligible.
+MOST_TRIES = 3  # Of members whose worker dies.
+POLL_S = 0.2
+_FAILURES = {"refusal": BadInput, "memory": MemoryError, "bug": RuntimeError}
 
 
-class MemberRunner:
-    """Runs the members of one job. Threads may share it."""
-
-    def __init__(self, truncation: Truncation, start: Sequence[Site] | None = None) -> None:
-        self._truncation = truncation
-        # Members come in order, so the shots of one circuit follow one another.
-        self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation, start))
-
-    def run(self, circuit: ListedCircuit) -> Result:
-        if circuit.is_of_shots:
-            trajectories = self._trajectories(circuit.data, one_shot(circuit.request, 0))
-            with single_threaded():
-                return average(map(trajectories.run, single_shots(circuit.request)))
-        program, truncation = Program(io.BytesIO(circuit.data)), self._truncation
-        if circuit.ladder:
-            policy = policy_for(circuit.ladder, truncation)
-            return run_job(program, policy, circuit.request, run_layers=_in_tiles)[0]
-        return run_reference(program, truncation, circuit.request, run_layers=_in_tiles)[0]
+class WorkerDied(Exception):
+    def __init__(self, exit_code: int) -> None:
+        """As `Popen.returncode`. It is 0 if the worker had only been idle for too long."""
+        super().__init__(f"signal {-exit_code}" if exit_code < 0 else f"exit code {exit_code}")
+        self.exit_code = exit_code
 
 
-class _Trajectories:
-    """A dynamic program, run up to its first draw. The sites and the points so far serve all its shots."""
+class _Worker:
+    def __init__(self) -> None:
+        self.child = children.start(children.MEMBER_WORKER)
+        ours, theirs = socket.socketpair()
+        with theirs, suppress(ConnectionError):  # Its death will show when its reply is read.
+            socket.send_fds(self.child.control, [b"."], [theirs.fileno()])
+        self.connection = Connection(ours.detach())
+        self._cpu_clock, self._cpu_s = ctypes.c_int(), 0.0
+        ctypes.CDLL(None).clock_getcpuclockid(self.child.process.pid, ctypes.byref(self._cpu_clock))
 
-    def __init__(
-        self, truncation: Truncation, start: Sequence[Site] | None, data: bytes, request: Request
-    ) -> None:
-        self._truncation, self._program = truncation, Program(io.BytesIO(data))
-        program, reader = self._program, Reader(self._program, request)
-        first_draw = program.header.dynamic_from or 0
-        sites = start or [zero_site(index, reader.start_bits) for index in range(program.site_count)]
-        shared_layers = [layer for layer in reader.layers if layer <= first_draw]
-        with single_threaded():
-            sites, points = self._read_at(shared_layers, program, reader, sites)
-            sites = _in_tiles(program, sites, truncation, first_draw)
-        # No shot is to count the time of this part as its own.
-        self._sites = [replace(site, cpu_s=0.0) for site in sites]
-        self._points = [replace(point, reading_cpu_s=0.0) for point in points]
+    def send(self, circuits: list[ListedCircuit], truncation: Truncation) -> None:
+        with suppress(ConnectionError):
+            self.connection.send_bytes(pickle.dumps((circuits, truncation)))
 
-    def run(self, request: Request) -> Result:
-        program = self._program.for_trajectory(request.seed, request.trajectory)
-        reader = Reader(program, request)
-        _, points = self._read_at(reader.layers[len(self._points) :], program, reader, self._sites)
-        return assemble(program.header, self._truncation, request, self._points + points, own_arithmetic())
+    def receive(self) -> list[bytes]:
+        try:
+            reply = msgpack.decode(self.connection.recv_bytes(), type=WorkerReply)
+        except (EOFError, OSError):
+            raise WorkerDied(self.child.process.wait()) from None
+        if reply.arithmetic != own_arithmetic():
+            raise RunFailed("bondchain's code has changed since this process started. Start it again.")
+        if reply.failure:
+            raise _FAILURES[reply.failure[0]](reply.failure[1])
+        return reply.results
 
-    def _read_at(
-        self, layers: Sequence[int], program: Program, reader: Reader, sites: Sequence[Site]
-    ) -> tuple[Sequence[Site], list[Point]]:
-        points = []
-        for layer in layers:
-            sites = _in_tiles(program, sites, self._truncation, layer)
-            points.append(read(reader, layer, sites))
-        return sites, points
+    def cpu_s(self) -> float:
+        with suppress(OSError):  # It has ended.
+            self._cpu_s = time.clock_gettime(self._cpu_clock.value)
+        return self._cpu_s
+
+    def resident_bytes(self) -> int:
+        with suppress(psutil.Error):
+            return int(psutil.Process(self.child.process.pid).memory_info().rss)
+        return 0
 
 
-def _in_tiles(program: Program, sites: Sequence[Site], truncation: Truncation, layer: int) -> list[Site]:
-    return run_to_end(program, sites, truncation, PACE, layer)
+class MemberPool:
+    """Threads may share it. Results are encoded, as they are in a batch's file."""
+
+    def __init__(self) -> None:
+        self.is_wanted = False  # By a node with several threads, even for members that need no compiling.
+        self.disown()
+
+    def disown(self) -> None:
+        """In a fork of this process, the workers are somebody else's."""
+        self._lock, self._all, self._idle = threading.Lock(), set[_Worker](), list[_Worker]()
+        self._ended_cpu_s = 0.0
+
+    def run(self, circuit: ListedCircuit, truncation: Truncation) -> bytes:
+        """One member, while this thread waits. Raises WorkerDied."""
+        while True:
+            worker = self._take()
+            try:
+                worker.send([circuit], truncation)
+                (result,) = worker.receive()
+            except BaseException as error:
+                self._end(worker)
+                if isinstance(error, WorkerDied) and error.exit_code == 0:
+                    continue
+                raise
+            self._put_back(worker)
+            return result
+
+    def run_all(
+        self, numbers: range, circuit_of: Callable[[int], ListedCircuit], truncation: Truncation
+    ) -> Generator[dict[int, bytes], None, None]:
+        """Run these on all cores. It yields those that have ended, if any, several times a second."""
+        waiting, tries, chunk_size = deque(numbers), dict[int, int](), 1
+        # Sending waits for a worker that is still starting, so all are started first.
+        free = [self._take() for _ in range(min(children.usable_cores(), len(numbers)))]
+        worker_count, busy = len(free), dict[object, tuple[_Worker, list[int], float]]()
+        ended: dict[int, bytes] = {}
+        try:
+            while waiting or busy:
+                while waiting and free:
+                    count = max(1, min(chunk_size, len(waiting) // (2 * worker_count)))
+                    worker, chunk = free.pop(), [waiting.popleft() for _ in range(count)]
+                    busy[worker.connection] = worker, chunk, time.monotonic()
+                    worker.send(list(map(circuit_of, chunk)), truncation)
+                yield ended  # Only now, so that no worker waits for the caller.
+                ended = {}
+                for connection in wait([worker.connection for worker, _, _ in busy.values()], POLL_S):
+                    worker, chunk, sent_s = busy[connection]
+                    try:
+                        ended.update(zip(chunk, worker.receive(), strict=True))
+                        chunk_size = (
+                            2 * len(chunk) if time.monotonic() - sent_s < CHUNK_S else len(chunk) // 2
+                        )
+                    except WorkerDied as death:
+                        tries[chunk[0]] = tries.get(chunk[0], 0) + 1
+                        if tries[chunk[0]] == MOST_TRIES:
+                            raise RunFailed(f"workers keep dying ({death}) at member {chunk[0]}") from None
+                        self._end(worker)
+                        worker = self._take()
+                        waiting.extendleft(reversed(chunk))
+                    del busy[connection]
+                    free.append(worker)
+            yield ended
+        finally:
+            for worker in free:
+                self._put_back(worker)
+            for worker, _, _ in busy.values():
+                self._end(worker)
+
+    def has_idle_workers(self) -> bool:
+        """It also buries those that have ended."""
+        with self._lock:
+            dead = [worker for worker in self._idle if worker.child.process.poll() is not None]
+            self._idle = [worker for worker in self._idle if worker not in dead]
+        for worker in dead:
+            self._end(worker)
+        return bool(self._idle)
+
+    def cpu_s(self) -> float:
+        """Of all workers that there have been."""
+        with self._lock:
+            return self._ended_cpu_s + sum(worker.cpu_s() for worker in self._all)
+
+    def resident_bytes(self) -> int:
+        self.has_idle_workers()
+        with self._lock:
+            workers = list(self._all)
+        return sum(worker.resident_bytes() for worker in workers)
+
+    def stop(self) -> None:
+        with self._lock:
+            idle, self._idle = self._idle, []
+        for worker in idle:
+            self._end(worker)
+
+    def _take(self) -> _Worker:
+        while True:
+            with self._lock:
+                if not self._idle:
+                    break
+                worker = self._idle.pop()
+            if worker.child.process.poll() is None:
+                return worker
+            self._end(worker)
+        worker = _Worker()
+        with self._lock:
+            self._all.add(worker)
+        return worker
+
+    def _put_back(self, worker: _Worker) -> None:
+        with self._lock:
+            self._idle.append(worker)
+
+    def _end(self, worker: _Worker) -> None:
+        with self._lock:
+            if worker in self._all:
+                self._ended_cpu_s += worker.cpu_s()
+                self._all.remove(worker)
+        worker.child.kill()
+        worker.connection.close()
+
+
+pool = MemberPool()
+atexit.register(pool.stop)
+os.register_at_fork(after_in_child=pool.disown)

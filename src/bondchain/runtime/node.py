@@ -12,6 +12,7 @@ worker that finishes a gate sends its sites and picks up the next gate itself, a
 import logging
 import os
 import secrets
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +30,7 @@ from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node.node import Node
 from bondchain.protocol.tasks import ComputeTask, LoadSites, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
+from bondchain.runtime.members import WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.slow_link import slowed_if_wanted
 from bondchain.runtime.net.stream import Service, StreamListener, Trust
@@ -73,7 +75,8 @@ class NodeProcess:
             guest=machine.guest or trust.own.role == "guest",
             rack=machine.rack or "",
         )
-        self._budget, self._measured_s = Budget(share_bytes), 0.0
+        self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
+        pool.is_wanted = machine.threads > 1
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._recorder = Recorder(predecessor(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
@@ -213,6 +216,8 @@ class NodeProcess:
         slot = self._recorder.begin(task.place)
         try:
             return perform(task, self._disk)
+        except WorkerDied as death:
+            _die_alike(death)
         except MemoryError:  # It needed more than it declared, or another program was quicker.
             raise self._budget.refusal(task.memory_bytes) from None
         finally:
@@ -231,4 +236,14 @@ class NodeProcess:
 
     def _task_cpu_s(self) -> float:
         clocks = (time.pthread_getcpuclockid(worker.ident or 0) for worker in self._workers)
-        return sum(map(time.clock_gettime, clocks))
+        return sum(map(time.clock_gettime, clocks)) + pool.cpu_s()
+
+
+def _die_alike(death: WorkerDied) -> NoReturn:
+    """A worker's death is its node's, so the flight recorder and the rules of quarantine apply to it."""
+    log.error("a worker process died (%s)", death)
+    if death.exit_code < 0:
+        # To a node, these signals would only be a request to leave.
+        is_request = -death.exit_code in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+        signal.raise_signal(signal.SIGKILL if is_request else -death.exit_code)
+    os._exit(abs(death.exit_code))

@@ -20,10 +20,10 @@ from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
+from bondchain.reference.members import MemberRunner
 from bondchain.results.members import MemberList
-from bondchain.results.result import Result
 from bondchain.runtime.disk import Disk
-from bondchain.runtime.members import MemberRunner
+from bondchain.runtime.members import pool
 from bondchain.schemas.shards import content_of
 
 
@@ -41,7 +41,7 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case tasks.RunReadingStep(reader, step, threads):
             return reader.run(step, threads)
         case tasks.RunMember(opened, number):
-            return msgspec.msgpack.encode(opened.run_member(number))
+            return opened.run_member(number)
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
@@ -86,10 +86,13 @@ def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: D
     runner = MemberRunner(task.inputs.truncation, sorted(start, key=lambda site: site.index))
     file, lock = disk.open(program_name), threading.Lock()
 
-    def run_member(number: int) -> Result:
+    def run_member(number: int) -> bytes:
         with lock:
             circuit = listed.circuit(number, file)
-        return runner.run(circuit)
+        # Each worker would need a copy of a start state.
+        if circuit.shape or (pool.is_wanted and not start):
+            return pool.run(circuit, task.inputs.truncation)
+        return msgspec.msgpack.encode(runner.run(circuit))
 
     return tasks.OpenList(listed, run_member)
 

@@ -218,6 +218,7 @@ class Submissions:
             outline = compile_list(
                 sources, members, programs, truncation, submission.key, submission.noise, limits
             )
+            check_size(members.stat().st_size, MOST_LIST_BYTES)  # It now has the shapes of its sweeps.
         return self._spec_of_members(caller, submission, folder, (programs, members), outline)
 
     def _spec_of_members(

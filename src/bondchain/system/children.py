@@ -18,6 +18,7 @@ import sys
 from typing import NamedTuple
 
 SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.worker"
+MEMBER_WORKER = "bondchain.circuit.sandbox.member_worker"
 _ONE_THREAD = dict.fromkeys(["OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"], "1")
 _PR_SET_PDEATHSIG = 1
 

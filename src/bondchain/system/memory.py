@@ -12,7 +12,7 @@ import re
 import resource
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -86,9 +86,9 @@ class Budget:
     allowance, and tasks draw on it as if they never freed anything, until it runs out or is too old.
     """
 
-    def __init__(self, share_bytes: int) -> None:
-        """`share_bytes` is this node's part of `total_bytes`."""
-        self._share_bytes = share_bytes
+    def __init__(self, share_bytes: int, children_bytes: Callable[[], int] = lambda: 0) -> None:
+        """`share_bytes` is this node's part of `total_bytes`. What its child processes use counts too."""
+        self._share_bytes, self._children_bytes = share_bytes, children_bytes
         self._idle_bytes = _resident_bytes()
         self._allowance_bytes, self._measured_s = 0, 0.0
         self._reserved_bytes = 0  # For the tasks under way.
@@ -154,7 +154,7 @@ class Budget:
         return room
 
     def _used_bytes(self) -> int:
-        return max(0, _resident_bytes() - self._idle_bytes)
+        return max(0, _resident_bytes() - self._idle_bytes) + self._children_bytes()
 
 
 class _HeapStatistics(ctypes.Structure):

@@ -18,7 +18,7 @@ from bondchain.mps.native import single_threaded
 from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.runtime.members import MemberRunner
+from bondchain.reference.members import MemberRunner
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.workloads import untimed_result
 

@@ -6,12 +6,16 @@ Whatever is done to the text here keeps every statement on its line, so that a r
 import re
 from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import Parsed
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
 from bondchain.circuit.refusals import Refusal, line_at
+
+if TYPE_CHECKING:
+    from qiskit import QuantumCircuit
 
 MAX_INCLUDES = 100
 MAX_OPERATORS = 500  # In a statement for Qiskit, whose parsers recurse and slow down with the square of it.
@@ -121,13 +125,32 @@ def _check_comment_ends(text: bytes) -> None:
 
 
 def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_size: int) -> Parsed:
+    circuit = _load_with_qiskit(text, version, file_size)
+    from bondchain.circuit.readers.qiskit import read_circuit
+
+    return read_circuit(circuit, options, is_one_file=True)
+
+
+def load_with_inputs(text: bytes) -> "QuantumCircuit":
+    """An OpenQASM 3 file whose `input` variables become the circuit's parameters."""
+    text = _with_plain_lines(text)
+    if not _INPUT.search(text):
+        raise Refusal("this file has no parameters.", "give QPY, or OpenQASM 3 with `input float theta;`.")
+    if _INCLUDE.search(text) or text.count(b";") > MAX_UNUSUAL_3:
+        raise Refusal("a file with inputs cannot be so long, or include files.", "save it as QPY.")
+    return _load_with_qiskit(text, 3, len(text), has_inputs=True)
+
+
+def _load_with_qiskit(
+    text: bytes, version: int, file_size: int, has_inputs: bool = False
+) -> "QuantumCircuit":
     text = _without_comments(text)
     if match := _LONG_EXPRESSION.search(text):
         problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."
         raise Refusal(problem, "work out its angles beforehand.", line_at(text, match.end()))
     _check_registers(text)
     defined = _check_definitions(text, refusals.MAX_GROWTH + file_size)
-    if version == 3 and (match := _INPUT.search(text)):
+    if version == 3 and not has_inputs and (match := _INPUT.search(text)):
         raise refusals.unbound("input", match[1].decode(errors="replace"), line_at(text, match.start(1)))
     try:
         source = text.decode()
@@ -138,8 +161,7 @@ def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_s
     # Importing Qiskit takes longer than most plain files.
     from bondchain.circuit.readers import qiskit as qiskit_reader
 
-    circuit = qiskit_reader.load_qasm(source, version, defined)
-    return qiskit_reader.read_circuit(circuit, options, is_one_file=True)
+    return qiskit_reader.load_qasm(source, version, defined)
 
 
 def _check_registers(text: bytes) -> None:

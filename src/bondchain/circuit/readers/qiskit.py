@@ -143,7 +143,7 @@ class CallCollector:
         """`wires` and `bits` number its qubits and bits. `repeats` is how often the loops around it run."""
         refusals.check_gate_count(repeats * max(1, len(circuit.data)))
         if circuit.global_phase and self._qubit_count:
-            self._call(library.GLOBAL_PHASE, _angles("global phase", [circuit.global_phase]), [0])
+            self._call(library.GLOBAL_PHASE, self.angles_of("global phase", [circuit.global_phase]), [0])
         wire_of = dict(zip(circuit.qubits, wires, strict=True))
         bit_of = dict(zip(circuit.clbits, bits, strict=False))
         for item in circuit.data:
@@ -154,7 +154,7 @@ class CallCollector:
     ) -> None:
         if gate := self._converter.from_library(item):
             self._converter.standard_names.add(name := item.name)
-            self._call(gate, _angles(name, item.params), qubits)
+            self._call(gate, self.angles_of(name, item.params), qubits)
         elif self._add_structure(item, qubits, [bit_of[bit] for bit in item.clbits], repeats):
             return
         elif gate := self._as_gate(self._converter.of, item.operation):
@@ -163,6 +163,10 @@ class CallCollector:
             self.add(_definition(item.operation), qubits, [], repeats)
             return
         self._touch(qubits)
+
+    def angles_of(self, name: str, parameters: Sequence[Any]) -> list[float]:
+        """A sweep keeps its expressions here: see sweep.py."""
+        return _angles(name, parameters)
 
     def flush(self) -> list[Operations]:
         """End the present batch. Returns all batches so far."""

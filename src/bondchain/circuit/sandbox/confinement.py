@@ -29,7 +29,7 @@ def landlock_version() -> int:
     return max(0, int(_libc.syscall(_CREATE_RULESET, None, ctypes.c_size_t(0), _ASK_VERSION)))
 
 
-def confine_to(folder: Path) -> None:
+def confine_to(folder: Path | None) -> None:
     """From now on this thread can read and write plain files in `folder`, read our code, and nothing else.
 
     It cannot make links, through which its parent could be led to read a secret for it.
@@ -52,11 +52,12 @@ def confine_to(folder: Path) -> None:
         with suppress(FileNotFoundError, PermissionError, NotADirectoryError):
             allow(path, _READ_FILE)
     allow(Path(os.devnull), _READ_FILE | _WRITE_FILE)
-    allow(folder, _READ_FILE | _WRITE_FILE | _MAKE_FILE | _REMOVE_FILE | _TRUNCATE)
+    if folder:
+        allow(folder, _READ_FILE | _WRITE_FILE | _MAKE_FILE | _REMOVE_FILE | _TRUNCATE)
+        tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
     _checked(_libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
     _checked(_libc.syscall(_RESTRICT_SELF, rules, 0))
     os.close(rules)
-    tempfile.tempdir = str(folder)  # Importing Qiskit makes a temporary file.
 
 
 def _checked(result: int) -> int:

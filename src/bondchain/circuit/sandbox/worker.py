@@ -8,8 +8,8 @@ import resource
 import signal
 import socket
 import traceback
-from collections.abc import Callable
-from itertools import starmap
+from collections.abc import Callable, Iterable, Iterator
+from itertools import groupby, starmap
 from pathlib import Path
 
 import msgspec
@@ -20,12 +20,13 @@ from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.confinement import confine_to
 from bondchain.circuit.sandbox.parent import CIRCUIT, Reply
+from bondchain.circuit.sweep import check_member, compile_points
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header, Program
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.state import check_needs_no_state, outline_of, rewrite_shards
+from bondchain.reference.state import outline_of, rewrite_shards
 from bondchain.results.members import ListedCircuit, ListOutline, decode_list, list_shots, write_list
 from bondchain.system.children import die_when_closed
 from bondchain.system.memory import total_bytes
@@ -44,24 +45,35 @@ def _compile_list(
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
-    def compiled(number: int, circuit: ListedCircuit) -> ListedCircuit:
-        request, ladder = circuit.request.seeded(f"{key} {number}"), circuit.ladder
-        if ladder:
-            ladder.check(truncation, request)
-        name, max_bond = f"member {number} ({circuit.name!r})", None if ladder else truncation.max_bond
+    def settled(number: int, circuit: ListedCircuit) -> ListedCircuit:
+        request = circuit.request.seeded(f"{key} {number}")
+        if circuit.ladder:
+            circuit.ladder.check(truncation, request)
+        return circuit._replace(request=request)
+
+    def kind_of(numbered: tuple[int, ListedCircuit]) -> tuple[bytes, CompileOptions]:
+        """The points of one sweep are of a kind."""
+        _, circuit = numbered
+        max_bond = None if circuit.ladder else truncation.max_bond
         options = CompileOptions.to_read(
-            request, max_bond=max_bond, name=name, allow_includes=False, noise=noise
+            circuit.request, max_bond=max_bond, noise=noise, allow_includes=False
         )
-        source.write_bytes(circuit.data)
-        header = _compile(source, program, options, replace(request, probes=True) if ladder else request)
-        check_needs_no_state(header)
-        if ladder:
-            ladder.check_size(request, header)
-        return circuit._replace(request=request, data=program.read_bytes())
+        return circuit.shape, options
+
+    def compiled(circuits: Iterable[ListedCircuit]) -> Iterator[ListedCircuit]:
+        for (shape, options), alike in groupby(enumerate(starmap(settled, enumerate(circuits))), kind_of):
+            if shape:
+                yield from compile_points(shape, [point for _, point in alike], options, truncation)
+                continue
+            for number, circuit in alike:
+                source.write_bytes(circuit.data)
+                compile_circuit(source, program, replace(options, name=f"member {number} ({circuit.name!r})"))
+                check_member(data := program.read_bytes(), circuit.request, circuit.ladder)
+                yield circuit._replace(data=data)
 
     given = decode_list(members.read_bytes())
     with sources.open("rb") as file, out.open("wb") as programs:
-        listed = write_list(programs, starmap(compiled, enumerate(given.circuits(file))), truncation)
+        listed = write_list(programs, compiled(given.circuits(file)), truncation)
     members.write_bytes(msgspec.msgpack.encode(listed))
     return ListOutline.of(listed)
 

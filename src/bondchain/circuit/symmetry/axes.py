@@ -28,6 +28,7 @@ from bondchain.circuit.library import times
 from bondchain.circuit.operations import NONE, RoutedGates, adjoint, distinct, multiply
 from bondchain.mps.basis import USERS_AXIS, SiteBases, basis_matrices, lean
 from bondchain.mps.tensor import Array
+from bondchain.mps.travel import gate_speeds
 
 LARGEST_NOISE = 2e-10  # In an entry of a gate. Qiskit's synthesis now and then leaves 5e-11.
 BATCH = 2**11  # Matrices at a time: few enough to stay in the cache.
@@ -58,6 +59,23 @@ class RebasedCircuit(Struct, frozen=True):
 
 class NotWorthIt(Exception):
     """Tracing the axes takes longer than blocks could save."""
+
+
+def may_carry_an_axis(gates: RoutedGates, site_count: int) -> bool:
+    """A quick look, for a start from |0...0>. If it says no, a tracer would find every wire broken.
+
+    Every axis descends from Z on a fresh qubit. So some gate on a fresh qubit must turn that Z, alone or with
+    the other qubit's, into a product. The margin is so wide that NumPy's rounding cannot change a program.
+    """
+    first_gates = gates.first_on_sites(site_count)
+    sites = np.flatnonzero(first_gates < len(gates.bonds))
+    chosen = first_gates[sites]
+    z_alone = np.where((gates.bonds[chosen] == sites)[:, None], [1, 1, -1, -1], [1, -1, 1, -1])
+    on_two_fresh = chosen[1:][chosen[1:] == chosen[:-1]]
+    diagonals = np.concatenate([z_alone, np.tile([1, -1, -1, 1], (len(on_two_fresh), 1))])
+    matrices = gates.matrices[gates.numbers[np.append(chosen, on_two_fresh)]]
+    # An operator is a product if it has no operator entanglement, and so no speed.
+    return bool(np.any(gate_speeds(matrices * diagonals[:, None] @ adjoint(matrices)) < 1e-2))
 
 
 class AxisTracer:

@@ -24,7 +24,15 @@ from msgspec.structs import replace
 from bondchain.circuit.operations import RoutedGates
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.symmetry import strings
-from bondchain.circuit.symmetry.axes import BATCH, LARGEST_NOISE, WAYS, AxisTracer, NotWorthIt, RebasedCircuit
+from bondchain.circuit.symmetry.axes import (
+    BATCH,
+    LARGEST_NOISE,
+    WAYS,
+    AxisTracer,
+    NotWorthIt,
+    RebasedCircuit,
+    may_carry_an_axis,
+)
 from bondchain.circuit.symmetry.charges import conserves_count, conserves_parity, find_charges, patterns_of
 from bondchain.mps.basis import USERS_AXIS, SiteBases
 from bondchain.mps.charges import Symmetry, name_of
@@ -87,7 +95,8 @@ def expose_symmetry(
     start_axes = options.start.axes if options.start and len(options.start.axes) == site_count else ()
     # There are two candidates: the gates as they stand, and the gates in bases that follow their axes.
     unturned, choices = _in_users_basis(gates, site_count), list[_Choice]()
-    if unturned is None or start_axes or _may_gain_from_bases(unturned, site_count):
+    may_gain = unturned is None or _may_gain_from_bases(unturned, site_count)
+    if start_axes or (may_gain and may_carry_an_axis(gates, site_count)):
         starts = np.array(start_axes or [USERS_AXIS] * site_count)
         savings_s = _savings_s(site_count, options.max_bond)
         with suppress(NotWorthIt):

@@ -1,0 +1,153 @@
+"""Read a parametrised circuit once, as a shape (shape.py), and find the angles of its points."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit.circuit import Parameter, ParameterExpression
+
+from bondchain.circuit import shape
+from bondchain.circuit.operations import Gate, Operations, place
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers.qasm import load_with_inputs
+from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
+from bondchain.circuit.refusals import NotUnitary, Refusal
+from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
+from bondchain.mps.tensor import Array
+
+_NAMES = {gate: name for name, gate in shape.GATES.items()}
+
+
+def load(data: bytes) -> QuantumCircuit:
+    return load_qpy(data) if data.startswith(b"QISKIT") else load_with_inputs(data)
+
+
+def bound(circuit: QuantumCircuit, values: Array) -> QuantumCircuit:
+    """The circuit at one point, whose values are in the order of `circuit.parameters`."""
+    check_count(circuit, len(values))
+    try:
+        at_point = circuit.assign_parameters(values)
+    except Exception as error:  # Each gate may raise what it likes.
+        raise Refusal(f"Qiskit cannot bind these values: {error}.", "correct them.") from None
+    at_point.name = circuit.name
+    return at_point
+
+
+def check_count(circuit: QuantumCircuit, value_count: int) -> None:
+    if value_count != circuit.num_parameters:
+        names = [parameter.name for parameter in circuit.parameters]
+        raise Refusal(
+            f"a point has {value_count:,} values, and the circuit has {len(names):,} parameters.",
+            f"give one for each, in this order: {', '.join(names[:8])}{', ...' * (len(names) > 8)}.",
+        )
+
+
+def read_sweep(circuit: QuantumCircuit, values: Array, options: CompileOptions) -> tuple[Shape, Array] | None:
+    """The shape, and angles[point, :] for values[point, :].
+
+    None if there is no shape: the circuit is dynamic or too large, or has a parameter outside a standard
+    gate, such as in a definition, which may then depend on it in any way.
+    """
+    check_count(circuit, values.shape[1])
+    if len(values) == 1 or options.noise or len(circuit.data) > shape.MOST_ROWS:
+        return None
+    calls = _ShapeCollector(GateConverter(options), circuit.num_qubits, options.starts_from_zero)
+    try:
+        first = read_circuit(bound(circuit, values[0]), options)
+        calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
+        groups, constants = calls.groups()
+        angles = _angles_at(circuit, calls.expressions, calls.phase_place(), values)
+    except (Refusal, NotUnitary):
+        return None  # If it is the circuit's fault, or a point's, compiling that point will say so.
+    facts = first.qubit_count, first.wiring, tuple(sorted(first.standard_names))
+    found = Shape(shape.compiler_digest(), options, *facts, groups, constants, angles.shape[1])
+    return (found, angles) if found.is_sound() else None
+
+
+class _ShapeCollector(CallCollector):
+    """It gathers expressions among the angles, and all calls in one batch."""
+
+    expressions: list[Any]  # The different ones, in the order of a point's angles.
+
+    def angles_of(self, name: str, parameters: Sequence[Any]) -> list[Any]:
+        checked = super().angles_of
+        return [each if _is_free(each) else checked(name, [each])[0] for each in parameters]
+
+    def flush(self) -> list[Operations]:
+        raise Refusal("the circuit is too large for a shape.", "")
+
+    def groups(self) -> tuple[tuple[FixedCalls | SweptCalls, ...], bytes]:
+        """And the constants."""
+        swept = {gate: angles for gate, (_, angles, _) in self._calls.items() if any(map(_is_free, angles))}
+        free = {self._key(gate, each): each for gate in swept for each in swept[gate] if _is_free(each)}
+        self._places, self.expressions = {key: at for at, key in enumerate(free)}, list(free.values())
+        constants = list[float]()
+
+        def place_of(gate: Gate, angle: Any) -> int:
+            if _is_free(angle):
+                return self._places[self._key(gate, angle)]
+            constants.append(angle)
+            return len(free) + len(constants) - 1
+
+        groups = list[FixedCalls | SweptCalls]()
+        for gate, (positions, angles, qubits) in self._calls.items():
+            if gate in swept:
+                places = [place_of(gate, angle) for angle in angles]
+                groups.append(SweptCalls(_packed(positions), _NAMES[gate], _packed(qubits), _packed(places)))
+            else:
+                fixed = place(gate, *(np.reshape(each, (len(positions), -1)) for each in (angles, qubits)))
+                groups.append(FixedCalls(_packed(positions), _packed(fixed.rows), fixed.matrices.tobytes()))
+        return tuple(groups), np.array(constants, "<f8").tobytes()
+
+    def phase_place(self) -> int | None:
+        """Of the circuit's global phase among the expressions. Qiskit binds that modulo 2π."""
+        _, phases, _ = self._calls.get(shape.GATES[shape.PHASE], ((), (), ()))
+        if any(map(_is_free, phases)) and len(phases) > 1:
+            raise Refusal("a block has a global phase too.", "")
+        return self._places.get(shape.PHASE)
+
+    @staticmethod
+    def _key(gate: Gate, expression: Any) -> Any:
+        """Qiskit calls expressions equal that round differently, so only bare parameters are merged."""
+        if gate is shape.GATES[shape.PHASE]:
+            return shape.PHASE
+        return expression if isinstance(expression, Parameter) else id(expression)
+
+
+def _is_free(angle: Any) -> bool:
+    return isinstance(angle, ParameterExpression) and bool(angle.parameters)
+
+
+def _number(angle: Any) -> float:
+    if not (isinstance(angle, float) and math.isfinite(angle)):
+        raise Refusal("an angle is not a finite real number.", "")
+    return angle
+
+
+def _packed(integers: Any) -> bytes:
+    return np.asarray(integers, "<i4").tobytes()
+
+
+def _angles_at(
+    circuit: QuantumCircuit, expressions: list[Any], phase_place: int | None, values: Array
+) -> Array:
+    """Qiskit binds all but bare parameters, in a circuit of nothing else, and so rounds as it always does."""
+    column_of = {parameter: at for at, parameter in enumerate(circuit.parameters)}
+    angles, worked_out = np.empty((len(values), len(expressions))), list[int]()
+    carrier = QuantumCircuit(1, global_phase=0 if phase_place is None else expressions[phase_place])
+    for at, expression in enumerate(expressions):
+        if at != phase_place and isinstance(expression, Parameter):
+            angles[:, at] = values[:, column_of[expression]]
+        elif at != phase_place:
+            carrier.rz(expression, 0)
+            worked_out.append(at)
+    if carrier.num_parameters:
+        own_values = values[:, [column_of[parameter] for parameter in carrier.parameters]]
+        for row, point in zip(angles, own_values, strict=True):
+            at_point = bound(carrier, point)
+            row[worked_out] = [_number(item.params[0]) for item in at_point.data]
+            if phase_place is not None:
+                row[phase_place] = _number(at_point.global_phase)
+    return angles

@@ -1,0 +1,125 @@
+"""Each point of a sweep gets the program that it would get alone, byte for byte."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+from qiskit import QuantumCircuit
+from qiskit.circuit import ParameterVector
+from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
+from qiskit.quantum_info import SparsePauliOp, random_unitary
+
+from benchmarks.sweeps import CASES
+from bondchain.circuit.compiler import program_of
+from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.shape import FixedCalls, SweptCalls, decode_shape, with_program
+from bondchain.circuit.sweep import compile_points
+from bondchain.errors import BadInput
+from bondchain.mps.gate import Truncation
+from bondchain.readout.request import Request
+from bondchain.results.members import ListedCircuit
+
+ANGLES = ParameterVector("a", 4)
+
+
+def points_for(circuit, seed=0):
+    """Ordinary points, and special ones: whole and quarter turns, and some angles of 0."""
+    rng, count = np.random.default_rng(seed), circuit.num_parameters
+    ordinary, quarters = rng.uniform(-4, 4, (6, count)), np.pi / 2 * rng.integers(-4, 5, (4, count))
+    ordinary[3:] *= rng.integers(2, size=(3, count))
+    return np.concatenate([np.zeros((1, count)), -np.zeros((1, count)), ordinary, quarters])
+
+
+def compiled(source, values, request=None):
+    request = request or Request()
+    points = [ListedCircuit("c", request, None, row.tobytes()) for row in np.asarray(values, float)]
+    return list(compile_points(source, points, CompileOptions.to_read(request, max_bond=8), Truncation(8)))
+
+
+def assert_as_alone(circuit, has_shape=True, request=None):
+    values, options = points_for(circuit), CompileOptions.to_read(request or Request(), max_bond=8)
+    for point, row in zip(compiled(circuit, values, request), values, strict=True):
+        assert bool(point.shape) == has_shape
+        assert with_program(point).data == program_of(circuit.assign_parameters(row), options)
+
+
+def random_circuit(seed):
+    rng = np.random.default_rng(seed)
+    a, b, c, d = ANGLES
+    angles = [a, b, c, d, 0.3, 2 * a, a * b + c, (a + 0.1) * 3 - d / 7, a * 0.3 * 0.7 + b + a, c.sin() * d]
+    circuit = QuantumCircuit(6, global_phase=[0, 0.4, a - b, c][seed % 4])
+    circuit.rx(d, 0)
+    for _ in range(30):
+        name = rng.choice(
+            ["rz", "ry", "u", "rzz", "crx", "cp", "h", "cx", "swap", "ccx", "unitary", "barrier"]
+        )
+        qubits = rng.permutation(6)[: {"rz": 1, "ry": 1, "u": 1, "h": 1, "ccx": 3}.get(name, 2)].tolist()
+        if name == "unitary":
+            circuit.unitary(random_unitary(4, seed), qubits)
+        else:
+            count = {"rz": 1, "ry": 1, "u": 3, "rzz": 1, "crx": 1, "cp": 1}.get(name, 0)
+            getattr(circuit, name)(*(angles[at] for at in rng.integers(len(angles), size=count)), *qubits)
+    circuit.measure_all()
+    return circuit
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_random_circuits(seed):
+    requests = [Request(), Request(at_barriers=True), Request(observables=("Z1",), light_cone=True)]
+    assert_as_alone(random_circuit(seed), request=requests[seed % 3])
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_common_ansatze(case):
+    assert_as_alone(CASES[case](8, np.random.default_rng(0))[0])
+
+
+def test_a_parameter_inside_a_definition_or_in_a_dynamic_circuit_leaves_no_shape():
+    evolved, dynamic = QuantumCircuit(3), QuantumCircuit(2, 1)
+    evolved.append(PauliEvolutionGate(SparsePauliOp(["XXZ", "ZIY"]), ANGLES[0]), range(3))
+    dynamic.ry(ANGLES[0], 0)
+    dynamic.measure(0, 0)
+    dynamic.cx(0, 1)
+    for circuit in evolved, dynamic:
+        assert_as_alone(circuit, has_shape=False)
+
+
+@pytest.mark.parametrize(
+    ("values", "words"),
+    [([[1, 2]] * 2, "in this order: a"), ([[1], [np.nan]], "point 1"), ([[1], [0]], "c: ")],
+)
+def test_bad_values_are_refused(values, words):
+    circuit = QuantumCircuit(2)
+    circuit.rx(1 / ANGLES[0], 0)
+    with pytest.raises(BadInput, match=words):
+        compiled(circuit, values)
+
+
+def test_a_forged_shape_is_refused():
+    circuit = efficient_su2(3, reps=1)
+    points = compiled(circuit, points_for(circuit))
+    shape, angles = decode_shape(points[0].shape), [np.frombuffer(point.data) for point in points]
+    assert compiled(shape.encoded(), angles) == points
+    (fixed,) = (group for group in shape.groups if isinstance(group, FixedCalls))
+    swept, *others = (group for group in shape.groups if isinstance(group, SweptCalls))
+
+    def shifted(data, by):
+        return (np.frombuffer(data, "<i4") + np.int32(by)).tobytes()
+
+    forged_groups = [
+        (replace(fixed, matrices=(2 * np.frombuffer(fixed.matrices, complex)).tobytes()), swept),
+        (replace(fixed, rows=shifted(fixed.rows, 1)), swept),
+        (replace(fixed, rows=bytes(len(fixed.rows))), swept),
+        (replace(fixed, positions=shifted(fixed.positions, 1)), swept),
+        *((fixed, replace(swept, **{name: b"123"})) for name in ("positions", "qubits", "angles")),
+        *((fixed, replace(swept, qubits=shifted(swept.qubits, by))) for by in (-1, 1)),
+        *((fixed, replace(swept, angles=shifted(swept.angles, by))) for by in (-1, 99)),
+        *((fixed, replace(swept, gate=name)) for name in ("cx", "u3", "none")),
+    ]
+    forgeries = [replace(shape, groups=(*groups, *others)) for groups in forged_groups]
+    forgeries += [replace(shape, qubit_count=count) for count in (0, 2, 10**9)]
+    forgeries += [replace(shape, groups=()), replace(shape, angle_count=3), replace(shape, constants=b"1")]
+    for data in [*(forgery.encoded() for forgery in forgeries), shape.encoded()[:-9]]:
+        with pytest.raises(BadInput):
+            compiled(data, angles)
+    with pytest.raises(BadInput, match="another release"):
+        with_program(points[0]._replace(shape=replace(shape, compiler="other").encoded()))
