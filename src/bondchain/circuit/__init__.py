@@ -9,6 +9,8 @@ lower measurements and noise (dynamic/), and do it all in a confined process (sa
     library.py      the standard gates
     barriers.py     where a circuit may be read before its end
     light_cone.py   which gates can affect the observables
+    sweep.py        a parametrised circuit and its values become the members of a list
+    shape.py        what the points of a sweep have in common
     precompiled.py  accepting a program that is already compiled
     refusals.py     why a circuit is refused
     loops.py        the inner loops, whose C is in _loops.c

@@ -96,7 +96,7 @@ class RoutedGates(Struct, frozen=True):
         count = len(self.bonds)
         first_on_bond = np.full(site_count + 1, count)  # With a bond that has no gates beyond each end.
         np.minimum.at(first_on_bond, self.bonds + 1, np.arange(count))
-        return np.minimum(first_on_bond[:-1], first_on_bond[1:])
+        return np.asarray(np.minimum(first_on_bond[:-1], first_on_bond[1:]))
 
     def is_on_fresh_qubit(self, site_count: int) -> Array:
         """For each gate: is it the first on either of its two qubits?"""

@@ -5,6 +5,7 @@
     qasm3.py        for it, the classical part of OpenQASM 3, which Qiskit lacks
     dynamic.py      for it, measurement, reset, conditions and noise
     classical.py    for that, classical bits and expressions on them
+    sweep.py        with it, a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax
     expressions.py  the angles of many gate calls at once
 

@@ -13,7 +13,7 @@ from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.qasm import load_with_inputs
 from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
-from bondchain.circuit.refusals import NotUnitary, Refusal
+from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
 from bondchain.mps.tensor import Array
 
@@ -59,7 +59,7 @@ def read_sweep(circuit: QuantumCircuit, values: Array, options: CompileOptions) 
         calls.add(circuit, range(circuit.num_qubits), range(circuit.num_clbits))
         groups, constants = calls.groups()
         angles = _angles_at(circuit, calls.expressions, calls.phase_place(), values)
-    except (Refusal, NotUnitary):
+    except Refusal:
         return None  # If it is the circuit's fault, or a point's, compiling that point will say so.
     facts = first.qubit_count, first.wiring, tuple(sorted(first.standard_names))
     found = Shape(shape.compiler_digest(), options, *facts, groups, constants, angles.shape[1])
