@@ -29,7 +29,6 @@ HASHED_FOLDERS = "mps", "readout", "results", "reference"
 # These decide no bit of a gate or a point. Any other file counts, so a new one cannot be forgotten.
 NOT_HASHED = {
     "mps/cost.py",
-    "mps/tiles.py",
     "mps/update.py",
     "results/result.py",
     "results/tables.py",
