@@ -10,6 +10,7 @@ from bondchain.mps.program import Program, write_program
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.options import lay_out
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.timings import Stopwatch
 from bondchain.schemas.link_speed import LinkSpeed
@@ -269,14 +270,49 @@ def test_the_first_layout_does_not_go_by_timings_of_earlier_runs() -> None:
     assert min(driver.run(chain(1500, 1, layer=0), for_s=0.05).values()) > 55
 
 
-@pytest.mark.parametrize(("for_s", "does_move"), [(1, False), (3, True)])
-def test_a_run_keeps_its_layout_until_it_can_bear_a_vain_move(for_s: float, does_move: bool) -> None:
-    driver = Driver(brickwork(1200, 1200), machines(24, gbit_per_s=10))
+@pytest.mark.parametrize(
+    ("depth", "for_s", "does_move"),
+    [(200, 1, False), (200, 3, True), (1200, 1, True)],
+    ids=["short", "has lasted", "has much work left"],
+)
+def test_a_run_keeps_its_layout_until_it_can_bear_a_vain_move(
+    depth: int, for_s: float, does_move: bool
+) -> None:
+    driver = Driver(brickwork(1200, depth), machines(24, gbit_per_s=10))
     driver.run(chain(1200, 64, layer=0, horizon=120), for_s=0.05)
     state = chain(1200, 64, layer=100, hot=slice(600, 630), horizon=120)
     state.layers[550:680] = 60
     driver.run(state, for_s)
     assert (len(driver.reasons) > 1) == does_move
+
+
+def test_a_modest_gain_waits_until_the_run_has_lasted() -> None:
+    driver = Driver(brickwork(1200, 1200), machines(24, gbit_per_s=10))
+    driver.run(chain(1200, 64, layer=0, horizon=120), for_s=0.05)
+    state = chain(1200, 64)
+    state.bonds[500:700] = 84
+    driver.run(state, for_s=1.8)
+    assert len(driver.reasons) == 1
+    driver.run(state, for_s=0.5)
+    assert len(driver.reasons) == 2
+
+
+def test_a_passing_wave_of_work_is_followed_later_than_one_that_stays() -> None:
+    def first_move_s(is_passing: bool) -> float:
+        """For 400 layers only the left half of the chain has gates. Then the right half has them, or none."""
+        layers, bonds = np.nonzero(np.add.outer(range(800 if is_passing else 400), range(399)) % 2 == 0)
+        has_gate = (layers < 400) == (bonds < 200)
+        layers, bonds = layers[has_gate], bonds[has_gate]
+        write_program(file := io.BytesIO(), 400, layers, bonds, 0 * bonds, np.eye(4)[None])
+        driver = Driver(Program(file), machines(4, gbit_per_s=0.5, round_trip_ms=0.1))
+        driver.layout = lay_out(["n0", "n1", "n2", "n3"], [0, 100, 200, 300, 400])
+        state = chain(400, 128, horizon=120)
+        state.layers[201:] = 400
+        while not driver.reasons and driver.now_s < 20:
+            driver.run(state, for_s=0.05)
+        return driver.now_s
+
+    assert 1.5 * first_move_s(is_passing=False) < first_move_s(is_passing=True) < 20
 
 
 def test_a_hot_spot_is_spread_over_nodes_of_one_thread() -> None:

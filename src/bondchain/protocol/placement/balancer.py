@@ -7,7 +7,7 @@ a few layouts, some faster and some cheaper to reach (options.py).
 This file decides whether to move. The time that is lost by staying with a worse layout adds up as *regret*,
 and the cuts move once that is more than a move would cost (Nicol and Saltz 1988). That rule may move just
 before the run ends, and the price is then lost. So a run keeps its first layout until it has lasted long
-enough to bear such a loss.
+enough to bear such a loss. For a great gain, it is enough that the work that is left will make it so long.
 """
 
 import math
@@ -25,7 +25,7 @@ from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
-from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes
+from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
 from bondchain.schemas.link_speed import LinkSpeed
 
 HOT_SPOT_LAYERS = 4  # A great imbalance is expected to last so many layers, even if it has only just begun.
@@ -35,6 +35,8 @@ CALM_PAUSES = 4  # While little changes, plans are made this many times less oft
 COMMIT_S, COMMIT_DELAYS, LONGEST_COMMIT_S = 0.02, 300, 0.2
 ANNOUNCE_S = 1e-6  # And this times the square of the nodes, since each is sent the whole layout.
 BEARABLE_LOSS = 0.1  # As a share of the whole run, for a move that turns out to be in vain.
+GREAT_GAIN = 0.5  # A share of the time. Between machines, smaller gains have often failed to come.
+LATER_MOVES = 2  # A layout that suits only the near future is charged for at most so many further moves.
 MOVE_DELAY_S = 0.15  # From the reports that call for a move to its effect.
 STOPGAP_S = 1.0  # A layout that is forced on the run is chosen as if it would last this long.
 SLOW = 0.6  # Of the typical speed. The history then names the node's speed as the reason for a move.
@@ -122,7 +124,7 @@ class Balancer:
 
         left_out = [worker.name for worker in compress(workers, ~is_chosen)]
         if old and not forced_by and (to_empty := sorted(old.by_node.keys() & left_out)):
-            if self._is_too_young_for_moves:
+            if not self._can_bear_vain_move():
                 return None
             forced_by = f"moving off {', '.join(to_empty)}, for a slow link"
         workers, speeds = list(compress(workers, is_chosen)), speeds[is_chosen]
@@ -142,16 +144,21 @@ class Balancer:
 
         self._regret_s = max(0.0, self._regret_s + _gain(options) * elapsed_s)
         better = self._worth_moving_to(options, forecast, len(old.ranges))
-        if not better or self._is_too_young_for_moves:
+        if not better:
             return None
-        self._regret_s, present = 0.0, options.present
+        present = options.present
+        gain = 1 - better.pace_s / present.pace_s
+        least_left_s = forecast.work_left_s.sum() / total_threads(workers)
+        if not self._can_bear_vain_move(least_left_s if gain >= GREAT_GAIN else 0.0):
+            return None
+        self._regret_s = 0.0
         if present.waits_for_links:
             fault = "gates wait for the links"
         elif speeds[present.slowest] < SLOW:
             fault = f"{workers[present.slowest].name} is slow"
         else:
             fault = f"{workers[present.slowest].name} has too much work"
-        return Move(better.layout, f"{fault}: expecting to save {1 - better.pace_s / present.pace_s:.0%}")
+        return Move(better.layout, f"{fault}: expecting to save {gain:.0%}")
 
     def _choose_workers(
         self, chain: ChainState, workers: list[Worker], cores: Array, old: Layout | None
@@ -182,10 +189,9 @@ class Balancer:
     def _commit_s(self) -> float:
         return min(COMMIT_S + COMMIT_DELAYS * self._link.delay_s, LONGEST_COMMIT_S)
 
-    @property
-    def _is_too_young_for_moves(self) -> bool:
-        """Only the time that it has already taken is sure: a run's hot spots may end at any moment."""
-        return self._commit_s > BEARABLE_LOSS * (self._last_plan_s - self._first_plan_s)
+    def _can_bear_vain_move(self, least_left_s: float = 0.0) -> bool:
+        """This goes by the least time that the run could take, since its hot spots may end at any moment."""
+        return self._commit_s <= BEARABLE_LOSS * (self._last_plan_s - self._first_plan_s + least_left_s)
 
     def _worth_moving_to(
         self, options: LayoutOptions, forecast: Forecast, node_count: int
@@ -201,7 +207,10 @@ class Balancer:
         lasts_s = min(so_far_s + at_least_s, run_left_s - MOVE_DELAY_S)
 
         def saving_s(option: LayoutOption) -> float:
-            return lasts_s * (1 - option.pace_s / present_s - NOISE) - commit_s - option.travel_s
+            price_s = commit_s + option.travel_s
+            # A layout that is fitted to a passing wave of work must later be endured, or left again.
+            later_s = min(max(0.0, option.rest_s - options.present.rest_s), LATER_MOVES * price_s)
+            return lasts_s * (1 - option.pace_s / present_s - NOISE) - price_s - later_s
 
         choice = max(options.all(), key=saving_s)
         return choice if saving_s(choice) > 0 else None

@@ -80,6 +80,7 @@ class Forecast(Struct, frozen=True):
     gates: Array  # By bond; fractions too.
     work_s: Array  # By bond: the core time of those gates.
     work_at_cap_s: Array  # By bond: the same if it grew to the cap, and had gates all the time.
+    work_left_s: Array  # By bond: the core time of all its gates, to the end of the run.
     layers: float  # How many the slowest sites advance.
     gates_abreast: float  # How many gates one of these layers has.
     usual_gates_abreast: float  # How many a layer of the whole circuit has.
@@ -193,6 +194,7 @@ class Forecaster:
             gates=gates,
             work_s=gates * cost_s,
             work_at_cap_s=np.minimum(self._gate_counts - done, layer_count / 2) * cost_at_cap_s,
+            work_left_s=self._work_left_by_bond_s(chain),
             layers=layer_count,
             gates_abreast=gates_abreast,
             usual_gates_abreast=self._gate_counts.sum() / max(1, self._depth),
@@ -204,9 +206,15 @@ class Forecaster:
 
     def work_left_s(self, chain: ChainState) -> float:
         """The core time of all the gates that are left."""
+        return float(self._work_left_by_bond_s(chain).sum())
+
+    def _work_left_by_bond_s(self, chain: ChainState) -> Array:
+        """A bond that has had no gate yet is expected to cost no less than the mean of those that have."""
         done = self._gates_below(chain.bond_layers)
         cost_s = self._real_s(chain.gate_costs_s(self._likely_dimensions(chain, chain.bonds, done)))
-        return float((self._gate_counts - done) @ cost_s)
+        if (has_begun := done >= 1).any():
+            cost_s = np.where(has_begun, cost_s, np.maximum(cost_s, cost_s[has_begun].mean()))
+        return np.asarray((self._gate_counts - done) * cost_s)
 
     def _likely_dimensions(self, chain: ChainState, expected: Array, done: Array) -> Array:
         """Allow for bonds that have yet to grow. `done` counts each bond's gates so far."""

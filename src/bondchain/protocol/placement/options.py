@@ -49,6 +49,7 @@ class LayoutOption(Struct, frozen=True):
     layout: Layout
     cuts: list[int]
     pace_s: float  # How long the forecast's work would take.
+    rest_s: float  # How long the busiest node would take for all the work that is left.
     travel_s: float  # The time that would be lost to sending and receiving sites.
     waits_for_links: bool  # They set the pace, and not the work of any node.
     slowest: int  # The worker that would take longest.
@@ -198,6 +199,7 @@ class LayoutOptions:
             layout=lay_out([self._workers[index].name for index in row], cuts, swings),
             cuts=cuts,
             pace_s=pace_s,
+            rest_s=float((range_sums(np.append(forecast.work_left_s, 0), cuts) / self._cores[row]).max()),
             travel_s=self._travel_s(np.repeat(row, np.diff(cuts))),
             waits_for_links=pace_s > 1.01 * max(node_s.max(), forecast.path_s),
             slowest=row[int(node_s.argmax())],
