@@ -73,6 +73,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [measured-links.md](balancing/measured-links.md) | Swings and the number of nodes come from measured links, and small runs move no large one |
 | [fewer-rules-for-cuts.md](balancing/fewer-rules-for-cuts.md) | Rules of the balancer that gained nothing beyond the noise |
 | [short-runs.md](balancing/short-runs.md) | Short runs keep an even first layout, and a move waits for the one before |
+| [same-machines.md](balancing/same-machines.md) | Where three million small gates wait on 24 machines, and when a run may move early |
 | [hot-regions.md](balancing/hot-regions.md) | A hot region at bond 1,024 waits inside its gates, and hardly at its cuts |
 | [running-ahead.md](balancing/running-ahead.md) | How far sites may run ahead, and which gate goes first |
 

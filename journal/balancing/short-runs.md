@@ -98,7 +98,7 @@ The model loses 7% too, so a cure can be tried there. We have none yet. On 3 and
 
 **`disordered` is slower on 24 machines than on 8,** 6.2 s against 5.1 over six seeds, though the bound halves. Even cuts are no better there, with 6.5 s. Both vary widely: 4.9 to 7.4 s, and
 4.3 to 7.5. So balancing lost three rounds, by 13 to 72%, and won three, by 16 to 34%. The four moves that we looked at all relieved one of the same two machines, as did two of `staircase`'s three.
-But those two were among the 8 as well. The model has 24 machines faster than 8, by 2.5 s against 3.1, so it lacks the cause, and we have not found it. At f33ae77, other machines took 4.0 s.
+But those two were among the 8 as well. The model has 24 machines faster than 8, by 2.5 s against 3.1, so it lacks the cause, and we have not found it. At f33ae77, other machines took 4.0 s. [That was no regression](same-machines.md).
 
 **The driver favoured the second variant,** or seemed to. It always ran the default first, and on one machine, where both variants do the same, the default was the slower in seven rounds of nine.
 Variants now take turns to go first, so with these seeds `--no-balance` led in two rounds of three. Those nine rounds are published as they were. Nine like them on three machines were made again:
@@ -117,7 +117,7 @@ with the rules in turn on one running cluster at 00ad96f. All runs of a circuit 
 By the medians, the present rule is 38% slower than the first, and 11% slower than the last. The last is nearly a lower bound on the run's length, so it should still hold back short runs on many cores.
 In the model it does: on 24 machines of 8 cores, `windows` and `hotspot` make no move. But there `staircase` moves earlier and more often, and takes 5.4 s in place of 4.7 (four seeds).
 That is already the circuit on which balancing loses, and we have not run this rule on such machines. It also fails one case of `test_a_run_keeps_its_layout_until_it_can_bear_a_vain_move`.
-So we took it out again. It is the first thing to try once `staircase` is cured.
+So we took it out again. It [came back with two changes](same-machines.md#moving-sooner).
 
 ## `front` on 32 nodes of one core
 It had become 9 to 14% slower than at 23a2faa. The planner counted 3 ms of handling for every crossing, so it gave the hot region ranges of 5 to 7 sites, where 23a2faa
