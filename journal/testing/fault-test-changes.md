@@ -219,3 +219,14 @@ whose processes were killed, and its series and state were compared. The test no
 | The campaign's load | A seventh researcher, `gus`, submits trajectories. The other six draw what they drew | The same | Not yet checked |
 | `tests/faults/jobs.py`, `caller.py` | A job may be a trajectory, whose reference gets its seed. A site's digest covers its classical bits, if it has any | The same | Not yet checked |
 | `tests/simulation/harness/substitutes.py` | It imports `MemberRunner` from `reference/` | The class moved: see [sweeps](../sharing/sweeps.md) | Not yet checked |
+
+## Shots as the members of one job
+
+| Test | Change |
+|---|---|
+| The simulator | Seeds from 5·10¹⁷ were lists, none of which a test ran, and are now shots of dynamic programs. The researcher also holds their combined result against the single shots. Two more planted bugs. The runner of members is replaced as a class, where it was a function |
+| `scenes/test_lists.py` | Its blows have moved, unchanged, into a function that a second scene uses for 300 shots |
+| The campaign's load | One more researcher, who submits 150 shots at a time. Like ladders, those runs are not the original of the kept runs. A long campaign must see such a result |
+| `restarts_use_the_newest_manifest` | It skips the history of a job of shots, which has no manifests. `each_batch_is_saved_once` is new, and checks that job instead. All other jobs are checked as before |
+
+**Not yet checked.**

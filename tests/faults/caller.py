@@ -41,7 +41,7 @@ class Caller:
             "key": key,
             "name": key,
             "truncation": {"max_bond": job.max_bond, "cutoff": 1e-14},
-            "request": {"every_layers": job.every_layers, "seed": seed},
+            "request": {"every_layers": job.every_layers, "seed": seed, "shots": job.shots},
             "tuning": tuning,
         }
         if job.tolerance:

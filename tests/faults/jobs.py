@@ -22,6 +22,7 @@ from bondchain.mps.site import Site, stored_arrays, zero_site
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
+from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from tests.mps.dynamic.chains import random_chain
 
@@ -36,6 +37,7 @@ class Job(NamedTuple):
     seed: int = 0
     every_layers: int | None = None
     tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
+    shots: int = 0  # With these, so many trajectories are the members of one job.
 
     @property
     def is_trajectory(self) -> bool:
@@ -57,7 +59,7 @@ HARMFUL_JOB = Job("lab", qubits=13, layers=50, max_bond=8)
 
 class Reference(NamedTuple):
     result: dict[str, Any]
-    # Each site's digest, at each gate index where a layer begins. For a ladder there are none.
+    # Each site's digest, at each gate index where a layer begins. For a ladder or shots there are none.
     sites: dict[int, list[str]]
 
 
@@ -105,6 +107,12 @@ def reference(job: Job) -> Reference:
             program, request = Program(file), Request(every_layers=job.every_layers)
             if job.is_trajectory:
                 request = Request(seed=job.seed)
+            if job.shots:
+                shots = (Request(seed=job.seed, shots=1, trajectory=number) for number in range(job.shots))
+                result = average(
+                    run_reference(program, Truncation(job.max_bond, 1e-14), shot)[0] for shot in shots
+                )
+                return Reference(json.loads(msgspec.json.encode(result)), {})
             if job.tolerance:
                 ladder = Ladder((job.max_bond,), job.tolerance)
                 result, _ = run_job(program, policy_for(ladder, Truncation(job.max_bond, 1e-14)), request)

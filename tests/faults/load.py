@@ -55,8 +55,12 @@ RESEARCHERS = {
     ),
     # Measurements, feed-forward and noise. Nearly all of such a run's time is spent in staircases.
     "gus": Habits((Job("trajectory", qubits=32, layers=150, max_bond=16),), 0.1, 4.0),
+    # Shots of such a circuit, which go out in batches.
+    "hal": Habits((Job("trajectory", qubits=12, layers=20, max_bond=8, shots=150),), 0.1, 4.0),
 }
-CLIMBERS = {who for who, habits in RESEARCHERS.items() if any(job.tolerance for job in habits.jobs)}
+WITH_MEMBERS = {
+    who for who, habits in RESEARCHERS.items() if any(job.tolerance or job.shots for job in habits.jobs)
+}
 
 
 class Researcher:

@@ -274,6 +274,28 @@ def test_a_checkpoint_must_stay_until_its_own_member_has_a_newer(gone_at: float,
     assert len(list(saving.saved_files_exist(Trial(lines)))) == breach_count
 
 
+@pytest.mark.parametrize(
+    ("events", "breach_count"),
+    [
+        ([("batch", 0, 2), ("lost", 0, 2), ("batch", 0, 3)], 0),
+        ([("batch", 0, 2), ("batch", 1, 3)], 1),
+        ([("batch", 0, 2)], 1),
+    ],
+)
+def test_a_member_is_saved_exactly_once(events: list[tuple[str, int, int]], breach_count: int) -> None:
+    copies = [{"machine": "m1"}, {"machine": "m2"}]
+    history = [
+        {"event": kind, "first": first, "stop": stop, "copies": copies} for kind, first, stop in events
+    ]
+    call = {"kind": "call", "who": "hal", "code": 200}
+    lines = [
+        call | {"op": "submit", "job": ["trajectory", 4, 4, 4], "body": {"run": "r1"}},
+        call | {"op": "status", "run": "r1", "body": {"stale": "", "member_count": 3}},
+        call | {"op": "history", "run": "r1", "body": {"same": 0, "new": [*history, {"event": "done"}]}},
+    ]
+    assert len(list(saving.each_batch_is_saved_once(Trial(lines)))) == breach_count
+
+
 def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     program = "import sys, tests.faults.check, tests.faults.load; print(*sys.modules)"
     top = Path(__file__).parents[2]

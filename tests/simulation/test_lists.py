@@ -11,7 +11,7 @@ from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
-from tests.simulation.harness.simulation import LISTS_FROM, simulate
+from tests.simulation.harness.simulation import LISTS_FROM, SHOTS_FROM, simulate
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
 
 SHORT_LIST = [Workload(3, brickwork(3, 4), Request(), seed=seed) for seed in range(8)]
@@ -21,6 +21,12 @@ SHORT_LIST = [Workload(3, brickwork(3, 4), Request(), seed=seed) for seed in ran
 def test_faults_change_only_the_speed_of_a_list(first_seed):
     tally = sum(map(simulate, range(first_seed, first_seed + 20)), Counter())
     assert tally["history: batch"] > 100 and tally["history: member_started"] and tally["history: restart"]
+
+
+@pytest.mark.parametrize("first_seed", range(SHOTS_FROM, SHOTS_FROM + 40, 20))
+def test_no_shot_is_lost_or_counted_twice(first_seed):
+    tally = sum(map(simulate, range(first_seed, first_seed + 20)), Counter())
+    assert tally["history: batch"] > 40 and tally["history: member_started"] and tally["history: restart"]
 
 
 @pytest.fixture

@@ -24,14 +24,16 @@ from bondchain.protocol.run import fallback
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.quarantine import FailureTracker
-from bondchain.results.policies import CircuitList
+from bondchain.results.policies import CircuitList, Shots
 from bondchain.runtime import tasks
 from bondchain.runtime.disk import Disk
+from bondchain.runtime.members import _Trajectories
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import (
     DYNAMIC_FROM,
     LADDERS_FROM,
     LISTS_FROM,
+    SHOTS_FROM,
     node_count_of,
     simulate,
 )
@@ -54,6 +56,18 @@ BUGS = {
         tasks._load_sites,
         "for_trajectory(request.seed,",
         "for_trajectory(request.seed + task.layer,",
+    ),
+    "shots that share their first draw": (
+        "right answer",
+        _Trajectories.__init__,
+        "truncation, first_draw)",
+        "truncation, first_draw + 1)",
+    ),
+    "shots whose last group is left out of the means": (
+        "each shot once",
+        Shots.combine,
+        "self._finished(results)",
+        "self._finished(results)[:-1] or [results[0]]",
     ),
     "a list's batch is lost: the gap that it leaves is overlooked": (
         "no member is lost",
@@ -251,6 +265,7 @@ def test_a_planted_bug_is_caught(bug, monkeypatch):
     plant(monkeypatch, *change)
     first = LADDERS_FROM if "ladder" in bug else LISTS_FROM if bug.startswith("a list") else 0
     first = DYNAMIC_FROM if bug.startswith("a trajectory") else first
+    first = SHOTS_FROM if bug.startswith("shots") else first
     for seed in (seed for seed in range(first, first + MOST_SEEDS) if not node_count_of(seed)):
         try:
             simulate(seed)

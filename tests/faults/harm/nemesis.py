@@ -27,7 +27,7 @@ from tests.faults.harm.kept_runs import add_copies
 from tests.faults.harm.namespaces import Network
 from tests.faults.harm.outages import expect_service_without, expect_shut_out, runs_unless_stranded, settled
 from tests.faults.jobs import HARMFUL_JOB
-from tests.faults.load import CLIMBERS
+from tests.faults.load import WITH_MEMBERS
 from tests.faults.lookout import NAMED_WITHIN_S, RECOVER_WITHIN_S, STORE_PORT, Lookout
 from tests.faults.record import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line, Record
 from tests.faults.scene import Traps
@@ -243,9 +243,9 @@ class Nemesis:
         """No disk is harmed, so no leader may resign over one. The kept runs are deleted afterwards."""
 
         def finished_runs() -> list[str]:
-            """But for ladders, which `add_copies` cannot copy."""
+            """But for ladders and shots, which `add_copies` cannot copy."""
             runs = self.lookout.runs("done") or {}
-            return [name for name, run in runs.items() if run["owner"] not in CLIMBERS]
+            return [name for name, run in runs.items() if run["owner"] not in WITH_MEMBERS]
 
         cluster, copies = self._cluster, []
         while not copies:  # The original may be deleted before it is copied.

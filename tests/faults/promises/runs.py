@@ -24,6 +24,7 @@ ROUTES: dict[str, Callable[[Line], bool]] = {
     "in single precision": lambda result: result["counts"]["single_precision_gates"] > 0,
     "read in stretches": lambda result: result["readout_mismatch"] > 0,
     "up a ladder": lambda result: bool(result["rungs"]),
+    "averaged over shots": lambda result: result["trajectory_count"] > 1,
 }
 
 # The kinds of fault after which a worker's node has started again, and those during which it may be silent.

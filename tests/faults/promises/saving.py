@@ -77,6 +77,8 @@ def saved_tensors_are_the_references(trial: Trial) -> Iterator[str]:
 
 def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
     for run, history in trial.histories_of_members():
+        if trial.jobs[run].shots:
+            continue  # It has batches in place of manifests: see `each_batch_is_saved_once`.
         saved: list[Line] = []
         for event in history:
             newest = saved[-1]["gate_index"] if saved else 0
@@ -96,6 +98,26 @@ def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
         named = {None} | {event["gate_index"] for event in history if event["event"] == "checkpoint"}
         for index in {call["body"]["saved_gate_index"] for call in trial.answers["status", run]} - named:
             yield f"{run}: status called gate {index} saved, and no manifest names it"
+
+
+def each_batch_is_saved_once(trial: Trial) -> Iterator[str]:
+    """A member is saved again only after it was lost, and a job is done only with all of them."""
+    for run, history in trial.histories.items():
+        member_count = max((call["body"]["member_count"] for call in trial.statuses(run)), default=0)
+        saved = set[int]()
+        for event in history if member_count else ():
+            members = set(range(event.get("first", 0), event.get("stop", 0)))
+            if event["event"] == "batch":
+                trial.counts["batches"] += 1
+                if members & saved:
+                    yield f"{run}: member {min(members & saved)} was saved twice"
+                if len({copy["machine"] for copy in event["copies"]}) < 2:
+                    yield f"{run}: the batch from member {event['first']} on is not on two machines"
+                saved |= members
+            elif event["event"] == "lost":
+                saved -= members
+            elif event["event"] == "done" and saved != set(range(member_count)):
+                yield f"{run}: is done with {len(saved)} of its {member_count} members"
 
 
 def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:

@@ -1,10 +1,12 @@
-"""A list of circuits ends with each member saved once, whoever dies in the middle of it."""
+"""A list of circuits or of shots ends with each member saved once, whoever dies in the middle of it."""
 
 import json
 from pathlib import Path
 
 from tests.command import bondchain, result_of
 from tests.faults.jobs import Job
+from tests.faults.promises.runs import differences
+from tests.faults.record import Line
 from tests.faults.scene import IMPATIENT_S, JOB, Scene
 from tests.faults.scenes.test_ladders import environment_for
 
@@ -23,13 +25,31 @@ def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path) -> Non
         expected[7]["state_digest"]
         == result_of("reference", circuits[7], tmp_path, *SETTINGS)["state_digest"]
     )
+    result = result_under_blows(tmp_path, *circuits, *SETTINGS)
+    assert [[each[key] for key in SAME] for each in result["members"]] == [
+        [each[key] for key in SAME] for each in expected
+    ]
+
+
+def test_nodes_and_the_leader_die_in_the_middle_of_the_shots_of_a_dynamic_circuit(tmp_path: Path) -> None:
+    """Each shot is long enough to be a member by itself."""
+    (program := tmp_path / "program").write_bytes(Job("trajectory", 10, 30, max_bond=16).source())
+    settings = "--max-bond", 16, "--shots", MEMBER_COUNT, "--seed", 1, "--entropies"
+    expected = result_of("reference", program, tmp_path, *settings)
+    result = result_under_blows(tmp_path, program, *settings)
+    assert not differences(result, expected | {"origin": result["origin"]})
+    assert result["trajectory_count"] == sum(result["outcomes"].values()) == MEMBER_COUNT
+
+
+def result_under_blows(tmp_path: Path, *arguments: object) -> Line:
+    """The arguments are those of `bondchain submit`, for a job of MEMBER_COUNT small members."""
     s = Scene(tmp_path, IMPATIENT_S, 3, JOB)
     cluster, environment = s.cluster, environment_for(s.cluster)
     try:
         s.allow(60)
         cluster.start(*cluster.hosts)
         s.wait_for_machines()
-        s.run = bondchain("submit", *circuits, *SETTINGS, env=environment, check=True).stdout.strip()
+        s.run = bondchain("submit", *arguments, env=environment, check=True).stdout.strip()
         s.wait_for_event("batch")
 
         s.traps.arm("member", "kill", where="member=70,")
@@ -47,14 +67,12 @@ def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path) -> Non
         s.wait_for_event("restart", lambda event: event["attempt"] > status["attempt"])
         result = s.finish()
 
-        assert [[each[key] for key in SAME] for each in result["members"]] == [
-            [each[key] for key in SAME] for each in expected
-        ]
         saved = sorted(
             number for event in s.events("batch") for number in range(event["first"], event["stop"])
         )
         assert saved == list(range(MEMBER_COUNT))
         assert len({event["node"] for event in s.events("batch")}) > 1
         assert [run["run"] for run in s.settled(s.operator.runs)] == [s.run] and not cluster.crashes()
+        return result
     finally:
         cluster.kill(*cluster.hosts)

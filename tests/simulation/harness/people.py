@@ -11,11 +11,12 @@ from bondchain.protocol.leader.coordinator import Ask
 from bondchain.protocol.ledger import Inputs, Spec
 from bondchain.readout.point import Point
 from bondchain.results.members import SMALL_MEMBERS
+from bondchain.results.policies import Decision
 from bondchain.runtime.coordinator import ANSWER_WITHIN_S
 from bondchain.schemas.refusals import NotLeader, Refused
 from bondchain.schemas.shards import Shard, content_of
 from bondchain.schemas.submission import Tuning
-from tests.simulation.harness.workloads import results_in, untimed
+from tests.simulation.harness.workloads import results_in, untimed, untimed_result
 from tests.simulation.harness.world import Killed, require
 
 POLL_S = 0.1
@@ -191,8 +192,16 @@ class Researcher:
             for number in job.spec.outline.large:
                 points = [untimed(msgspec.msgpack.decode(data, type=Point)) for data in files[number]]
                 require(points == self._workload.members[number].points, "right answer", self.run)
+            if self._workload.whole:
+                self._check_means(job, dict(results))
             self._world.say(self._owner, f"has the right answer to {self.run}")
         return bool(files)
+
+    def _check_means(self, job, results):
+        """A large member's points were the reference's, so its result is too."""
+        results |= {at: untimed_result(self._workload.members[at].result) for at in job.spec.outline.large}
+        combined = job.policy.combine(Decision(()), results)
+        require(list(combined.members or [combined]) == self._workload.whole, "each shot once", self.run)
 
     def _on_disk(self, process, work):
         try:

@@ -25,6 +25,7 @@ from tests.simulation.harness.workloads import (
     draw_dynamic_workload,
     draw_ladder_workload,
     draw_list_workload,
+    draw_shots_workload,
     draw_single_precision_workload,
     draw_symmetric_workload,
     draw_workload,
@@ -46,7 +47,8 @@ DYNAMIC_FROM = 10**10  # they are trajectories, with measurements, feed-forward 
 SINGLE_PRECISION_FROM = 10**12  # their bonds are wide enough for single precision;
 LADDERS_FROM = 10**15  # they have a tolerance or several caps;
 LISTS_FROM = 10**17  # they are lists of circuits;
-SMALL_LIMITS_FROM = 10**18  # they are of any kind but lists, and meet all the limits of limits.py.
+SHOTS_FROM = 5 * 10**17  # they are the shots of dynamic circuits;
+SMALL_LIMITS_FROM = 10**18  # they are of any kind but those two, and meet all the limits of limits.py.
 
 
 def node_count_of(seed):
@@ -110,9 +112,8 @@ def _workloads_and_limits(world):
         return partial(draw_workload_for_small_limits, in_stretches=in_stretches), limits
     if seed >= LISTS_FROM:
         random = world.separate_stream("batches")
-        return draw_list_workload, limits | {
-            name: random.choice(values) for name, values in OF_BATCHES.items()
-        }
+        limits |= {name: random.choice(values) for name, values in OF_BATCHES.items()}
+        return draw_shots_workload if seed >= SHOTS_FROM else draw_list_workload, limits
     if seed >= LADDERS_FROM:
         return draw_ladder_workload, limits | SHORT_STRETCHES
     if seed >= SINGLE_PRECISION_FROM:

@@ -6,6 +6,7 @@ from bisect import bisect_left
 from functools import cache
 from itertools import pairwise
 from random import Random
+from unittest.mock import patch
 
 import msgspec
 import numpy as np
@@ -20,6 +21,7 @@ from bondchain.readout.request import Request
 from bondchain.reference.loop import run_job, run_reference
 from bondchain.results.ladder import Ladder
 from bondchain.results.members import ListedCircuit, ListOutline, write_list
+from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result, Timing
 from tests.mps.dynamic.chains import random_chain
@@ -140,7 +142,7 @@ class ListWorkload:
     """A list of workloads with one cap. The yardstick for each member is its run alone."""
 
     ladder = first_ladder = None
-    start_shards = ()
+    start_shards = whole = ()
 
     def __init__(self, members, large=()):
         self.members, self.truncation, file = members, members[0].truncation, io.BytesIO()
@@ -153,6 +155,39 @@ class ListWorkload:
         self.site_count, self.gate_count = self.outline.site_count, self.outline.gate_count
         # Of the small members alone.
         self.results = {at: untimed_result(each.result) for at, each in enumerate(members) if at not in large}
+
+
+class ShotsWorkload(ListWorkload):
+    """Shots of dynamic programs. The yardstick for each is the plain loop from the first gate on.
+
+    `whole` has the result of each program, averaged from its single shots without any groups.
+    """
+
+    def __init__(self, chains, request, group_size, is_large, start=None):
+        self.truncation, file, self.start_shards = Truncation(3), io.BytesIO(), []
+        circuits = [ListedCircuit("", request, None, chain.to_bytes()) for chain in chains]
+        with (
+            patch("bondchain.results.members._group_size", lambda *_: 1 if is_large else group_size),
+            patch("bondchain.results.members.LARGE_SHOT_FROM_S", 0.0 if is_large else 300.0),
+        ):
+            listed = replace(write_list(file, circuits, self.truncation), is_one_circuit=len(chains) == 1)
+        self.program_bytes, self.request_bytes = file.getvalue(), msgspec.msgpack.encode(listed)
+        self.outline = ListOutline.of(listed)
+        self.site_count, self.gate_count = self.outline.site_count, self.outline.gate_count
+
+        self.members, self.whole, groups = [], [], []
+        for chain, circuit in zip(chains, circuits, strict=True):
+            places, about = [gate[:2] for gate in chain.gates], {"start": start, "data": circuit.data}
+            requests = (replace(request, shots=1, trajectory=number) for number in range(request.shots))
+            shots = [
+                Workload(chain.qubit_count, places, each, 3, start_cuts=[1], **about) for each in requests
+            ]
+            results = [untimed_result(shot.result) for shot in shots]
+            groups += [average(results[at : at + group_size]) for at in range(0, len(shots), group_size)]
+            self.members += shots
+            self.whole.append(average(results))
+            self.start_shards = shots[0].start_shards
+        self.results = {} if is_large else dict(enumerate(groups))
 
 
 def results_in(batch_file):
@@ -269,6 +304,21 @@ def draw_list_workload(number):
     members = [_draw_member(random.randrange(64)) for _ in range(random.choice([1, 2, 5, 20, 40, 60]))]
     large_count = min(len(members), random.choice([0, 0, 0, 1, 2, 4]))
     return ListWorkload(members, random.sample(range(len(members)), large_count))
+
+
+@cache
+def draw_shots_workload(number):
+    """Most are one circuit, which may start from a saved state. In one of four, each shot is a run."""
+    random = Random(f"shots {number}")
+    qubit_count, is_large = random.randint(2, 6), number % 4 == 0
+    chains = [random_chain(number + at, qubit_count, 2) for at in range(random.choice([1, 1, 1, 2]))]
+    shots = random.choice([2, 3] if is_large else [2, 7, 20, 33])
+    request = Request(shots=shots, seed=number, entropies=True, every_layers=random.choice([None, 2, 7]))
+    start = None
+    if len(chains) == 1 and random.random() < 0.3:
+        before = Workload(qubit_count, brickwork(qubit_count, 2), Request(("Z0",)))
+        start = [Site(site.index, site.tensor, site.schmidt) for site in before.final_sites]
+    return ShotsWorkload(chains, request, random.choice([1, 1, 2, 4]), is_large, start)
 
 
 @cache
