@@ -3,7 +3,8 @@
     python -m benchmarks.shots [monitored noisy damped] [--shots-per-core 16]
 
 Our time is the whole call, with compiling and starting a cluster. Aer runs in one process for each core, with
-each of its two SVDs. Its time is that of the faster, by its own clock, and it draws no final sample.
+LAPACK's SVD, and measures a layer's qubits in one instruction. It is timed by its own clock, and draws no
+final sample.
 
 The two draw different trajectories, so their answers are compared as statistics, in standard errors. One is
 the mean of each <Z>. The other is the mean of <Z>² over the chain, which also tells whether measurements and
@@ -17,11 +18,13 @@ import sys
 import time
 import warnings
 from concurrent.futures import ProcessPoolExecutor
+from itertools import groupby
 from multiprocessing import get_context
 from typing import NamedTuple
 
 import numpy as np
 from qiskit import QuantumCircuit
+from qiskit.circuit import Instruction
 from qiskit.quantum_info import Pauli, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer.noise import NoiseModel, amplitude_damping_error, depolarizing_error
@@ -75,12 +78,18 @@ class AerJob(NamedTuple):
     max_bond: int
     shots: int
     seed: int
-    uses_lapack: bool
 
 
 def run_aer(job: AerJob) -> tuple[float, np.ndarray]:
     """Its time, and <Z> as [shot, qubit]."""
-    circuit = job.circuit.copy()
+    circuit = job.circuit.copy_empty_like()
+    for is_measurement, items in groupby(job.circuit.data, lambda item: item.name == "measure"):
+        if is_measurement:
+            qubits, bits = zip(*((*item.qubits, *item.clbits) for item in items), strict=True)
+            circuit.append(Instruction("measure", len(qubits), len(bits), []), qubits, bits)
+        else:
+            for item in items:
+                circuit.append(item)
     for qubit in range(circuit.num_qubits):
         circuit.save_expectation_value(Pauli("Z"), [qubit], label=str(qubit), pershot=True)
     simulator = AerSimulator(
@@ -88,7 +97,7 @@ def run_aer(job: AerJob) -> tuple[float, np.ndarray]:
         noise_model=job.noise_model,
         matrix_product_state_max_bond_dimension=job.max_bond,
         matrix_product_state_truncation_threshold=CUTOFF,
-        mps_lapack=job.uses_lapack,
+        mps_lapack=True,
         max_parallel_threads=1,
         max_memory_mb=-1,  # Its estimate ignores the bond cap and refuses deep circuits.
     )
@@ -120,17 +129,14 @@ def measure(name: str, arguments: argparse.Namespace, cores: int) -> None:
     if plain.plain_samples != result.plain_samples[-1:] or (plain.classical_bits != result.classical_bits[-1]).any():
         sys.exit(f"WRONG ANSWER: the last shot of {name} is not that of the plain loop")
 
-    aer_rates, aer_z, own_shots = [], [], arguments.aer_shots_per_core
+    own_shots, seeds = arguments.aer_shots_per_core, random.Random(seed).sample(range(2**31), cores)
     with ProcessPoolExecutor(cores, get_context("spawn")) as pool:
-        for uses_lapack in False, True:
-            seeds = random.Random(f"{seed} {uses_lapack}").sample(range(2**31), cores)
-            jobs = [AerJob(circuit, model, max_bond, own_shots, each, uses_lapack) for each in seeds]
-            times_s, found = zip(*pool.map(run_aer, jobs), strict=True)
-            aer_rates.append(sum(own_shots / took_s for took_s in times_s))
-            aer_z += found
+        jobs = [AerJob(circuit, model, max_bond, own_shots, each) for each in seeds]
+        times_s, aer_z = zip(*pool.map(run_aer, jobs), strict=True)
+    aer_rate = sum(own_shots / took_s for took_s in times_s)
     of_means, of_squares = distances(result, np.concatenate(aer_z))
-    print(f"  Aer: {aer_rates[0]:.3g} with its own SVD, {aer_rates[1]:.3g} with LAPACK's")
-    print(f"  {rate / max(aer_rates):.2f} times Aer's; {of_means:.2f} and {of_squares:.2f} standard errors apart")
+    print(f"  Aer: {aer_rate:.3g}, so we are {rate / aer_rate:.3g} times as fast")
+    print(f"  The answers are {of_means:.2f} and {of_squares:.2f} standard errors apart")
     if max(2 * of_means, of_squares) > MOST_STANDARD_ERRORS:
         sys.exit(f"WRONG ANSWER: {name} disagrees with Aer")
 
@@ -141,7 +147,7 @@ def main() -> None:
     parser.add_argument("--qubits", type=int, default=100)
     parser.add_argument("--max-bond", type=int, default=64)
     parser.add_argument("--shots-per-core", type=int, default=32)
-    parser.add_argument("--aer-shots-per-core", type=int, default=4, help="for each of its two SVDs")
+    parser.add_argument("--aer-shots-per-core", type=int, default=4)
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     arguments = parser.parse_args()
     warnings.simplefilter("ignore")
