@@ -111,7 +111,10 @@ def distances(result: bondchain.Result, aer_z: np.ndarray) -> tuple[float, float
     count, aer_count = result.trajectory_count, len(aer_z)
     variances = result.errors**2 + aer_z.var(axis=0, ddof=1) / aer_count
     of_means = np.sqrt(np.mean((result.values - aer_z.mean(axis=0)) ** 2 / variances))
-    square, aer_squares = np.mean(result.values**2 + (count - 1) * result.errors**2), np.mean(aer_z**2, axis=1)
+    square, aer_squares = (
+        np.mean(result.values**2 + (count - 1) * result.errors**2),
+        np.mean(aer_z**2, axis=1),
+    )
     error = aer_squares.std(ddof=1) * np.sqrt(1 / count + 1 / aer_count)
     return float(of_means), float(abs(square - aer_squares.mean()) / error)
 
@@ -126,7 +129,10 @@ def measure(name: str, arguments: argparse.Namespace, cores: int) -> None:
 
     last = make_job(circuit, max_bond, (), shots=1, trajectory=shots - 1, seed=seed, noise_model=model)
     plain = Execution(last, Display(quiet=True)).in_this_process()
-    if plain.plain_samples != result.plain_samples[-1:] or (plain.classical_bits != result.classical_bits[-1]).any():
+    if (
+        plain.plain_samples != result.plain_samples[-1:]
+        or (plain.classical_bits != result.classical_bits[-1]).any()
+    ):
         sys.exit(f"WRONG ANSWER: the last shot of {name} is not that of the plain loop")
 
     own_shots, seeds = arguments.aer_shots_per_core, random.Random(seed).sample(range(2**31), cores)

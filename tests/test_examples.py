@@ -51,6 +51,14 @@ def test_qaoa(tmp_path):
     assert 0.75 < on_grid <= refined < best == 1 and sampled == pytest.approx(refined, abs=0.02)
 
 
+def test_monitored_chain(tmp_path):
+    options = "--qubits", 6, 12, "--rates", 0.03, 0.5, "--circuits", 8, "--shots", 2
+    (_, short, _, long, _), (_, measured_short, _, measured_long, _) = example(
+        "monitored_chain", tmp_path, *options
+    )
+    assert long > 1.7 * short > 2.5 and abs(measured_long - measured_short) < 0.3 and measured_long < 1
+
+
 def test_disordered_chain(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     monkeypatch.setattr(sys, "argv", ["example", "--qubits=10", "--steps=50", "--max-bond=32"])
@@ -64,7 +72,7 @@ def test_disordered_chain(tmp_path, monkeypatch):
     assert weak.entropies.mean() > 2 * strong.entropies.mean()
 
 
-@pytest.mark.parametrize("name", ["tutorial", "coming-from-aer-or-quimb"])
+@pytest.mark.parametrize("name", ["tutorial", "coming-from-aer-or-quimb", "dynamic-circuits"])
 def test_the_code_in_the_docs_runs(name, tmp_path):
     text = (ROOT / "docs" / f"{name}.md").read_text()
     python, shell = (

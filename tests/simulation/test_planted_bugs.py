@@ -24,10 +24,10 @@ from bondchain.protocol.run import fallback
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import RunController
 from bondchain.protocol.run.quarantine import FailureTracker
+from bondchain.reference.members import _Trajectories
 from bondchain.results.policies import CircuitList, Shots
 from bondchain.runtime import tasks
 from bondchain.runtime.disk import Disk
-from bondchain.runtime.members import _Trajectories
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import (
     DYNAMIC_FROM,

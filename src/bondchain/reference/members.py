@@ -15,16 +15,18 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, zero_site
-from bondchain.mps.tiles import run_to_end
+from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, one_shot, single_shots
 from bondchain.readout.step_queue import read
 from bondchain.reference.loop import own_arithmetic, run_job, run_reference
-from bondchain.results.members import PACE, ListedCircuit
+from bondchain.results.members import ListedCircuit
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result, assemble
+
+PACE = TilePace(1.0, 1.0, 1.0, 1.0, 0)  # No other thread waits for a member's sites.
 
 
 class WorkerReply(Struct):

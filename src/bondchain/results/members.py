@@ -26,10 +26,9 @@ from msgspec.structs import replace
 
 from bondchain.errors import BadInput
 from bondchain.mps.cost import gate_cost_s, site_bytes, workspace_bytes
-from bondchain.mps.gate import Truncation
+from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
 from bondchain.mps.site import zero_site
-from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.request import (
     Request,
@@ -53,10 +52,9 @@ DYNAMIC_GATE_S = 2e-5  # and of a dynamic program's average gate.
 COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
 GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
-# Measurements often keep bonds far below the cap. A trial of one shot, at this cap, finds that out.
-TRIAL_BOND, MOST_TRIAL_GATES, TRIAL_LOOKS = 32, 2**17, 16
+# Measurements often keep bonds far below the cap. A trial of one shot, within these limits, finds that out.
+TRIAL_BOND, MOST_TRIAL_GATES = 32, 2**17
 WALK_STEP_S = 2e-9  # For each entry of a site's tensor, in one sample or one character of the request.
-PACE = TilePace(1.0, 1.0, 1.0, 1.0, 0)  # No other thread waits for a member's sites.
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 
@@ -204,17 +202,16 @@ def _measured(
 
 
 def _likely_bond(program: Program, request: Request, truncation: Truncation) -> int:
-    """Twice the largest that is seen in the first shot, or the cap if that gets beyond the trial."""
+    """Twice the largest in the first shot. The trial ends once that is too large to matter, or to be quick."""
     program, limit = program.for_trajectory(request.seed, 0), min(TRIAL_BOND, truncation.max_bond // 2)
     start_bits, largest = bits_on_sites(request.start_bits, program.header.start_order), 1
     sites = [zero_site(index, start_bits) for index in range(program.site_count)]
-    for look in range(1, TRIAL_LOOKS + 1):
+    for _, bond, _ in program.stored_gates():
+        sites[bond : bond + 2] = advance(program, sites[bond], sites[bond + 1], truncation)
+        largest = max(largest, len(sites[bond + 1].schmidt))
         if largest >= limit:
-            break
-        layer = program.depth * look // TRIAL_LOOKS
-        sites = run_to_end(program, sites, replace(truncation, max_bond=limit), PACE, layer)
-        largest = max(largest, *(len(site.schmidt) for site in sites))
-    return 2 * largest if largest < limit else truncation.max_bond
+            return truncation.max_bond
+    return 2 * largest
 
 
 def _modelled(
