@@ -2,9 +2,9 @@
 
     python -m benchmarks.shots [monitored noisy damped] [--shots-per-core 16]
 
-Our time is the whole call, with compiling and starting a cluster. Aer runs in one process for each core, with
-LAPACK's SVD, and measures a layer's qubits in one instruction. It is timed by its own clock, and draws no
-final sample.
+Our time is the whole call, with compiling and starting a cluster. Aer runs in one process for each core, and
+measures a layer's qubits in one instruction. It is timed by its own clock, and draws no final sample. Of its
+two SVDs the faster counts, but LAPACK's crashes on some processors.
 
 The two draw different trajectories, so their answers are compared as statistics, in standard errors. One is
 the mean of each <Z>. The other is the mean of <Z>² over the chain, which also tells whether measurements and
@@ -18,6 +18,7 @@ import sys
 import time
 import warnings
 from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from itertools import groupby
 from multiprocessing import get_context
 from typing import NamedTuple
@@ -78,6 +79,7 @@ class AerJob(NamedTuple):
     max_bond: int
     shots: int
     seed: int
+    uses_lapack: bool
 
 
 def run_aer(job: AerJob) -> tuple[float, np.ndarray]:
@@ -97,7 +99,7 @@ def run_aer(job: AerJob) -> tuple[float, np.ndarray]:
         noise_model=job.noise_model,
         matrix_product_state_max_bond_dimension=job.max_bond,
         matrix_product_state_truncation_threshold=CUTOFF,
-        mps_lapack=True,
+        mps_lapack=job.uses_lapack,
         max_parallel_threads=1,
         max_memory_mb=-1,  # Its estimate ignores the bond cap and refuses deep circuits.
     )
@@ -135,14 +137,23 @@ def measure(name: str, arguments: argparse.Namespace, cores: int) -> None:
     ):
         sys.exit(f"WRONG ANSWER: the last shot of {name} is not that of the plain loop")
 
-    own_shots, seeds = arguments.aer_shots_per_core, random.Random(seed).sample(range(2**31), cores)
-    with ProcessPoolExecutor(cores, get_context("spawn")) as pool:
-        jobs = [AerJob(circuit, model, max_bond, own_shots, each) for each in seeds]
-        times_s, aer_z = zip(*pool.map(run_aer, jobs), strict=True)
-    aer_rate = sum(own_shots / took_s for took_s in times_s)
+    own_shots, aer_rate, aer_z = arguments.aer_shots_per_core, 0.0, []
+    for svd in "LAPACK's", "its own":
+        seeds = random.Random(f"{seed} {svd}").sample(range(2**31), cores)
+        jobs = [AerJob(circuit, model, max_bond, own_shots, each, svd == "LAPACK's") for each in seeds]
+        try:
+            with ProcessPoolExecutor(cores, get_context("spawn")) as pool:
+                times_s, found = zip(*pool.map(run_aer, jobs), strict=True)
+        except BrokenProcessPool:
+            print(f"  Aer with {svd} SVD: crashed")
+            continue
+        own_rate = sum(own_shots / took_s for took_s in times_s)
+        print(f"  Aer with {svd} SVD: {own_rate:.3g}")
+        aer_rate, aer_z = max(aer_rate, own_rate), [*aer_z, *found]
     of_means, of_squares = distances(result, np.concatenate(aer_z))
-    print(f"  Aer: {aer_rate:.3g}, so we are {rate / aer_rate:.3g} times as fast")
-    print(f"  The answers are {of_means:.2f} and {of_squares:.2f} standard errors apart")
+    print(
+        f"  {rate / aer_rate:.3g} times as fast, and {of_means:.2f} and {of_squares:.2f} standard errors apart"
+    )
     if max(2 * of_means, of_squares) > MOST_STANDARD_ERRORS:
         sys.exit(f"WRONG ANSWER: {name} disagrees with Aer")
 
@@ -153,7 +164,7 @@ def main() -> None:
     parser.add_argument("--qubits", type=int, default=100)
     parser.add_argument("--max-bond", type=int, default=64)
     parser.add_argument("--shots-per-core", type=int, default=32)
-    parser.add_argument("--aer-shots-per-core", type=int, default=4)
+    parser.add_argument("--aer-shots-per-core", type=int, default=2, help="for each of its two SVDs")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     arguments = parser.parse_args()
     warnings.simplefilter("ignore")

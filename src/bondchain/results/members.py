@@ -202,7 +202,7 @@ def _measured(
 
 
 def _likely_bond(program: Program, request: Request, truncation: Truncation) -> int:
-    """Twice the largest in the first shot. The trial ends once that is too large to matter, or to be quick."""
+    """Twice the largest in the first shot. The trial ends once that is too large to matter, or slow."""
     program, limit = program.for_trajectory(request.seed, 0), min(TRIAL_BOND, truncation.max_bond // 2)
     start_bits, largest = bits_on_sites(request.start_bits, program.header.start_order), 1
     sites = [zero_site(index, start_bits) for index in range(program.site_count)]
