@@ -111,7 +111,7 @@ def run_aer(job: AerJob) -> tuple[float, np.ndarray]:
 def distances(result: bondchain.Result, aer_z: np.ndarray) -> tuple[float, float]:
     """In standard errors: the root mean square over the qubits for <Z>, and the one for the mean of <Z>²."""
     count, aer_count = result.trajectory_count, len(aer_z)
-    variances = result.errors**2 + aer_z.var(axis=0, ddof=1) / aer_count
+    variances = result.errors**2 * (1 + count / aer_count)  # We have more shots to tell the spread from.
     of_means = np.sqrt(np.mean((result.values - aer_z.mean(axis=0)) ** 2 / variances))
     square, aer_squares = (
         np.mean(result.values**2 + (count - 1) * result.errors**2),
@@ -151,9 +151,8 @@ def measure(name: str, arguments: argparse.Namespace, cores: int) -> None:
         print(f"  Aer with {svd} SVD: {own_rate:.3g}")
         aer_rate, aer_z = max(aer_rate, own_rate), [*aer_z, *found]
     of_means, of_squares = distances(result, np.concatenate(aer_z))
-    print(
-        f"  {rate / aer_rate:.3g} times as fast, and {of_means:.2f} and {of_squares:.2f} standard errors apart"
-    )
+    print(f"  {rate / aer_rate:.3g} times as fast")
+    print(f"  The answers are {of_means:.2f} and {of_squares:.2f} standard errors apart")
     if max(2 * of_means, of_squares) > MOST_STANDARD_ERRORS:
         sys.exit(f"WRONG ANSWER: {name} disagrees with Aer")
 
