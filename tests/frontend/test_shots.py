@@ -6,11 +6,15 @@ from collections import Counter
 import numpy as np
 import pytest
 from msgspec import msgpack
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import DensityMatrix, SparsePauliOp
+from qiskit_aer.noise import amplitude_damping_error
 
 import bondchain
 from bondchain.errors import BadInput
 from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
+from bondchain.primitives import Backend, Estimator, Sampler
 from bondchain.results import members
 from bondchain.results.members import ListOutline
 from tests.circuits import brickwork, ghz
@@ -155,3 +159,23 @@ def test_what_a_mixture_does_not_have_is_refused(program, options, fix, monkeypa
     monkeypatch.chdir(program.parent)
     with pytest.raises(BadInput, match=fix):
         bondchain.run(program, 4, shots=2, **options)
+
+
+def test_the_primitives_and_the_backend_agree_with_the_density_matrix():
+    circuit, observable = QuantumCircuit(3), SparsePauliOp(["IZZ", "XII"], [1, 0.5])
+    circuit.ry(1.0, [0, 2])
+    circuit.cx([0, 2], [1, 0])
+    circuit.append(amplitude_damping_error(0.3).to_quantumchannel().to_instruction(), [1])
+    circuit.reset(0)
+    exact = DensityMatrix(circuit)
+    estimator = Estimator(4, seed=1)
+    found, unitary = estimator.run([(circuit, observable), (ghz(3), "XXX")], precision=0.05).result()
+    assert found.metadata["shots"] == 400 and 0.01 < found.data.stds < 0.05
+    assert found.data.evs == pytest.approx(exact.expectation_value(observable).real, abs=4 * found.data.stds)
+    assert unitary.data.evs == pytest.approx(1) and "shots" not in unitary.metadata
+
+    circuit.measure_all()
+    counts = Sampler(4, seed=1).run([circuit], shots=800).result()[0].data.meas.get_counts()
+    assert counts == Backend(4).run(circuit, shots=800, seed_simulator=1).result().get_counts()
+    for outcome, chance in exact.probabilities_dict().items():
+        assert counts.get(outcome, 0) == pytest.approx(800 * chance, abs=4 * (800 * chance) ** 0.5)
