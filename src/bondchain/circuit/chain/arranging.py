@@ -15,7 +15,7 @@ import numpy as np
 
 from bondchain.circuit.chain.commuting import in_rounds
 from bondchain.circuit.chain.ordering import choose_order
-from bondchain.circuit.chain.routing import UNTETHERED_SHARE, Router, dense_rounds, is_distant
+from bondchain.circuit.chain.routing import UNTETHERED_SHARE, Router, dense_rounds, is_distant, route
 from bondchain.circuit.chain.swaps import without_swaps
 from bondchain.circuit.operations import NONE, Operations, fuse
 from bondchain.circuit.options import CompileOptions
@@ -77,7 +77,10 @@ def in_one_order(
     elif not (options.start or options.keep_order) and is_distant(operations.rows).any():
         is_blank = ~operations.matrices.any(axis=(1, 2), keepdims=True)  # An event has no strength.
         weighed = Operations(operations.rows, np.where(is_blank, np.eye(4), operations.matrices))
-        order = _in_best_order(weighed, order).start_order
+        # These gates cannot be sorted, so a new order may break up a trip that visited its partners in turn.
+        trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
+        orders = order, _in_best_order(weighed, order).start_order
+        order = min(orders, key=lambda each: route(_on_sites(trial, each), site_count)[1])
     return _on_sites(operations, order), () if np.all(np.diff(order) > 0) else tuple(order.tolist())
 
 
