@@ -100,8 +100,8 @@ def test_no_point_of_a_ladder_is_told_before_the_smaller_cap_has_read_it(tmp_pat
     smaller, larger = whole.ladder
     told = []
     feed = SeriesFeed(told.append)
-    feed.fetch(lambda: replace(whole, ladder=()), ladder)
-    feed.fetch(lambda: replace(whole, ladder=(replace(smaller, plain_series=None), larger)), ladder)
-    assert not told
-    feed.fetch(lambda: whole, ladder)
+    ahead = replace(whole, ladder=(replace(smaller, plain_series=None), larger))
+    assert not feed.fetch(lambda: replace(whole, ladder=()), ladder)
+    assert not feed.fetch(lambda: ahead, ladder) and not told
+    assert feed.fetch(lambda: whole, ladder)
     assert told == [whole]

@@ -75,19 +75,22 @@ class SeriesFeed:
     def follow(self, client: Client, status: Status) -> None:
         is_under_way = status.ended_at is None and not (status.stale or status.member_count)
         is_at_largest_cap = status.ladder is None or status.max_bond == status.ladder.max_bond
-        if is_under_way and is_at_largest_cap and status.point_count > self._fetched_count and self.is_due:
-            self.fetch(partial(client.result, status.run, partial=True), status.ladder)
+        has_news = is_under_way and is_at_largest_cap and status.point_count > self._fetched_count
+        so_far = partial(client.result, status.run, partial=True)
+        if has_news and self.is_due and self.fetch(so_far, status.ladder):
             self._fetched_count = status.point_count
 
     @property
     def is_due(self) -> bool:
         return self._on_points is not None and time.monotonic() >= self._due_s
 
-    def fetch(self, so_far: Callable[[], Result], ladder: Ladder | None = None) -> None:
+    def fetch(self, so_far: Callable[[], Result], ladder: Ladder | None = None) -> bool:
+        """Returns False if the points were held back, and so must be fetched again."""
         began_s, result = time.monotonic(), so_far()
-        if ladder is None or _has_final_bars(result, ladder):
+        if is_ready := ladder is None or _has_final_bars(result, ladder):
             self.tell(result)
         self._due_s = began_s + (time.monotonic() - began_s) / POINTS_TIME_SHARE
+        return is_ready
 
     def tell(self, result: Result) -> None:
         if self._on_points and result.series and len(result.series) > self._told_length:
