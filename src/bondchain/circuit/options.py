@@ -5,8 +5,8 @@ from typing import Any, Self
 
 from msgspec import Struct
 
+from bondchain.mps.basis import StartOutline
 from bondchain.readout.request import Request
-from bondchain.reference.state import StartOutline
 
 
 class CompileOptions(Struct, frozen=True, kw_only=True):

@@ -24,6 +24,13 @@ USERS_AXIS: Axis = 0.0, 0.0, 1.0
 ROUNDING = 1e-14  # A block that is so much smaller than its twin is zero.
 
 
+class StartOutline(Struct, frozen=True):
+    """What the compiler needs to know of a saved state that a run starts from."""
+
+    order: tuple[int, ...] = ()  # The qubit on each site. Empty: qubit i is on site i.
+    axes: tuple[Axis, ...] = ()  # The bases of its blocks. Empty for the user's basis, or for a dense state.
+
+
 class SiteBases(Struct, frozen=True):
     """The bases of a whole program."""
 

@@ -16,10 +16,9 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 import numpy as np
-from msgspec import Struct
 
 from bondchain.errors import BadInput
-from bondchain.mps.basis import USERS_AXIS, Axis, axis_of, in_basis
+from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
 from bondchain.mps.site import ERRORS, Site, read_order, read_sites, write_sites
@@ -99,13 +98,6 @@ def rewrite_shards(paths: list[Path], header: Header) -> list[tuple[int, ...]]:
             write_sites(file, _in_start_bases(sites, header))
         shard_sites.append(tuple(site.index for site in sites))
     return shard_sites
-
-
-class StartOutline(Struct, frozen=True):
-    """What the compiler needs to know of a saved state that a run starts from."""
-
-    order: tuple[int, ...] = ()  # The qubit on each site. Empty: qubit i is on site i.
-    axes: tuple[Axis, ...] = ()  # The bases of its blocks. Empty for the user's basis, or for a dense state.
 
 
 def outline_of(paths: Iterable[Path]) -> StartOutline:

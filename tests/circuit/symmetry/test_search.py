@@ -13,11 +13,12 @@ from qiskit.transpiler import CouplingMap
 import bondchain
 from bondchain.circuit.symmetry import search
 from bondchain.errors import BadInput
+from bondchain.mps.basis import StartOutline
 from bondchain.mps.charges import Charge
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
-from bondchain.reference.state import StartOutline, load_state
+from bondchain.reference.state import load_state
 from tests.circuit.programs import assert_same_state, compiled, compiled_bytes, refusal
 from tests.circuit.test_precompiled import forged
 

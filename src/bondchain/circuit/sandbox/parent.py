@@ -19,10 +19,10 @@ from msgspec import Struct
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, partial_path
 from bondchain.errors import BadInput
+from bondchain.mps.basis import StartOutline
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
 from bondchain.readout.request import Request
-from bondchain.reference.state import StartOutline
 from bondchain.results.members import ListOutline
 from bondchain.system import children
 
