@@ -157,6 +157,13 @@ def unitary_part(path):
     return circuit.measure_all(inplace=False)
 
 
+def far_pair():
+    circuit = QuantumCircuit(3)
+    circuit.h(0)
+    circuit.cx(0, 2)
+    return circuit.measure_all(inplace=False)
+
+
 def time_ours(circuit, cap):
     began_s = time.perf_counter()
     result = bondchain.run(circuit, cap, shots=1000, progress=False)
@@ -172,10 +179,15 @@ def time_aer(circuit, cap):
     return (time.perf_counter() - began_s if is_done else math.nan,)
 
 
-def in_child(measure, *arguments):
+def in_child(measure, circuit, cap):
     """(inf,) if it takes too long."""
+
+    def warm_up_and_measure():
+        measure(far_pair(), cap)
+        sender.send(measure(circuit, cap))
+
     receiver, sender = multiprocessing.Pipe(duplex=False)
-    child = multiprocessing.Process(target=lambda: sender.send(measure(*arguments)))
+    child = multiprocessing.Process(target=warm_up_and_measure)
     child.start()
     sender.close()
     try:
@@ -188,7 +200,7 @@ def in_child(measure, *arguments):
 
 def survey(paths, cap):
     print(f"{'circuit':36} Aer, s  bondchain, s; of that compiling; swaps; estimated fidelity")
-    time_ours(QuantumCircuit(2), cap)  # The children need not import anything.
+    time_ours(far_pair(), cap)  # The children need not import anything.
     for path in paths:
         try:
             circuit = unitary_part(path)

@@ -4,26 +4,34 @@
 2. The qubits get the cheapest order that is found (ordering.py): with the circuit's own swaps as gates, or
    with those done by renaming (swaps.py).
 3. The gates are routed as they were written, or sorted into rounds (commuting.py); and tethered or not.
+4. Elastic tethers are taken instead if they strain the bonds less (elastic.py).
 
 Counts of gates decide all this, so the points of a sweep are nearly always laid out alike. The strengths of
 the gates have only a veto: where they fade with distance, they show an order that no count does.
 """
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
 from bondchain.circuit.chain.commuting import in_rounds
+from bondchain.circuit.chain.elastic import ElasticRouter, strain
 from bondchain.circuit.chain.ordering import choose_order
 from bondchain.circuit.chain.routing import UNTETHERED_SHARE, Router, dense_rounds, is_distant, route
 from bondchain.circuit.chain.swaps import without_swaps
 from bondchain.circuit.operations import NONE, Operations, fuse
 from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.refusals import MAX_GATES
 from bondchain.mps.tensor import Array
 from bondchain.mps.travel import gate_speeds
 
 TRIAL_ROWS = 2**15  # The ways to route are compared on so many of the circuit's first rows.
 SORTED_SHARE = 0.9  # Sorted gates wait longer for each other, so they must leave at most this share of swaps.
+# Elastic tethers are tried on chains that are long enough to be truncated, and only where that is quick.
+LEAST_ELASTIC_SITES = 13
+MOST_ELASTIC_SWAPS = 2**15  # Trying them on so many takes a third of a second.
+MOST_ELASTIC_SHARE = 1.5  # They may add a few swaps, but where bonds are small, only the count matters.
 SAMPLED_GATES = 2**13  # So many show how the strengths depend on distance.
 FADING = 0.6  # Strengths fade if weighting by them shortens the mean distance of the gates to this share.
 MOST_STRETCH = 1.25  # A new order may not make the strong gates longer than this, in sum.
@@ -99,33 +107,74 @@ def _on_sites(operations: Operations, order: Array) -> Operations:
     return Operations(rows, operations.matrices)
 
 
+class _Way(NamedTuple):
+    is_sorted: bool
+    is_tethered: bool = True
+    has_networks: bool = False
+    swap_price: float | None = None  # With one, the tether is elastic.
+
+
+_ELASTIC_WAYS = _Way(False, swap_price=1.0), _Way(True, swap_price=0.4), _Way(True, swap_price=100.0)
+
+
+class _Routes:
+    """One circuit, routed in any way."""
+
+    def __init__(self, operations: Operations, site_count: int, ends_at_home: bool) -> None:
+        self._written, self._site_count, self._ends_at_home = operations, site_count, ends_at_home
+
+    @cached_property
+    def _in_rounds(self) -> tuple[Operations, Array]:
+        return in_rounds(self._written, self._site_count)
+
+    def circuit(self, way: _Way) -> Operations:
+        return self._in_rounds[0] if way.is_sorted else self._written
+
+    def router(self, way: _Way, max_swaps: float = MAX_GATES) -> Router:
+        rows = self.circuit(way).rows
+        if way.swap_price is None:
+            router = Router(self._site_count, way.is_tethered, max_swaps)
+        else:
+            router = ElasticRouter(rows, self._site_count, way.swap_price, max_swaps)
+        networks = dense_rounds(rows, self._in_rounds[1]) if way.has_networks else None
+        return router.run(rows, self._ends_at_home, networks)
+
+    def with_few_swaps(self, may_wander: bool) -> tuple[_Way, Router]:
+        """The most careful way, unless a bolder one saves enough swaps."""
+        way, router = _Way(False), self.router(_Way(False))
+        bolder = {_Way(True, has_networks=may_wander): SORTED_SHARE}
+        bolder |= {_Way(False, is_tethered=False): UNTETHERED_SHARE} if may_wander else {}
+        for other, share in bolder.items():
+            if (tried := self.router(other, share * router.swap_count)).is_within_limit:
+                way, router = other, tried
+        return way, router
+
+    def with_least_strain(self, way: _Way, router: Router) -> tuple[_Way, Router]:
+        """That way, or an elastic one."""
+        least = strain(router.rows, self._site_count)
+        for other in _ELASTIC_WAYS:
+            tried = self.router(other, MOST_ELASTIC_SHARE * router.swap_count)
+            if tried.is_within_limit and (its_strain := strain(tried.rows, self._site_count)) < least:
+                way, router, least = other, tried, its_strain
+        return way, router
+
+
 def _routed(operations: Operations, site_count: int, ends_at_home: bool) -> tuple[Operations, Router]:
-    """Route in the most careful way, unless a bolder one saves enough swaps on a trial."""
+    routes = _Routes(operations, site_count, ends_at_home)
+    if not is_distant(operations.rows).any():
+        return operations, Router(site_count, is_tethered=True)
     pairs, strengths = _sample(operations)
     distances = _distances(pairs)
-    may_wander = (strengths @ distances) * len(pairs) >= FADING * strengths.sum() * distances.sum()
-
-    def attempt(
-        circuit: Operations, is_sorted: bool, is_tethered: bool, **limit: float
-    ) -> tuple[Operations, Router]:
-        networks = None
-        if is_sorted:
-            circuit, rounds = in_rounds(circuit, site_count)
-            networks = dense_rounds(circuit.rows, rounds) if may_wander else None
-        return circuit, Router(site_count, is_tethered, **limit).run(circuit.rows, ends_at_home, networks)
-
-    trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
-    way = False, True
-    circuit, router = attempt(trial, *way)
-    bolder_ways = [(True, True, SORTED_SHARE), (False, False, UNTETHERED_SHARE)]
-    for is_sorted, is_tethered, share in bolder_ways:
-        if router.swap_count and (is_tethered or may_wander):
-            tried = attempt(trial, is_sorted, is_tethered, max_swaps=share * router.swap_count)
-            if tried[1].is_within_limit:
-                way, (circuit, router) = (is_sorted, is_tethered), tried
+    may_wander = bool((strengths @ distances) * len(pairs) >= FADING * strengths.sum() * distances.sum())
     if len(operations.rows) > TRIAL_ROWS:
-        circuit, router = attempt(operations, *way)
-    return router.operations(circuit.matrices), router
+        trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
+        way, _ = _Routes(trial, site_count, ends_at_home).with_few_swaps(may_wander)
+        router = routes.router(way)
+    else:
+        way, router = routes.with_few_swaps(may_wander)
+        if may_wander and site_count >= LEAST_ELASTIC_SITES and router.swap_count <= MOST_ELASTIC_SWAPS:
+            way, router = routes.with_least_strain(way, router)
+    return router.operations(routes.circuit(way).matrices), router
 
 
 def _sample(operations: Operations) -> tuple[Array, Array]:

@@ -63,17 +63,23 @@ class Router:
         self._site_of = [*range(qubit_count), NONE]  # So that NONE stays NONE.
         self._is_tethered, self._max_swaps = is_tethered, max_swaps
         self._away, self._tether = NONE, 0  # The one tethered qubit that is on a trip, and where that began.
-        self._rows = array("i")  # A swap has NONE for the number of its matrix.
+        self._partner = NONE  # In its last gate.
+        self._rows = array("i")
         self._swap_rows = np.array([(bond, bond + 1, NONE) for bond in range(qubit_count - 1)], np.int32)
 
     @property
     def is_within_limit(self) -> bool:
         return self.swap_count <= self._max_swaps
 
+    @property
+    def rows(self) -> Array:
+        """A swap has NONE for the number of its matrix."""
+        return np.frombuffer(self._rows, np.int32).reshape(-1, 3)
+
     def operations(self, matrices: Array) -> Operations:
         """The routed circuit, from the matrices that the rows referred to."""
         refusals.check_gate_count(max(self.swap_count, len(self._rows) // 3))
-        rows = np.frombuffer(self._rows, np.int32).reshape(-1, 3)
+        rows = self.rows
         rows[rows[:, 2] == NONE, 2] = len(matrices)
         return Operations(rows, np.concatenate([matrices, [library.SWAP]]))
 
@@ -102,11 +108,18 @@ class Router:
                 start, goal = site_of[mover], site_of[first + second - mover]
                 if abs(goal - start) > 1:
                     if self._is_tethered and self._away == NONE:
-                        self._away, self._tether = mover, start
+                        mover = self._away = self._traveller(mover, first + second - mover)
+                        start, goal = site_of[mover], site_of[first + second - mover]
+                        self._tether = start
                     self._move(mover, goal - 1 if start < goal else goal + 1)
                     if self.swap_count > self._max_swaps:
                         return
+                self._partner = first + second - mover
             self._rows.extend((site_of[first], site_of[second], number))
+
+    def _traveller(self, suggested: int, other: int) -> int:
+        """Which of a gate's two qubits sets out on a trip."""
+        return suggested
 
     def _is_in_the_way(self, site: int, other_site: int) -> bool:
         """Does a gate on these sites need a trip of its own, or touch the span of the present one?"""
