@@ -171,10 +171,12 @@ def time_ours(circuit, cap):
 
 
 def time_aer(circuit, cap):
-    """Its time leaves out the translation into its own gates."""
+    """Like ours, its time includes unfolding the gates that it does not know, if there are any."""
     simulator = aer(cap)
     gates = sorted(set(simulator.configuration().basis_gates) & set(get_standard_gate_name_mapping()))
-    circuit, began_s = transpile(circuit, basis_gates=gates, optimization_level=0), time.perf_counter()
+    began_s = time.perf_counter()
+    if set(circuit.count_ops()) - set(simulator.target.operation_names) - {"barrier"}:
+        circuit = transpile(circuit, basis_gates=gates, optimization_level=0)
     is_done = simulator.run(circuit, shots=1000).result().success
     return (time.perf_counter() - began_s if is_done else math.nan,)
 
@@ -208,7 +210,9 @@ def survey(paths, cap):
             continue
         if circuit:
             (aer_s,), ours = in_child(time_aer, circuit, cap), in_child(time_ours, circuit, cap)
-            verdict = "MISSED" if aer_s >= 1 and ours[0] >= 2 * aer_s else "slower" * (ours[0] > aer_s)
+            verdict = (
+                "MISSED" if 1 <= aer_s < math.inf and ours[0] >= 2 * aer_s else "slower" * (ours[0] > aer_s)
+            )
             figures = " ".join(f"{each:9.3g}" for each in (aer_s, *ours))
             print(f"{path.stem:36} {figures}  {verdict}", flush=True)
 

@@ -3,13 +3,15 @@
 1. A circuit that has gates only on neighbours stays as it is.
 2. The qubits get the cheapest order that is found (ordering.py): with the circuit's own swaps as gates, or
    with those done by renaming (swaps.py).
-3. The gates are routed as they were written, or sorted into rounds (commuting.py); and tethered or not.
-4. Elastic tethers are taken instead if they strain the bonds less (elastic.py).
+3. The gates are routed in several ways: as written, or sorted into rounds (commuting.py); with a tether, an
+   elastic one or none. The way that strains the bonds least (elastic.py) is taken.
 
 Counts of gates decide all this, so the points of a sweep are nearly always laid out alike. The strengths of
 the gates have only a veto: where they fade with distance, they show an order that no count does.
 """
 
+import math
+from collections.abc import Iterable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -18,7 +20,7 @@ import numpy as np
 from bondchain.circuit.chain.commuting import in_rounds
 from bondchain.circuit.chain.elastic import ElasticRouter, strain
 from bondchain.circuit.chain.ordering import choose_order
-from bondchain.circuit.chain.routing import UNTETHERED_SHARE, Router, dense_rounds, is_distant, route
+from bondchain.circuit.chain.routing import Router, UntetheredRouter, dense_rounds, is_distant, route
 from bondchain.circuit.chain.swaps import without_swaps
 from bondchain.circuit.operations import NONE, Operations, fuse
 from bondchain.circuit.options import CompileOptions
@@ -27,11 +29,12 @@ from bondchain.mps.tensor import Array
 from bondchain.mps.travel import gate_speeds
 
 TRIAL_ROWS = 2**15  # The ways to route are compared on so many of the circuit's first rows.
-SORTED_SHARE = 0.9  # Sorted gates wait longer for each other, so they must leave at most this share of swaps.
+MOST_SWAP_FACTOR = (
+    3  # A way is out if it takes so many times the swaps of another: at small bonds, they are all.
+)
 # Elastic tethers are tried on chains that are long enough to be truncated, and only where that is quick.
 LEAST_ELASTIC_SITES = 13
-MOST_ELASTIC_SWAPS = 2**15  # Trying them on so many takes a third of a second.
-MOST_ELASTIC_SHARE = 1.5  # They may add a few swaps, but where bonds are small, only the count matters.
+MOST_ELASTIC_SWAPS = 2**13  # Trying them on so many takes a tenth of a second or two.
 SAMPLED_GATES = 2**13  # So many show how the strengths depend on distance.
 FADING = 0.6  # Strengths fade if weighting by them shortens the mean distance of the gates to this share.
 MOST_STRETCH = 1.25  # A new order may not make the strong gates longer than this, in sum.
@@ -108,13 +111,17 @@ def _on_sites(operations: Operations, order: Array) -> Operations:
 
 
 class _Way(NamedTuple):
-    is_sorted: bool
+    """A way to route."""
+
+    is_sorted: bool = False
     is_tethered: bool = True
     has_networks: bool = False
     swap_price: float | None = None  # With one, the tether is elastic.
 
 
-_ELASTIC_WAYS = _Way(False, swap_price=1.0), _Way(True, swap_price=0.4), _Way(True, swap_price=100.0)
+_CAREFUL_WAYS = _Way(), _Way(is_sorted=True)  # They keep the order of the qubits.
+_BOLD_WAYS = _Way(is_tethered=False), _Way(), _Way(is_sorted=True, has_networks=True)
+_ELASTIC_WAYS = _Way(swap_price=1.0), _Way(True, swap_price=0.4), _Way(True, swap_price=100.0)
 
 
 class _Routes:
@@ -133,47 +140,45 @@ class _Routes:
     def router(self, way: _Way, max_swaps: float = MAX_GATES) -> Router:
         rows = self.circuit(way).rows
         if way.swap_price is None:
-            router = Router(self._site_count, way.is_tethered, max_swaps)
+            router = (Router if way.is_tethered else UntetheredRouter)(self._site_count, max_swaps)
         else:
             router = ElasticRouter(rows, self._site_count, way.swap_price, max_swaps)
         networks = dense_rounds(rows, self._in_rounds[1]) if way.has_networks else None
         return router.run(rows, self._ends_at_home, networks)
 
-    def with_few_swaps(self, may_wander: bool) -> tuple[_Way, Router]:
-        """The most careful way, unless a bolder one saves enough swaps."""
-        way, router = _Way(False), self.router(_Way(False))
-        bolder = {_Way(True, has_networks=may_wander): SORTED_SHARE}
-        bolder |= {_Way(False, is_tethered=False): UNTETHERED_SHARE} if may_wander else {}
-        for other, share in bolder.items():
-            if (tried := self.router(other, share * router.swap_count)).is_within_limit:
-                way, router = other, tried
-        return way, router
+    def best(self, ways: Iterable[_Way]) -> tuple[_Way, Router]:
+        """The way with the least strain, of those that do not take far too many swaps."""
+        routers: dict[_Way, Router] = {}
+        fewest = MAX_GATES // MOST_SWAP_FACTOR
+        for way in ways:
+            if way.swap_price is None or fewest <= MOST_ELASTIC_SWAPS:
+                routers[way] = self.router(way, MOST_SWAP_FACTOR * fewest)
+                fewest = min(fewest, routers[way].swap_count)
 
-    def with_least_strain(self, way: _Way, router: Router) -> tuple[_Way, Router]:
-        """That way, or an elastic one."""
-        least = strain(router.rows, self._site_count)
-        for other in _ELASTIC_WAYS:
-            tried = self.router(other, MOST_ELASTIC_SHARE * router.swap_count)
-            if tried.is_within_limit and (its_strain := strain(tried.rows, self._site_count)) < least:
-                way, router, least = other, tried, its_strain
-        return way, router
+        def score(way: _Way) -> float:
+            if routers[way].swap_count > MOST_SWAP_FACTOR * fewest:
+                return math.inf
+            return strain(routers[way].rows, self._site_count)
+
+        way = min(routers, key=score)
+        return way, routers[way]
 
 
 def _routed(operations: Operations, site_count: int, ends_at_home: bool) -> tuple[Operations, Router]:
-    routes = _Routes(operations, site_count, ends_at_home)
     if not is_distant(operations.rows).any():
-        return operations, Router(site_count, is_tethered=True)
+        return operations, Router(site_count)
     pairs, strengths = _sample(operations)
     distances = _distances(pairs)
-    may_wander = bool((strengths @ distances) * len(pairs) >= FADING * strengths.sum() * distances.sum())
+    is_fading = (strengths @ distances) * len(pairs) < FADING * strengths.sum() * distances.sum()
+    ways = _CAREFUL_WAYS if is_fading else _BOLD_WAYS
+    routes = _Routes(operations, site_count, ends_at_home)
     if len(operations.rows) > TRIAL_ROWS:
         trial = Operations(operations.rows[:TRIAL_ROWS], operations.matrices)
-        way, _ = _Routes(trial, site_count, ends_at_home).with_few_swaps(may_wander)
+        way, _ = _Routes(trial, site_count, ends_at_home).best(ways)
         router = routes.router(way)
     else:
-        way, router = routes.with_few_swaps(may_wander)
-        if may_wander and site_count >= LEAST_ELASTIC_SITES and router.swap_count <= MOST_ELASTIC_SWAPS:
-            way, router = routes.with_least_strain(way, router)
+        may_be_elastic = site_count >= LEAST_ELASTIC_SITES and not is_fading
+        way, router = routes.best([*ways, *(_ELASTIC_WAYS if may_be_elastic else ())])
     return router.operations(routes.circuit(way).matrices), router
 
 

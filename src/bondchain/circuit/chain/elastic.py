@@ -58,7 +58,7 @@ class ElasticRouter(Router):
 
     def __init__(self, rows: Array, qubit_count: int, swap_price: float, max_swaps: float) -> None:
         """The loads are those of all these rows, past and future."""
-        super().__init__(qubit_count, is_tethered=True, max_swaps=max_swaps)
+        super().__init__(qubit_count, max_swaps)
         self._swap_price, self._loads = swap_price, _Loads(qubit_count)
         pairs = np.sort(rows[rows[:, 1] != NONE, :2], axis=1)
         for first, second in pairs.tolist():

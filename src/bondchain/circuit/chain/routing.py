@@ -2,8 +2,8 @@
 
 One qubit of a distant gate travels to the other. *Tethered*, it goes on from there to its next partner, but
 returns as soon as it is in another gate's way; so the chain keeps its order, which was chosen for its small
-bonds. *Untethered*, qubits stay where they arrive. That can scramble the order and cost much accuracy, so it
-is used only where it saves many swaps.
+bonds. *Untethered*, qubits stay where they arrive. That can save most swaps, or scramble the order and
+cost much accuracy.
 
 A round of commuting gates (commuting.py) on most pairs goes through a *swap network*: layers of swaps on the
 even and the odd bonds in turn. Any two qubits meet once, and their gate is fused into that swap.
@@ -21,17 +21,23 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.mps.tensor import Array
 
-UNTETHERED_SHARE = 0.5  # Qubits are untethered only if that leaves at most this share of the swaps.
+PARTNERS_AHEAD, GATES_AHEAD = (
+    5,
+    24,
+)  # An untethered qubit looks at so many of its next partners, in so many gates.
 LEAST_NETWORK_GATES = 6
 
 
 def route(operations: Operations, qubit_count: int) -> tuple[Operations, int]:
-    """The same rows in the same order, with swaps, and the number of those. All qubits end at home."""
+    """The same rows in the same order, with swaps, and the number of those. All qubits end at home.
+
+    They are untethered only if that halves the swaps.
+    """
     rows = operations.rows
     if not is_distant(rows).any():
         return operations, 0
-    best = Router(qubit_count, is_tethered=True).run(rows, ends_at_home=True)
-    untethered = Router(qubit_count, is_tethered=False, max_swaps=UNTETHERED_SHARE * best.swap_count)
+    best = Router(qubit_count).run(rows, ends_at_home=True)
+    untethered = UntetheredRouter(qubit_count, max_swaps=best.swap_count // 2)
     if untethered.run(rows, ends_at_home=True).is_within_limit:
         best = untethered
     return best.operations(operations.matrices), best.swap_count
@@ -56,12 +62,12 @@ def dense_rounds(rows: Array, rounds: Array) -> list[slice]:
 
 
 class Router:
-    """Which qubit is on which site, as the circuit goes on. It gives up after more than `max_swaps`."""
+    """Routes with a tether, and knows which qubit is on which site. It gives up after `max_swaps`."""
 
-    def __init__(self, qubit_count: int, is_tethered: bool, max_swaps: float = refusals.MAX_GATES) -> None:
+    def __init__(self, qubit_count: int, max_swaps: float = refusals.MAX_GATES) -> None:
         self.swap_count, self.qubit_at = 0, list(range(qubit_count))
         self._site_of = [*range(qubit_count), NONE]  # So that NONE stays NONE.
-        self._is_tethered, self._max_swaps = is_tethered, max_swaps
+        self._max_swaps = max_swaps
         self._away, self._tether = NONE, 0  # The one tethered qubit that is on a trip, and where that began.
         self._partner = NONE  # In its last gate.
         self._rows = array("i")
@@ -107,7 +113,7 @@ class Router:
                     self._end_trip()
                 start, goal = site_of[mover], site_of[first + second - mover]
                 if abs(goal - start) > 1:
-                    if self._is_tethered and self._away == NONE:
+                    if self._away == NONE:
                         mover = self._away = self._traveller(mover, first + second - mover)
                         start, goal = site_of[mover], site_of[first + second - mover]
                         self._tether = start
@@ -168,6 +174,36 @@ class Router:
         for qubit in range(len(self.qubit_at)):
             if self._site_of[qubit] != qubit and self.is_within_limit:
                 self._move(qubit, qubit)
+
+
+class UntetheredRouter(Router):
+    """Two qubits meet at the site of one or the other: whichever is nearer to the next partners of both."""
+
+    def _travel(self, rows: Array) -> None:
+        site_of = self._site_of
+        partners: list[list[int]] = [[] for _ in self.qubit_at]  # Of each qubit, with the next one last.
+        for first, second in rows[rows[:, 1] != NONE, :2][::-1].tolist():
+            partners[first].append(second)
+            partners[second].append(first)
+
+        def next_sites(qubit: int, other: int) -> list[int]:
+            ahead = list(dict.fromkeys(partners[qubit][:-GATES_AHEAD:-1]))[:PARTNERS_AHEAD]
+            return [site_of[partner] for partner in ahead if partner != other]
+
+        for first, second, number in zip(*(column.data for column in rows.T), strict=True):
+            if first == NONE:  # A barrier.
+                self._all_home()
+            elif second != NONE:
+                del partners[first][-1], partners[second][-1]
+                start, goal = site_of[first], site_of[second]
+                if abs(goal - start) > 1:
+                    sites = next_sites(first, second) + next_sites(second, first)
+                    if sum(abs(site - goal) - abs(site - start) for site in sites) > 0:
+                        start, goal = goal, start
+                    self._move(self.qubit_at[start], goal - 1 if start < goal else goal + 1)
+                    if self.swap_count > self._max_swaps:
+                        return
+            self._rows.extend((site_of[first], site_of[second], number))
 
 
 def _movers(rows: Array) -> Array:

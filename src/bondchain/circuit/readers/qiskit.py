@@ -18,7 +18,13 @@ import numpy as np
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit import circuit as qk
-from qiskit.circuit.library import PermutationGate, UnitaryGate, get_standard_gate_name_mapping
+from qiskit.circuit.library import (
+    MCPhaseGate,
+    MCXGate,
+    PermutationGate,
+    UnitaryGate,
+    get_standard_gate_name_mapping,
+)
 from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 from qiskit.transpiler.passes import HighLevelSynthesis
 
@@ -297,13 +303,15 @@ class GateConverter:
 
     def _identity(self, operation: Any) -> Hashable:
         """Equal only for operations that are surely the same gate."""
-        if _is_standard(operation):
+        if _is_standard(operation) or (
+            type(operation) in (MCPhaseGate, MCXGate) and operation.num_qubits > 2
+        ):
             kind = operation.base_class, getattr(operation, "ctrl_state", None)
         elif self._is_one_file and isinstance(operation, _DefinedGate):
             kind = _DefinedGate, operation.name  # It stands for the definition: a file has one of each name.
         else:
             return id(operation)
-        return (*kind, *_angles(operation.name, operation.params))
+        return (*kind, operation.num_qubits, *_angles(operation.name, operation.params))
 
     def _convert(self, operation: Any) -> Gate:
         qubit_count = operation.num_qubits
