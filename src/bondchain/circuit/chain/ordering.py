@@ -1,10 +1,11 @@
 """Choose an order of the qubits: a list of the qubit on each site.
 
 The *load* of a bond is the number of gates that have a qubit on either side of it. Entanglement grows with
-the load, and the worst bonds decide the error. So the *cost* of an order is the sum of its squared loads.
+the load, and the worst bonds decide the error. So the *cost* of an order is the sum of the fourth powers of
+its loads. A gate that is the last on its qubits counts more: a cut between those is the most entangled.
 
 We take the cheapest of the given order and two greedy ones, and anneal it. The number of steps is fixed,
-and all arithmetic is on integers, so a circuit gets the same order on every machine.
+and numbers are only multiplied and added, in turn, so a circuit gets the same order on every machine.
 """
 
 import heapq
@@ -18,13 +19,13 @@ import numpy as np
 from bondchain.circuit.operations import NONE
 from bondchain.mps.tensor import Array
 
-WORTH_MOVING = 0.95  # The given order stays unless another costs less than this share of it.
+WORTH_MOVING = 0.9  # The given order stays unless another costs less than this share of it.
 STEPS_PER_QUBIT = 40
 MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
 MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
-HEAVIEST = 2**10  # Counts of gates are scaled down to this, so that no cost overflows.
+LAST_GATE_BONUS = 1
 MOST_GREEDY_PAIRS = 10**5  # With more, the greedy orders take long, and the circuit is too dense to gain.
-FIRST_HEAT = 0.6  # The noise of the first step, as a share of the mean cost of a bond.
+FIRST_HEAT = 30.0  # The noise of the first step, as a share of the mean cost of a bond.
 
 
 class Ordering(NamedTuple):
@@ -33,9 +34,15 @@ class Ordering(NamedTuple):
 
 
 def choose_order(rows: Array, qubit_count: int) -> Ordering:
-    """It depends only on how many gates each pair of qubits has, so a sweep anneals once."""
+    """It depends only on where the gates are, so a sweep anneals once."""
     pairs = np.sort(rows[rows[:, 1] != NONE, :2], axis=1).astype(np.int64)
-    keys, counts = np.unique(pairs[:, 0] * qubit_count + pairs[:, 1], return_counts=True)
+    keys, last_gates = pairs[:, 0] * qubit_count + pairs[:, 1], np.full(qubit_count, NONE)
+    np.maximum.at(last_gates, pairs.ravel(), np.arange(pairs.size) // 2)
+    last_gates = last_gates[last_gates != NONE]
+    is_last_on_both = np.bincount(last_gates, minlength=len(keys)) == 2
+    keys, counts = np.unique(
+        np.append(keys, keys[is_last_on_both].repeat(LAST_GATE_BONUS)), return_counts=True
+    )
     return _choose(keys.tobytes(), counts.astype(np.int64).tobytes(), qubit_count)
 
 
@@ -49,7 +56,11 @@ def _choose(keys: bytes, counts: bytes, qubit_count: int) -> Ordering:
             best = min(best, graph.annealed(best), key=graph.cost)
     if graph.cost(best) >= WORTH_MOVING * graph.cost(given):
         best = given
-    return Ordering(tuple(best.tolist()), graph.cost(best) * graph.scale**2)
+    return Ordering(tuple(best.tolist()), graph.cost(best))
+
+
+def _running_costs(loads: Array) -> Array:
+    return np.asarray(np.square(np.square(loads, dtype=float)).cumsum())
 
 
 class _Graph:
@@ -57,8 +68,7 @@ class _Graph:
 
     def __init__(self, keys: Array, counts: Array, qubit_count: int) -> None:
         self._size, (self._firsts, self._seconds) = qubit_count, np.divmod(keys, qubit_count)
-        self.scale = -(-int(max(counts.max(initial=1), counts.sum() // HEAVIEST)) // HEAVIEST)
-        self._weights = -(-counts // self.scale)
+        self._weights = counts
         ends, others = np.append(self._firsts, self._seconds), np.append(self._seconds, self._firsts)
         by_end = np.argsort(ends, kind="stable")
         splits = np.cumsum(np.bincount(ends, minlength=qubit_count))[:-1]
@@ -70,8 +80,8 @@ class _Graph:
         return bool(np.all(abs(sites[self._firsts] - sites[self._seconds]) == 1))
 
     def is_uniform(self) -> bool:
-        """If all pairs have equally many gates, all orders cost the same."""
-        return len(self._weights) == self._size * (self._size - 1) // 2 and not np.ptp(self._weights)
+        """If all pairs have about equally many gates, all orders cost about the same."""
+        return bool(len(self._weights) == self._size * (self._size - 1) // 2 and np.ptp(self._weights) <= 1)
 
     def loads(self, order: Array) -> Array:
         """Of the bond on the left of each site, and of the one beyond the last. The outer two are 0."""
@@ -81,8 +91,8 @@ class _Graph:
         np.add.at(changes, rights + 1, -self._weights)
         return np.cumsum(changes)
 
-    def cost(self, order: Array) -> int:
-        return int(np.sum(self.loads(order) ** 2))
+    def cost(self, order: Array) -> float:
+        return float(_running_costs(self.loads(order))[-1])
 
     def greedy_orders(self) -> Iterator[Array]:
         """Each order grows from where the one before it ended, which is at the rim of the graph."""
@@ -115,7 +125,7 @@ class _Graph:
 
     def annealed(self, order: Array) -> Array:
         """Each step takes one qubit out, and puts it back where the cost, plus a waning noise, is least."""
-        size, draws, noise = self._size, random.Random(0), np.random.PCG64(0)
+        size, draws, noise = self._size, random.Random(0), np.random.Generator(np.random.PCG64(0))
         step_count = min(STEPS_PER_QUBIT * size, MOST_STEPS, MOST_SITE_STEPS // size)
         order, sites, loads = order.copy(), np.argsort(order), self.loads(order)
         heat = FIRST_HEAT * self.cost(order) / size
@@ -131,13 +141,14 @@ class _Graph:
             bare = np.concatenate([loads[:start] - if_right[:start], loads[start + 1 :] - if_left[start:]])
             if_right += bare
             if_left += bare
-            costs = (if_right**2).cumsum() + (if_left[::-1] ** 2).cumsum()[::-1]
+            costs = _running_costs(if_right) + _running_costs(if_left[::-1])[::-1]
 
-            spread = 1 + int(heat * (1 - step / step_count) ** 2)
-            goal = int((costs + (noise.random_raw(size) % spread).astype(np.int64)).argmin())
+            left = 1 - step / step_count
+            goal = int((costs + heat * left * left * left * noise.random(size)).argmin())
             if goal != start:
                 low, high = min(start, goal), max(start, goal) + 1
-                order[low:high] = np.roll(order[low:high], 1 if goal < start else -1)
+                passed = order[low:high][order[low:high] != qubit]
+                order[low + (goal < start) :][: len(passed)], order[goal] = passed, qubit
                 sites[order[low:high]] = np.arange(low, high)
                 loads = np.concatenate([if_right[: goal + 1], if_left[goal:]])
         return order

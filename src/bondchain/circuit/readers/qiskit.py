@@ -35,6 +35,7 @@ from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
+MOST_COMPARED_CALLS = 256
 _STANDARD_NAMES = {
     gate.base_class: name
     for name, gate in get_standard_gate_name_mapping().items()
@@ -174,6 +175,12 @@ class CallCollector:
         """A sweep keeps its expressions here: see sweep.py."""
         return _angles(name, parameters)
 
+    def outline(self) -> Hashable | None:
+        """Equal only for the same calls in the same order. None if there are too many to compare."""
+        if len(self._batches) > 1 or self._call_count > MOST_COMPARED_CALLS:
+            return None
+        return self._qubit_count, *((gate.unfold, *map(tuple, lists)) for gate, lists in self._calls.items())
+
     def flush(self) -> list[Operations]:
         """End the present batch. Returns all batches so far."""
         groups = []
@@ -296,7 +303,7 @@ class GateConverter:
     def of(self, operation: Any) -> Gate:
         key = self._identity(operation)
         if key not in self._known:
-            if len(self._known) == BATCH:
+            if len(self._known) >= BATCH:
                 self._known.clear()
             self._known[key] = self._convert(operation), operation
         return self._known[key][0]
@@ -328,9 +335,15 @@ class GateConverter:
         calls.add(circuit, range(qubit_count))
         if calls.size > refusals.MAX_GATES:
             raise refusals.oversized_definition(name)
+        # A circuit from a file may have thousands of copies of one definition, each a separate object.
+        if (outline := calls.outline()) in self._known:
+            return replace(self._known[outline][0])  # A copy, so that its calls are grouped as they would be.
         body, keeps_steps = operations.join(calls.flush()), self.options.keeps_steps
         one_call = Operations(body.rows[None], body.matrices)
-        return operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, keeps_steps)
+        gate = operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, keeps_steps)
+        if outline is not None:
+            self._known[outline] = gate, None
+        return gate
 
 
 def is_channel(operation: Any) -> bool:
