@@ -2,7 +2,7 @@
 
 The *load* of a bond is the number of gates that have a qubit on either side of it. Entanglement grows with
 the load, and the worst bonds decide the error. So the *cost* of an order is the sum of the fourth powers of
-its loads. A gate that is the last on its qubits counts more: a cut between those is the most entangled.
+its loads.
 
 We take the cheapest of the given order and two greedy ones, and anneal it. The number of steps is fixed,
 and numbers are only multiplied and added, in turn, so a circuit gets the same order on every machine.
@@ -23,7 +23,6 @@ WORTH_MOVING = 0.9  # The given order stays unless another costs less than this 
 STEPS_PER_QUBIT = 40
 MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
 MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
-LAST_GATE_BONUS = 1
 MOST_GREEDY_PAIRS = 10**5  # With more, the greedy orders take long, and the circuit is too dense to gain.
 FIRST_HEAT = 30.0  # The noise of the first step, as a share of the mean cost of a bond.
 
@@ -34,15 +33,9 @@ class Ordering(NamedTuple):
 
 
 def choose_order(rows: Array, qubit_count: int) -> Ordering:
-    """It depends only on where the gates are, so a sweep anneals once."""
+    """It depends only on how many gates each pair of qubits has, so a sweep anneals once."""
     pairs = np.sort(rows[rows[:, 1] != NONE, :2], axis=1).astype(np.int64)
-    keys, last_gates = pairs[:, 0] * qubit_count + pairs[:, 1], np.full(qubit_count, NONE)
-    np.maximum.at(last_gates, pairs.ravel(), np.arange(pairs.size) // 2)
-    last_gates = last_gates[last_gates != NONE]
-    is_last_on_both = np.bincount(last_gates, minlength=len(keys)) == 2
-    keys, counts = np.unique(
-        np.append(keys, keys[is_last_on_both].repeat(LAST_GATE_BONUS)), return_counts=True
-    )
+    keys, counts = np.unique(pairs[:, 0] * qubit_count + pairs[:, 1], return_counts=True)
     return _choose(keys.tobytes(), counts.astype(np.int64).tobytes(), qubit_count)
 
 
