@@ -1,5 +1,7 @@
 # Route distant gates with a tethered traveller, and put gates in their earliest layer
 
+This is the first router. [ordering.md](ordering.md) tells what was built on it: the compiler now does reorder qubits.
+
 ## The problem
 
 A gate on distant qubits needs swaps, and each swap is a full factorisation that also truncates. The first

@@ -46,8 +46,8 @@ def run(
 ) -> Result:
     """Run a circuit and wait for its result. Bad input raises `BadInput` before any gate is applied.
 
-    Character i of a bit string is qubit i, which is the reverse of Qiskit's order. Bond i joins qubits i
-    and i+1. Where an option takes a list, one item will do.
+    Character i of a bit string is qubit i, which is the reverse of Qiskit's order. Bond i joins sites i
+    and i+1: see `Result.qubit_order`. Where an option takes a list, one item will do.
 
     Args:
         circuit: A Qiskit circuit, or the path of an OpenQASM 2, OpenQASM 3 or QPY file. A list of them

@@ -252,7 +252,7 @@ def _bonds(result: Result) -> Plate | None:
     if not (result.plain_bond_dimensions or has_timeline) or result.held_count < 2:
         return None
     if has_timeline:
-        figure, axes = _panel(4.0, "qubit", "seconds")
+        figure, axes = _panel(4.0, "site", "seconds")
         times = _running_times(frames)
         edges = np.concatenate([[0], (times[1:] + times[:-1]) / 2, times[-1:]])
         _paint_bonds(axes, result.held_count, edges, np.array([frame.bonds for frame in frames]))
@@ -262,12 +262,12 @@ def _bonds(result: Result) -> Plate | None:
             "wherever gates cost most. Long breaks in the run are shortened."
         )
     elif series:
-        figure, axes = _panel(4.0, "qubit", "layer")
+        figure, axes = _panel(4.0, "site", "layer")
         edges = np.append(series.layers[0] - 0.5, series.layers + 0.5)
         _paint_bonds(axes, result.held_count, edges, series.bond_dimensions)
         caption = "The bond dimension at each point of the series."
     else:
-        figure, axes = _panel(2.3, "qubit", "bond dimension")
+        figure, axes = _panel(2.3, "site", "bond dimension")
         axes.stairs(result.bond_dimensions, fill=True)
         caption = "The bond dimension at the end."
     return Plate("bonds", "Bonds and cuts" if has_timeline else "Bonds", caption, figure)

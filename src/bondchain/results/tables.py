@@ -199,6 +199,7 @@ def truncation_facts(result: Result) -> dict[str, str]:
 def gate_facts(result: Result) -> dict[str, str]:
     """What the compiler found, and which shortcuts were taken."""
     return {
+        "order of qubits": "chosen by the compiler" if result.qubit_order else "as given",
         "swaps for routing": f"{result.swap_count:,}",
         "symmetry": result.symmetry.describe(),
         "gates by blocks": f"{result.counts.block_gates:,}",

@@ -4,13 +4,13 @@ The *load* of a bond is the number of gates that have a qubit on either side of 
 the load, and the worst bonds decide the error. So the *cost* of an order is the sum of the fourth powers of
 its loads.
 
-We take the cheapest of the given order and two greedy ones, and anneal it. The number of steps is fixed,
+We take the cheapest of the given order and a few greedy ones, and anneal it. The number of steps is fixed,
 and numbers are only multiplied and added, in turn, so a circuit gets the same order on every machine.
 """
 
 import heapq
 import random
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -23,8 +23,17 @@ WORTH_MOVING = 0.9  # The given order stays unless another costs less than this 
 STEPS_PER_QUBIT = 40
 MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
 MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
-MOST_GREEDY_PAIRS = 10**5  # With more, the greedy orders take long, and the circuit is too dense to gain.
+MOST_GREEDY_PAIRS = 50_000  # With more, the greedy orders take long, and the circuit is too dense to gain.
 FIRST_HEAT = 30.0  # The noise of the first step, as a share of the mean cost of a bond.
+
+
+# A rule ranks a qubit by when it was found as a partner, and by the load that placing it next would add.
+_Rule = Callable[[int, int], tuple[int, int]]
+_GREEDY_RULES: list[_Rule] = [
+    lambda found, load: (found, load),  # Breadth first, as in Cuthill and McKee's order.
+    lambda found, load: (load, found),
+    lambda found, load: (load, -found),  # This one goes through a grid row by row.
+]
 
 
 class Ordering(NamedTuple):
@@ -90,12 +99,12 @@ class _Graph:
     def greedy_orders(self) -> Iterator[Array]:
         """Each order grows from where the one before it ended, which is at the rim of the graph."""
         order = np.arange(self._size)
-        for is_breadth_first in (True, True, False, False) * (len(self._weights) <= MOST_GREEDY_PAIRS):
-            order = self._grown(order[::-1].tolist(), is_breadth_first)
+        for rule in _GREEDY_RULES * 2 * (len(self._weights) <= MOST_GREEDY_PAIRS):
+            order = self._grown(order[::-1].tolist(), rule)
             yield order
 
-    def _grown(self, seeds: list[int], is_breadth_first: bool) -> Array:
-        """Keep adding a partner of the qubits so far: the first found, or the one that adds least load.
+    def _grown(self, seeds: list[int], rule: _Rule) -> Array:
+        """Keep adding a partner of the qubits so far: the one that the rule ranks first.
 
         Where there is none, go on from the first seed that is left.
         """
@@ -112,8 +121,7 @@ class _Graph:
                 for partner, weight in zip(partners, weights, strict=True):
                     if partner not in placed:
                         added_loads[partner] -= 2 * weight
-                        key = len(placed), added_loads[partner]
-                        heapq.heappush(waiting, (*(key if is_breadth_first else key[::-1]), partner))
+                        heapq.heappush(waiting, (*rule(len(placed), added_loads[partner]), partner))
         return np.array(list(placed))
 
     def annealed(self, order: Array) -> Array:

@@ -1,0 +1,1 @@
+# Choose the order of the qubits, and a route among several
