@@ -179,7 +179,10 @@ class CallCollector:
         """Equal only for the same calls in the same order. None if there are too many to compare."""
         if len(self._batches) > 1 or self._call_count > MOST_COMPARED_CALLS:
             return None
-        return self._qubit_count, *((gate.unfold, *map(tuple, lists)) for gate, lists in self._calls.items())
+        return self._qubit_count, *(
+            (gate.unfold, tuple(positions), tuple(angles), tuple(qubits))
+            for gate, (positions, angles, qubits) in self._calls.items()
+        )
 
     def flush(self) -> list[Operations]:
         """End the present batch. Returns all batches so far."""
