@@ -230,3 +230,9 @@ whose processes were killed, and its series and state were compared. The test no
 | `restarts_use_the_newest_manifest` | It skips the history of a job of shots, which has no manifests. `each_batch_is_saved_once` is new, and checks that job instead. All other jobs are checked as before |
 
 **Not yet checked.**
+
+## Points that were never saved
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `tests/simulation/test_lists.py`, the batch that is lost | It expects the batch that ran again under the same digest and size, but with attempt 2 in its name. It expected the very same name | A point's name now has its attempt, so that one which was never saved can be deleted | Not yet checked |

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import pytest
 
 from bondchain.protocol.leader.commands import Retune
+from bondchain.protocol.ledger import SavedBatch
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harness.limits import constants_set_to
@@ -54,7 +55,8 @@ def test_a_finished_list_runs_again_only_the_batch_that_is_lost(cluster):
     cluster.until(lambda: cluster.run.plan, within_s=600)
     assert [each.batches for each in cluster.run.plan.participants.values()] == [(lost.batch,)]
     cluster.finish()
-    assert set(cluster.saved.batches) == before
+    again = SavedBatch(lost.batch, lost.file.replace(".1.batch", ".2.batch"))  # The same bytes, by attempt 2.
+    assert set(cluster.saved.batches) == before - {lost} | {again}
 
 
 def test_a_suspended_list_gives_up_its_nodes_and_goes_on_where_it_was(cluster):

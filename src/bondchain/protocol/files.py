@@ -3,14 +3,15 @@
     r7/input/<digest>-<size>.program         what was submitted; kept on two machines
     r7/work/<digest>-<size>.program          a working copy, on each machine that computes
     r7/checkpoint-12/<digest>-<size>.npz     a shard
-    r7/points/<digest>-<size>.point          what was read at one layer
+    r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
 
 A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
 shares the inputs and working copies of the first.
 
 A name says what the bytes must be, so a file can be checked by itself and never changes. Folders are deleted
 whole, and only once the store says that they will never be needed again, so an order to delete does no harm
-however late it is carried out.
+however late it is carried out. The same goes for a point that an attempt wrote but never saved: its name has
+the attempt's number, so no later one can be taken for it.
 
 A machine that has the same bytes under another run's name copies them from there. A name of release
 0.1 is trusted only for its own run, because its digest can be forged (schemas/shards.py).
@@ -50,6 +51,14 @@ def job_of(run: str) -> str:
 
 def size_of(name: str) -> int:
     return int(name.rpartition("-")[2].partition(".")[0])
+
+
+def attempt_of(name: str) -> int | None:
+    """The attempt that wrote a point or a batch. None for any other file, and for those of release 0.1."""
+    match content_of(name).split("."):
+        case [_, attempt, _] if attempt.isdecimal():
+            return int(attempt)
+    return None
 
 
 def input_name(run: str, content: str) -> str:

@@ -124,6 +124,7 @@ class WritePoint(Task):
     """Gives the file's name."""
 
     point: Point
+    attempt: int
 
 
 class WriteBatch(Task):
@@ -131,6 +132,7 @@ class WriteBatch(Task):
 
     batch: Batch
     results: list[bytes | None]
+    attempt: int
 
 
 # Looking after a machine's files.
@@ -157,6 +159,8 @@ class FetchFile(Task):
 
 
 class DeleteFolder(Task):
+    """It may also name a single file."""
+
     folder: str
 
 

@@ -20,7 +20,7 @@ from bondchain.protocol.files import PARTIAL, FetchError, Transfer, folder_of
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import sync
 
-NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
+NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
 # From so many new folders on, one sync of everything is quicker. A file keeper that starts may find a hundred
 # thousand, and each would take four fsyncs.
@@ -197,9 +197,13 @@ class Disk:
                 self._system.sync_folder(folder)
         return found
 
-    def delete(self, folder: str) -> None:
-        assert re.fullmatch(r"\w+(/[\w-]+)?", folder), f"not a folder of ours: {folder!r}"
-        self._system.remove_folder(folder)
+    def delete(self, path: str) -> None:
+        """Remove a file, or a whole folder."""
+        if NAME.fullmatch(path):
+            self._system.remove(path)
+        else:
+            assert re.fullmatch(r"\w+(/[\w-]+)?", path), f"not a folder of ours: {path!r}"
+            self._system.remove_folder(path)
 
     def read(self, transfer: Transfer) -> Iterator[bytes]:
         """The bytes of the transfer's origin, from this disk or another machine's. Raises FetchError."""

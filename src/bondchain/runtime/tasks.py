@@ -46,12 +46,12 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
             return disk.write(checkpoint_folder(task.run, serial), ".npz", partial(write_sites, sites=sites))
-        case tasks.WritePoint(point):
+        case tasks.WritePoint(point, attempt):
             data = msgspec.msgpack.encode(point)
-            return disk.write(f"{task.run}/points", ".point", lambda file: file.write(data))
-        case tasks.WriteBatch(batch, results):
+            return disk.write(f"{task.run}/points", f".{attempt}.point", lambda file: file.write(data))
+        case tasks.WriteBatch(batch, results, attempt):
             data = msgspec.msgpack.encode((batch, [each and msgspec.Raw(each) for each in results]))
-            return disk.write(f"{task.run}/points", ".batch", lambda file: file.write(data))
+            return disk.write(f"{task.run}/points", f".{attempt}.batch", lambda file: file.write(data))
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))

@@ -32,7 +32,7 @@ def is_old_name(name: str) -> bool:
 
 
 def suffix_of(name: str) -> str:
-    return "." + name.rpartition(".")[2]
+    return "." + content_of(name).partition(".")[2]
 
 
 def content_name(file: IO[bytes], suffix: str, like: str = "") -> str:

@@ -7,10 +7,10 @@ repairs finish, which leaves the disks free for submissions and checkpoints.
 """
 
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Collection
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import checkpoint_folder, folder_of, job_of
+from bondchain.protocol.files import attempt_of, checkpoint_folder, folder_of, job_of, run_of
 from bondchain.protocol.ledger import Ledger, Manifest, Run, files_of
 
 ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
@@ -45,9 +45,9 @@ class Scrubber:
         return runs
 
 
-def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
-    """Folders that no later state of the store can need, since serials are never given out twice."""
-    dead = set()
+def dead_folders(ledger: Ledger, files: Collection[str]) -> tuple[str, ...]:
+    """Folders and points that no later state of the store can need, as no serial is given out twice."""
+    dead = {name for name in files if _is_abandoned_point(ledger, name)}
     for folder in {folder_of(name) for name in files}:
         run_id, _, kind = folder.partition("/")
         run = ledger.runs.get(run_id)
@@ -63,6 +63,15 @@ def dead_folders(ledger: Ledger, files: Iterable[str]) -> tuple[str, ...]:
             if _is_dead_checkpoint(run, manifests, int(serial)):
                 dead.add(folder)
     return tuple(sorted(dead))
+
+
+def _is_abandoned_point(ledger: Ledger, name: str) -> bool:
+    """Only the attempt that wrote a point can save it. Has that attempt ended without doing so?"""
+    run = ledger.runs.get(run_of(name))
+    if run is None or name in ledger.saved[run.id].copies or not name.startswith(f"{run.id}/points/"):
+        return False
+    attempt, last_ended = attempt_of(name), run.attempt - 1 if run.plan else run.attempt
+    return attempt is not None and attempt <= last_ended
 
 
 def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) -> bool:

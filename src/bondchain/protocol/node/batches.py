@@ -102,9 +102,8 @@ class BatchShare(RunShare):
         for batch, held in self._held.items():
             if held.write_at_s <= self._node.clock.now_s:
                 held.write_at_s = math.inf
-                self._node.effects.append(
-                    WriteBatch(batch, list(held.results.values()), run=self.attempt.run)
-                )
+                results, attempt = list(held.results.values()), self.attempt
+                self._node.effects.append(WriteBatch(batch, results, attempt.plan.attempt, run=attempt.run))
 
     def _see_written(self, held: _HeldBatch | None, result: object) -> None:
         if isinstance(result, Exception):

@@ -2,7 +2,7 @@
 
     scan     list the disk, to learn of files that nodes have written and of files that are gone
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
-    delete   the folders that the leader calls dead
+    delete   the folders and files that the leader calls dead
     scrub    read every file now and then, so that rot is found while there is still another copy
 
 A machine may hold a hundred thousand files. So an *inventory* tells the leader only what has changed, and a
@@ -147,7 +147,7 @@ class FileKeeper:
                 self._announce()
             case DeleteFolder(folder), _:
                 for name in sorted(self._files.of_run(run_of(folder))):
-                    if name.startswith(folder + "/"):
+                    if name == folder or name.startswith(folder + "/"):
                         self._remove(name)
                 self._announce()
         self._not_before_s[key] = now_s + (RETRY_S if has_failed else rest_s)

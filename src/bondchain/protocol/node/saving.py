@@ -201,7 +201,7 @@ class Points:
     """
 
     def __init__(self, attempt: AttemptContext) -> None:
-        self._node, self._run = attempt.node, attempt.run
+        self._node, self._run, self._attempt_number = attempt.node, attempt.run, attempt.plan.attempt
         self._held: dict[int, _HeldPoint] = {}  # By layer.
         self._written: dict[int, SavedPoint] = {}  # Those of them that are on the disk.
 
@@ -215,7 +215,7 @@ class Points:
 
     def write(self, point: Point) -> None:
         self._held[point.layer] = _HeldPoint(point, math.inf)
-        self._node.effects.append(WritePoint(point, run=self._run))
+        self._node.effects.append(WritePoint(point, self._attempt_number, run=self._run))
 
     def forget_through(self, saved_layer: int) -> None:
         for layer in [layer for layer in self._written if layer <= saved_layer]:
