@@ -19,7 +19,8 @@ import numpy as np
 from bondchain.circuit.operations import NONE
 from bondchain.mps.tensor import Array
 
-WORTH_MOVING = 0.9  # The given order stays unless another costs less than this share of it.
+WORTH_MOVING = 0.9  # The given order stays unless another costs less than this share of it,
+WORTH_FOLDING = 16  # or costs no more and makes the longest gate so many times shorter.
 STEPS_PER_QUBIT = 40
 MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
 MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
@@ -52,11 +53,15 @@ def choose_order(rows: Array, qubit_count: int) -> Ordering:
 def _choose(keys: bytes, counts: bytes, qubit_count: int) -> Ordering:
     graph = _Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
     best = given = np.arange(qubit_count)
-    if not graph.is_line(given) and not graph.is_uniform():
-        best = min([given, *graph.greedy_orders()], key=graph.cost)
-        if not graph.is_line(best):
+    if graph.longest_gate(given) > 1 and not graph.is_uniform():
+        best = min(
+            [given, *graph.greedy_orders()], key=lambda each: (graph.cost(each), graph.longest_gate(each))
+        )
+        if graph.longest_gate(best) > 1:
             best = min(best, graph.annealed(best), key=graph.cost)
-    if graph.cost(best) >= WORTH_MOVING * graph.cost(given):
+    # The swaps of one trip wait for each other. So a long ring is folded, and its trips run side by side.
+    is_far_shorter = WORTH_FOLDING * graph.longest_gate(best) <= graph.longest_gate(given)
+    if graph.cost(best) >= WORTH_MOVING * graph.cost(given) and not is_far_shorter:
         best = given
     return Ordering(tuple(best.tolist()), graph.cost(best))
 
@@ -77,9 +82,9 @@ class _Graph:
         self._partners = np.split(others[by_end], splits)
         self._partner_weights = np.split(np.tile(self._weights, 2)[by_end], splits)
 
-    def is_line(self, order: Array) -> bool:
+    def longest_gate(self, order: Array) -> int:
         sites = np.argsort(order)
-        return bool(np.all(abs(sites[self._firsts] - sites[self._seconds]) == 1))
+        return int(abs(sites[self._firsts] - sites[self._seconds]).max(initial=1))
 
     def is_uniform(self) -> bool:
         """If all pairs have about equally many gates, all orders cost about the same."""
