@@ -84,9 +84,10 @@ def test_a_shuffled_lattice_gets_its_narrowest_order(graph, least_cut):
     assert widest_cut(edges, order) == least_cut
 
 
-def test_a_long_ring_is_folded_so_that_its_gates_run_side_by_side():
-    edges = [(qubit, (qubit + 1) % 200) for qubit in [*range(0, 200, 2), *range(1, 200, 2)]]
-    assert compiled(kicked(edges, steps=10)).header.depth < 1000  # One trip a step would take 4,000.
+def test_a_shuffled_ring_is_laid_out_straight():
+    edges = np.array(shuffled(rustworkx.generators.cycle_graph(60).edge_list()))
+    sites = np.argsort(ordering.choose_order(edges, 60).order)[edges]
+    assert np.sum(np.ptp(sites, axis=1) > 1) == 1
 
 
 def test_the_program_depends_on_the_circuit_alone():

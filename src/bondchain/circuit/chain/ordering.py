@@ -19,8 +19,7 @@ import numpy as np
 from bondchain.circuit.operations import NONE
 from bondchain.mps.tensor import Array
 
-WORTH_MOVING = 0.9  # The given order stays unless another costs less than this share of it,
-WORTH_FOLDING = 16  # or costs no more and makes the longest gate so many times shorter.
+WORTH_MOVING = 0.9  # The given order stays unless another costs less than this share of it.
 STEPS_PER_QUBIT = 40
 MOST_STEPS = 5_000  # They take 0.15 s on a hundred qubits,
 MOST_SITE_STEPS = 10**7  # and each takes time in proportion to the length of the chain.
@@ -53,15 +52,14 @@ def choose_order(rows: Array, qubit_count: int) -> Ordering:
 def _choose(keys: bytes, counts: bytes, qubit_count: int) -> Ordering:
     graph = _Graph(np.frombuffer(keys, np.int64), np.frombuffer(counts, np.int64), qubit_count)
     best = given = np.arange(qubit_count)
-    if graph.longest_gate(given) > 1 and not graph.is_uniform():
-        best = min(
-            [given, *graph.greedy_orders()], key=lambda each: (graph.cost(each), graph.longest_gate(each))
-        )
-        if graph.longest_gate(best) > 1:
+    if graph.distant_pairs(given) and not graph.is_uniform():
+        # A ring costs the same folded as laid out straight. But straight, a cap loses its one long gate's
+        # entanglement once, and folded it loses some at every bond.
+        orders = [given, *graph.greedy_orders()]
+        best = min(orders, key=lambda order: (graph.cost(order), graph.distant_pairs(order)))
+        if graph.distant_pairs(best):
             best = min(best, graph.annealed(best), key=graph.cost)
-    # The swaps of one trip wait for each other. So a long ring is folded, and its trips run side by side.
-    is_far_shorter = WORTH_FOLDING * graph.longest_gate(best) <= graph.longest_gate(given)
-    if graph.cost(best) >= WORTH_MOVING * graph.cost(given) and not is_far_shorter:
+    if graph.cost(best) >= WORTH_MOVING * graph.cost(given):
         best = given
     return Ordering(tuple(best.tolist()), graph.cost(best))
 
@@ -82,9 +80,9 @@ class _Graph:
         self._partners = np.split(others[by_end], splits)
         self._partner_weights = np.split(np.tile(self._weights, 2)[by_end], splits)
 
-    def longest_gate(self, order: Array) -> int:
+    def distant_pairs(self, order: Array) -> int:
         sites = np.argsort(order)
-        return int(abs(sites[self._firsts] - sites[self._seconds]).max(initial=1))
+        return int(np.sum(abs(sites[self._firsts] - sites[self._seconds]) > 1))
 
     def is_uniform(self) -> bool:
         """If all pairs have about equally many gates, all orders cost about the same."""
