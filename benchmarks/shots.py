@@ -36,6 +36,7 @@ from bondchain.frontend.execution import Execution
 from bondchain.frontend.options import make_job
 
 CUTOFF = 1e-14
+ROUNDING = 1e-4  # Of a value, in single precision and under truncation.
 MOST_STANDARD_ERRORS = 5.0
 
 
@@ -112,6 +113,7 @@ def distances(result: bondchain.Result, aer_z: np.ndarray) -> tuple[float, float
     """In standard errors: the root mean square over the qubits for <Z>, and the one for the mean of <Z>²."""
     count, aer_count = result.trajectory_count, len(aer_z)
     variances = result.errors**2 * (1 + count / aer_count)  # We have more shots to tell the spread from.
+    variances += ROUNDING**2  # A qubit that was measured last has the same value in every shot.
     of_means = np.sqrt(np.mean((result.values - aer_z.mean(axis=0)) ** 2 / variances))
     square, aer_squares = (
         np.mean(result.values**2 + (count - 1) * result.errors**2),
