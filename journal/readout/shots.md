@@ -53,7 +53,7 @@ outcomes at caps 32, 16 and 8 as at 64. So the docs advise running half the cap 
 
 `python -m benchmarks.shots`, on 100 qubits at bond 64, on two cores of a shared AMD EPYC. Our time includes compiling and starting the workers.
 
-BENCH
+
 
 **Aer's LAPACK mode crashes on this processor,** so these are against its own SVD. On a Xeon, the faster of the two took 10.5 times as long as we did for a unitary circuit at this cap.
 Most of our time is in the kernel: 0.46 of 0.53 s for a noisy shot, and 0.78 of 0.92 s for a monitored one. So we found nothing to mend here, and
