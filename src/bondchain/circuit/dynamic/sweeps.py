@@ -1,9 +1,9 @@
 """Put a routed circuit's gates and events into as few steps as we can.
 
 An event that draws from the state needs two staircases of steps, a *sweep* (mps/dynamic/recipes.py). So the
-scheduler works in rounds. It runs all that needs no sweep, until only such draws are ready. Then one sweep
+scheduler works in rounds. It follows the circuit up to a gate that comes after such draws, and then one sweep
 serves them all. Each of its steps also takes in whatever has become ready on its two sites, so the staircases
-do gates of the circuit on their way.
+do the next gates on their way. Gates get no further ahead, since measuring first keeps the bonds small.
 
 A sweep stops at a *closed* bond, which nothing is entangled across. In a product state all bonds are closed.
 A gate opens its bond, and measuring the qubit at the end of an open stretch closes one again. A qubit that
@@ -12,6 +12,8 @@ See journal/compiler/dynamic-circuits.md.
 """
 
 from collections import defaultdict, deque
+from heapq import heappop, heappush
+from itertools import count
 from typing import NamedTuple
 
 from bondchain.circuit.dynamic.events import MEASURE, RESET, Matrices, bits_in, is_fixed, on_left
@@ -28,11 +30,16 @@ class Step(NamedTuple):
 class _Operation:
     """A gate or an event, on one site or on two neighbours."""
 
-    __slots__ = "action", "missing_bits", "sites"
+    __slots__ = "action", "missing_bits", "position", "sites"
 
-    def __init__(self, sites: tuple[int, ...], action: Action) -> None:
-        self.sites, self.action = sites, action
+    def __init__(self, sites: tuple[int, ...], action: Action, position: int) -> None:
+        self.sites, self.action, self.position = sites, action, position
         self.missing_bits = 0  # How many of those that it reads have yet to be written.
+
+    @property
+    def can_be_held(self) -> bool:
+        """Nothing on other sites waits for it, so it may wait for the next step on its own."""
+        return len(self.sites) == 1 and not (self.action.bits or self.action.draws_from_state)
 
 
 class StepScheduler:
@@ -45,7 +52,8 @@ class StepScheduler:
         self._products: dict[tuple[int, int], Action] = {}
         self._queues: list[deque[_Operation]] = [deque() for _ in range(site_count)]
         self._held: dict[int, list[Action]] = defaultdict(list)  # On one site, waiting for its next step.
-        self._woken: list[int] = []  # The sites whose next operation may have become ready.
+        self._positions = count()  # In the circuit.
+        self._woken: list[tuple[int, int]] = []  # A heap of the position and a site of what may be ready.
         self._written: set[int] = set()
         self._readers: dict[int, list[_Operation]] = defaultdict(list)  # Of the bits not yet written.
         # The last entry stands for the missing bonds beyond both ends.
@@ -53,14 +61,14 @@ class StepScheduler:
         self._is_lone = [starts_as_product] * site_count
 
     def add(self, sites: tuple[int, ...], action: Action) -> None:
-        operation = _Operation(sites, action)
+        operation = _Operation(sites, action, next(self._positions))
         for bit in sorted(bits_in(action.condition) - self._written) if action.condition != 1 else ():
             self._readers[bit].append(operation)
             operation.missing_bits += 1
         for site in sites:
-            if not self._queues[site]:
-                self._woken.append(site)
             self._queues[site].append(operation)
+            if len(self._queues[site]) == 1:
+                self._wake(site)
 
     def add_barrier(self) -> None:
         self.finish()
@@ -68,37 +76,56 @@ class StepScheduler:
 
     def finish(self) -> None:
         while self._woken:
-            for site in sorted(self._run_until_draws()):
-                if (operation := self._ready(site)) and self._needs_sweep(operation):
+            for site, operation in sorted(self._run_until_draws().items()):
+                if self._ready(site) is operation:  # Otherwise an earlier sweep has served it.
                     is_at_an_end = len(operation.sites) == 1 and not self._is_open[site]
                     self._sweep(site - 1 if is_at_an_end else operation.sites[0])
         for site in sorted(self._held):
             if site in self._held:
                 self._step(min(site, self._last_bond))
 
-    def _run_until_draws(self) -> set[int]:
-        """Returns the sites that wait for a sweep."""
-        waiting = set()
+    def _run_until_draws(self) -> dict[int, _Operation]:
+        """Go on in the circuit's order, up to a gate that follows a draw. Returns the draws, by site."""
+        waiting: dict[int, _Operation] = {}
         while self._woken:
-            if (operation := self._ready(site := self._woken.pop())) is None:
+            position, site = heappop(self._woken)
+            if (operation := self._ready(site)) is None or operation.position != position:
                 continue
-            action = operation.action
             if self._needs_sweep(operation):
-                waiting.add(site)
-            elif len(operation.sites) == 1 and not (action.bits or action.draws_from_state):
-                self._held[site].append(self._take(operation))
+                waiting[site] = operation
+            elif operation.can_be_held:
+                self._hold(site)
+            elif len(operation.sites) == 2 and waiting:
+                self._wake(site)
+                break
             else:
                 self._step(min(operation.sites[0], self._last_bond))
         return waiting
 
+    def _hold(self, site: int) -> None:
+        while (operation := self._ready(site)) and operation.can_be_held:
+            self._held[site].append(self._take(operation))
+
+    def _will_be_open(self, bond: int) -> bool:
+        """Is it open, or would a step on it find a gate ready that opens it?"""
+        if self._is_open[bond] or not 0 <= bond <= self._last_bond:
+            return self._is_open[bond]
+        self._hold(bond)
+        self._hold(bond + 1)
+        return bool((operation := self._ready(bond)) and operation.sites == (bond, bond + 1))
+
+    def _wake(self, site: int) -> None:
+        if self._queues[site]:
+            heappush(self._woken, (self._queues[site][0].position, site))
+
     def _sweep(self, drawing_bond: int) -> None:
         """Sweep the open stretch around a bond on which a draw is ready."""
         bond = last_draw = drawing_bond
-        while self._is_open[bond - 1]:  # Warm gates have left the Schmidt values rough, so begin at its end.
+        while self._will_be_open(bond - 1):  # Warm gates leave the Schmidt values rough, so begin at its end.
             bond -= 1
         while True:
             last_draw = bond if self._step(bond, Staircase.RIGHTWARD) else last_draw
-            if bond >= drawing_bond and not self._is_open[bond + 1]:
+            if bond >= drawing_bond and not self._will_be_open(bond + 1):
                 break
             bond += 1
         last_site, first_site = bond + 1, last_draw
@@ -151,7 +178,7 @@ class StepScheduler:
         sites, action = operation.sites, operation.action
         for site in sites:
             self._queues[site].popleft()
-        self._woken += sites
+            self._wake(site)
         if len(sites) == 2:
             self._is_open[sites[0]] = True
             self._is_lone[sites[0]] = self._is_lone[sites[1]] = False
@@ -161,7 +188,8 @@ class StepScheduler:
             self._written.add(bit)
             for reader in self._readers.pop(bit, ()):
                 reader.missing_bits -= 1
-                self._woken += () if reader.missing_bits else reader.sites
+                if not reader.missing_bits:
+                    self._wake(reader.sites[0])
         return action
 
     def _with_gates_fused(self, actions: list[Action]) -> list[Action]:
