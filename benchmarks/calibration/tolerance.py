@@ -64,7 +64,7 @@ class Circuit:
         self.singles = [f"Z{i}" for i in range(n)]
         self.pairs = [f"{p}{i} {p}{i + 1}" for i in range(n // 4, 3 * n // 4) for p in "XZ"]
         self.everything = (*self.singles, *self.pairs, f"mean ZZ = {bonds}")
-        sums = parse_observables(self.everything, n)
+        sums = parse_observables(tuple(self.everything), n)
         self.exact: dict[str, list[float]] = {name: [] for name in sums}
         for oracle in map(cache, ORACLES[family.oracle](n, stretches)):
             for name, terms in sums.items():

@@ -88,8 +88,8 @@ def fuse(rows: Array, matrices: Array, qubit_count: int) -> tuple[Array, Array]:
 
     def run(room: Array | None) -> tuple[Array, int]:
         blocks, last = rows.copy(), np.full(qubit_count, NONE, np.int32)
-        address = None if room is None else room.ctypes
-        return blocks, _library.fuse(blocks.ctypes, len(blocks), last.ctypes, address, given)
+        address = None if room is None else room.ctypes.data
+        return blocks, _library.fuse(blocks.ctypes.data, len(blocks), last.ctypes.data, address, given)
 
     blocks, total = run(None)
     if total == given:
@@ -98,6 +98,16 @@ def fuse(rows: Array, matrices: Array, qubit_count: int) -> tuple[Array, Array]:
     room[:given] = matrices
     blocks, _ = run(room)
     return blocks.compress(blocks[:, 2] != NONE, axis=0), room
+
+
+def multiply(room: Array) -> None:
+    """Make room[2, k] the product room[1, k] @ room[0, k], by fusing them on two qubits of their own."""
+    count = room.shape[1]
+    assert room.shape == (3, count, 4, 4) and room.dtype == complex and room.flags.c_contiguous
+    rows, numbers = np.empty((count, 2, 3), np.int32), np.arange(2 * count, dtype=np.int32)
+    rows[:, :, :2], rows[:, :, 2] = numbers.reshape(count, 1, 2), numbers.reshape(2, count).T
+    last = np.full(2 * count, NONE, np.int32)
+    _library.fuse(rows.ctypes.data, 2 * count, last.ctypes.data, room.ctypes.data, 2 * count)
 
 
 def earliest_layers(rows: Array, qubit_count: int) -> Array:

@@ -202,13 +202,10 @@ def fuse(operations: Operations, qubit_count: int) -> Operations:
 
 def multiply(first: Array, second: Array) -> Array:
     """first @ second for stacks of 4x4 matrices. Unlike NumPy, it gives the same bits on every processor."""
-    first, second = np.broadcast_arrays(first, second)
-    count = first.size // 16
-    rows = np.empty((count, 2, 3), np.int32)  # Each product is two gates on a pair of qubits of its own.
-    rows[:, :, :2] = np.arange(2 * count).reshape(count, 1, 2)
-    rows[:, :, 2] = np.arange(2 * count).reshape(2, count).T
-    _, matrices = loops.fuse(rows, np.array([second, first], complex).reshape(-1, 4, 4), 2 * count)
-    return matrices[2 * count :].reshape(first.shape)
+    room = np.empty((3, *np.broadcast(first, second).shape), complex)
+    room[0], room[1] = second, first
+    loops.multiply(room.reshape(3, -1, 4, 4))
+    return np.asarray(room[2])
 
 
 def adjoint(matrices: Array) -> Array:

@@ -32,7 +32,7 @@ from bondchain.reference.loop import OnGate, is_users_state, run_job, run_refere
 from bondchain.reference.members import MemberRunner
 from bondchain.reference.state import load_state, save_state
 from bondchain.results.ladder import Ladder
-from bondchain.results.members import ListedCircuit, ListOutline, MemberList
+from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, MemberList
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
@@ -156,6 +156,8 @@ class Execution:
     def on_this_host(self, host: HostOptions) -> Result:
         """Unless a cluster was asked for, the job runs in this process for as long as that looks quicker."""
         needs_cluster = host != HostOptions() or self._tuning != Tuning() or self._job.is_large
+        if not needs_cluster and len(self._job.members) * OVERHEAD_S > WORKER_START_S:
+            pool.start_ahead()
         with ExitStack() as stack:
             # The cluster starts while we compile.
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None

@@ -6,7 +6,8 @@ Nothing here touches a tensor, so a bad request is refused before the run starts
 import hashlib
 import math
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
+from functools import lru_cache
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -256,8 +257,9 @@ def observable_name(text: str) -> str:
     return text.rpartition("=")[0].strip() or text
 
 
-def parse_observables(texts: Sequence[str], qubit_count: int) -> dict[str, PauliSum]:
-    """By name. With none, Z on every qubit."""
+@lru_cache(maxsize=1)  # All points of a sweep ask for the same.
+def parse_observables(texts: tuple[str, ...], qubit_count: int) -> dict[str, PauliSum]:
+    """By name. With none, Z on every qubit. Callers share the answer, and must not change it."""
     parsed: dict[str, PauliSum] = {}
     room = MAX_TERMS
     for text in texts or [f"Z{qubit}" for qubit in range(qubit_count)]:

@@ -144,6 +144,11 @@ class MemberPool:
             for worker, _, _ in busy.values():
                 self._end(worker)
 
+    def start_ahead(self) -> None:
+        """One for each core, unless they are there."""
+        for worker in [self._take() for _ in range(children.usable_cores())]:
+            self._put_back(worker)
+
     def has_idle_workers(self) -> bool:
         """It also buries those that have ended."""
         with self._lock:

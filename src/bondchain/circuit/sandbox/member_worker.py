@@ -3,6 +3,7 @@
 It can reach no files but our code. It trusts its parent, and gets pickles. The parent takes only data.
 """
 
+import os
 import pickle
 import socket
 import traceback
@@ -33,6 +34,9 @@ def main() -> None:
     parent, arithmetic = Connection(descriptors[0]), own_arithmetic()
     compiler_digest()  # Both digests are kept in files, which are about to be out of reach.
     confine_to(None)
+    # By default a worker would take the core of the parent that wakes it, while others wait for their work.
+    with suppress(OSError):
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     while parent.poll(IDLE_S):
         reply = _run(*pickle.loads(parent.recv_bytes()))
         reply.arithmetic = arithmetic

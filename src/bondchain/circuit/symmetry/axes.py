@@ -28,7 +28,6 @@ from bondchain.circuit.library import times
 from bondchain.circuit.operations import NONE, RoutedGates, adjoint, distinct, multiply
 from bondchain.mps.basis import USERS_AXIS, SiteBases, basis_matrices, lean
 from bondchain.mps.tensor import Array
-from bondchain.mps.travel import gate_speeds
 
 LARGEST_NOISE = 2e-10  # In an entry of a gate. Qiskit's synthesis now and then leaves 5e-11.
 BATCH = 2**11  # Matrices at a time: few enough to stay in the cache.
@@ -74,8 +73,12 @@ def may_carry_an_axis(gates: RoutedGates, site_count: int) -> bool:
     on_two_fresh = chosen[1:][chosen[1:] == chosen[:-1]]
     diagonals = np.concatenate([z_alone, np.tile([1, -1, -1, 1], (len(on_two_fresh), 1))])
     matrices = gates.matrices[gates.numbers[np.append(chosen, on_two_fresh)]]
-    # An operator is a product if it has no operator entanglement, and so no speed.
-    return bool(np.any(gate_speeds(matrices * diagonals[:, None] @ adjoint(matrices)) < 1e-2))
+    images = matrices * diagonals[:, None] @ adjoint(matrices)
+    # With the left qubit's indices as the row, a product is a matrix of rank one, whose square is then pure.
+    by_qubit = images.reshape(-1, 2, 2, 2, 2).swapaxes(2, 3).reshape(-1, 4, 4)
+    squares = by_qubit @ adjoint(by_qubit)
+    purities = np.sum(abs(squares) ** 2, axis=(1, 2)) / np.sum(abs(by_qubit) ** 2, axis=(1, 2)) ** 2
+    return not np.all(purities < 1 - 1e-12)
 
 
 class AxisTracer:
