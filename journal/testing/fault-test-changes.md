@@ -219,6 +219,7 @@ whose processes were killed, and its series and state were compared. The test no
 | The campaign's load | A seventh researcher, `gus`, submits trajectories. The other six draw what they drew | The same | Not yet checked |
 | `tests/faults/jobs.py`, `caller.py` | A job may be a trajectory, whose reference gets its seed. A site's digest covers its classical bits, if it has any | The same | Not yet checked |
 | `tests/simulation/harness/substitutes.py` | It imports `MemberRunner` from `reference/` | The class moved: see [sweeps](../sharing/sweeps.md) | Not yet checked |
+| `tests/faults/scenes/test_lists.py`, `traps/sitecustomize.py` | A new scene and its trap, in which a worker process crashes during a sweep. The other scene is as it was | [Sweeps](../sharing/sweeps.md) | Not yet checked |
 
 ## Shots as the members of one job
 

@@ -3,11 +3,15 @@
 import json
 from pathlib import Path
 
+import numpy as np
+from qiskit import qpy
+from qiskit.circuit.library import efficient_su2
+
 from tests.command import bondchain, result_of
 from tests.faults.jobs import Job
 from tests.faults.promises.runs import differences
 from tests.faults.record import Line
-from tests.faults.scene import IMPATIENT_S, JOB, Scene
+from tests.faults.scene import IMPATIENT_S, JOB, PATIENT_S, Scene
 from tests.faults.scenes.test_ladders import environment_for
 
 SETTINGS = "--max-bond", 16, "--shots", 5, "--seed", 1
@@ -74,5 +78,38 @@ def result_under_blows(tmp_path: Path, *arguments: object) -> Line:
         assert len({event["node"] for event in s.events("batch")}) > 1
         assert [run["run"] for run in s.settled(s.operator.runs)] == [s.run] and not cluster.crashes()
         return result
+    finally:
+        cluster.kill(*cluster.hosts)
+
+
+def test_a_worker_process_crashes_in_the_middle_of_a_sweep(tmp_path: Path) -> None:
+    circuit = efficient_su2(10, reps=6, entanglement="linear")
+    values = np.random.default_rng(0).uniform(-3, 3, (MEMBER_COUNT, circuit.num_parameters))
+    with (tmp_path / "c.qpy").open("wb") as file:
+        qpy.dump(circuit, file)
+    np.save(tmp_path / "values.npy", values)
+    sweep = tmp_path / "c.qpy", "--parameters", tmp_path / "values.npy", *SETTINGS
+    bondchain("reference", *sweep, "--out", tmp_path / "plain.json", check=True)
+    expected = json.loads((tmp_path / "plain.json").read_text())["members"]
+    s = Scene(tmp_path, PATIENT_S, 1, JOB)
+    cluster = s.cluster
+    try:
+        s.allow(MEMBER_COUNT // 2)
+        cluster.start(*cluster.hosts)
+        s.wait_for_machines()
+        s.run = bondchain("submit", *sweep, env=environment_for(cluster), check=True).stdout.strip()
+        s.wait_for_event("batch")
+
+        s.traps.arm("worker", "nothing more")
+        s.allow(MEMBER_COUNT)
+        s.traps.wait("worker")
+        assert "(SIGSEGV), in member" in s.wait_for_event("isolated")["reason"]
+        result = s.finish()
+
+        assert [[each[key] for key in SAME] for each in result["members"]] == [
+            [each[key] for key in SAME] for each in expected
+        ]
+        saved = [number for event in s.events("batch") for number in range(event["first"], event["stop"])]
+        assert sorted(saved) == list(range(MEMBER_COUNT)) and not cluster.crashes()
     finally:
         cluster.kill(*cluster.hosts)

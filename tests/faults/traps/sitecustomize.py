@@ -200,6 +200,13 @@ def member(perform, task, disk):
     return perform(task, disk)
 
 
+@wrap("bondchain.runtime.members", "_Worker.send")
+def worker(send, own_worker, *args):
+    """A worker process crashes as it is given a member. It is confined, and so cannot read traps itself."""
+    reach("worker", before_acting=partial(own_worker.child.process.send_signal, signal.SIGSEGV))
+    return send(own_worker, *args)
+
+
 @wrap("bondchain.runtime.tasks", "read_sites")
 def restart(read_sites, *args, **kwargs):
     reach("load")
