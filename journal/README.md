@@ -112,6 +112,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 |---|---|
 | [fair-shares.md](sharing/fair-shares.md) | Seats first, then shares, then nodes |
 | [jobs-and-members.md](sharing/jobs-and-members.md) | A job has members and a policy that names them. Large ones are runs, and small ones go out in batches |
+| [sweeps.md](sharing/sweeps.md) | A sweep is read once and travels as angles, and small members run in worker processes |
 | [busy-queue.md](sharing/busy-queue.md) | What a busy queue showed |
 | [api-on-starlette.md](sharing/api-on-starlette.md) | The HTTP API |
 | [checking-programs.md](sharing/checking-programs.md) | Checking every program, whoever sends it |

@@ -104,6 +104,7 @@ Milliseconds for each member, from the first batch dealt to the last saved. Medi
 Turns lost as often as they gained, and are gone. **A node's threads do not speed up members of a few milliseconds; only more nodes do.** So
 `bondchain run` starts a node for each core if a list has 32 members. A shared cluster with one node for each machine runs about 400 tiny members
 a second on each. Processes under a node would mend that, but its checks of CPU time, memory and crashes would have to follow them there.
+[That has been built since](sweeps.md), and the node for each core is gone.
 
 ### Measured
 10,000 circuits of 12 qubits, sent by an ordinary user to two nodes of one thread, took 80 s: 52 to compile here, about 20 to send and check in
@@ -118,9 +119,7 @@ We expected 250 lines, and it took about 1,050 with comments: the list's files, 
 
 ### Where sweeps and shots go
 The protocol knows of a member only its number, `cost_s`, `memory_bytes`, `gate_count` and `is_large`. All else is behind `MemberList.circuit(number)`
-and `runtime/members.py`. A sweep that compiles each shape once, or shots that differ in a seed, give `MemberList` another way to make member
-*k*, in place of one program for each. A shared start goes in `Inputs.start`, whose files are already saved and repaired; `_open_list` would load it once
-for all members. A `Policy` that subclasses `CircuitList` combines the results. Beyond 65,536 members, one member should stand for several shots.
+and `reference/members.py`. So [sweeps](sweeps.md) and shots only had to give `MemberList` another way to make member *k*.
 
 ## Tests
 The simulator's ladder seeds hold each member's run to all promises of a run, against a reference at that cap alone, and the job to the
