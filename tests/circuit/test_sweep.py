@@ -14,6 +14,7 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.shape import FixedCalls, SweptCalls, decode_shape, with_program
 from bondchain.circuit.sweep import compile_points
 from bondchain.errors import BadInput
+from bondchain.mps import program
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
 from bondchain.results.members import ListedCircuit
@@ -37,9 +38,11 @@ def compiled(source, values, request=None):
 
 def assert_as_alone(circuit, has_shape=True, request=None):
     values, options = points_for(circuit), CompileOptions.to_read(request or Request(), max_bond=8)
-    for point, row in zip(compiled(circuit, values, request), values, strict=True):
-        assert bool(point.shape) == has_shape
-        assert with_program(point).data == program_of(circuit.assign_parameters(row), options)
+    points = compiled(circuit, values, request)
+    assert {bool(point.shape) for point in points} == {has_shape}
+    for member, row in zip(list(map(with_program, points)), values, strict=True):
+        program._last_written.clear()  # The points have reused each other's pages, and this must not.
+        assert member.data == program_of(circuit.assign_parameters(row), options)
 
 
 def random_circuit(seed):

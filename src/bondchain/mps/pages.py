@@ -64,6 +64,12 @@ def encode(history: int, steps: Array, slots: Array, places: Array, matrices: Ar
     return hashes + planes.tobytes() + axes.astype("<f8").tobytes()
 
 
+def with_matrices(raw: bytes, matrices: Array) -> bytes:
+    """The same page for other matrices in the same places."""
+    history, _ = _HASHES.unpack_from(raw)
+    return _HASHES.pack(history, xxhash.xxh3_64_intdigest(matrices.tobytes())) + raw[_HASHES.size :]
+
+
 def decode(raw: bytes, site: int, clocks: range, has_axes: bool, gather: Callable[[Array], Array]) -> Page:
     """The page of the steps with these clocks. `gather` fetches matrices by their numbers in the file."""
     count = len(clocks)

@@ -39,6 +39,7 @@ CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few millis
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7
 MAX_BARRIERS = 10**5
+MOST_REUSED_GATES = 4096  # See _WrittenPages.
 _MATRIX_BYTES = 16 * 16
 _MAX_INDEX_BYTES = 8 * MAX_LAYERS + 2**24  # The other tables are far smaller than that of the layers.
 
@@ -368,12 +369,21 @@ def write_program(
         recipe_numbers = None
     writer = ProgramWriter(file, header)
 
+    may_reuse = len(bonds) <= MOST_REUSED_GATES and not bases and recipe_numbers is None
+    structure = (
+        (site_count, len(bonds), *map(np.ndarray.tobytes, (layers, bonds, numbers))) if may_reuse else None
+    )
+    if written := _last_written.get(structure):
+        written.write_again(writer, matrices)
+        return writer.finish(header, written.page_steps, layers, bonds)
+
     # Sorted by bond, the gates on the left and the right bond of a site lie side by side.
     by_bond = np.argsort(bonds.astype(np.min_scalar_type(site_count)), kind="stable")
     edges = np.concatenate([[0, 0], np.cumsum(np.bincount(bonds, minlength=site_count))])
     doubled_layers, numbers = layers[by_bond].astype(np.uint32) << 1, numbers[by_bond]
     table = _MatrixTable(writer, matrices, np.split(numbers, edges[2:-1]))
     page_steps, final_axes = table.page_steps if recipe_numbers is None else pages.SHORT_PAGE_STEPS, []
+    kept_pages = []
     for site in range(site_count):
         start, middle, stop = edges[site : site + 3].tolist()
         steps = doubled_layers[start:stop] + (np.arange(start, stop) >= middle)  # As in pages.encode.
@@ -386,16 +396,40 @@ def write_program(
         for first in range(0, len(steps) + 1, page_steps):
             page, page_axes = steps[first : first + page_steps], axes[first : first + page_steps + 1]
             on_right_bond = own_numbers[first : first + page_steps][page & 1 == 1]
-            raw = pages.encode(history, page, *table.select(on_right_bond), page_axes)
+            slots, places, own_matrices = table.select(on_right_bond)
+            raw = pages.encode(history, page, slots, places, own_matrices, page_axes)
+            if may_reuse:
+                kept_pages.append((raw, places))
             if recipe_numbers is not None:
                 of_gates = recipe_numbers[by_bond[start + order[first : first + page_steps]]]
                 raw = recipe_table.encode(np.where(page & 1, of_gates, NO_RECIPE), recipes, matrices) + raw
             writer.add_page(raw)
             history = history_after(history, page >> 1, (page & 1).astype(np.int64) + (site - 1))
 
+    if may_reuse:
+        _last_written.clear()
+        _last_written[structure] = _WrittenPages(
+            table.number_at[table.number_at >= 0], page_steps, kept_pages
+        )
     if bases and np.any(bases.start_axes != USERS_AXIS):
         header = replace(header, start_axes=tuple(map(tuple, bases.start_axes.tolist())))
     return writer.finish(replace(header, final_axes=tuple(final_axes)), page_steps, layers, bonds)
+
+
+class _WrittenPages(Struct, frozen=True):
+    """Those of the last small program. The next point of a sweep mostly differs in its matrices alone."""
+
+    numbers: Array  # Of the matrices, in the order of the file.
+    page_steps: int
+    raw_pages: list[tuple[bytes, Array]]  # Each with the places of its matrices.
+
+    def write_again(self, writer: ProgramWriter, matrices: Array) -> None:
+        writer.add_matrices(in_order := np.asarray(matrices, "<c16")[self.numbers])
+        for raw, places in self.raw_pages:
+            writer.add_page(pages.with_matrices(raw, in_order[places]))
+
+
+_last_written: dict[object, _WrittenPages] = {}  # By the layers, bonds and numbers of its gates.
 
 
 class _MatrixTable:
@@ -406,13 +440,13 @@ class _MatrixTable:
 
     def __init__(self, writer: ProgramWriter, matrices: Array, numbers_by_bond: list[Array]) -> None:
         self._matrices, self.page_steps, count = np.asarray(matrices, "<c16"), pages.LONG_PAGE_STEPS, 0
-        self._place_of, self._number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
+        self._place_of, self.number_at, self._slot_at = np.full((3, len(matrices)), -1, np.int32)
         for numbers in numbers_by_bond:
             used = _distinct(numbers)
             new = used[self._place_of[used] < 0]
             writer.add_matrices(self._matrices[new])
             places = count + np.arange(len(new))
-            self._place_of[new], self._number_at[places], count = places, new, count + len(new)
+            self._place_of[new], self.number_at[places], count = places, new, count + len(new)
             if len(used) > pages.PAGE_MATRICES:
                 self.page_steps = pages.SHORT_PAGE_STEPS
 
@@ -421,7 +455,7 @@ class _MatrixTable:
         places = self._place_of[numbers]
         used = _distinct(places)
         self._slot_at[used] = np.arange(len(used))
-        return self._slot_at[places], used, self._matrices[self._number_at[used]]
+        return self._slot_at[places], used, self._matrices[self.number_at[used]]
 
 
 def _distinct(numbers: Array) -> Array:
