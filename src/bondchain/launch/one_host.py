@@ -13,14 +13,13 @@ import fcntl
 import hashlib
 import math
 import os
-import random
 import shutil
 import signal
 import socket
 import tempfile
 import time
 from collections.abc import Iterable
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing, nullcontext, suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -38,6 +37,7 @@ from bondchain.runtime.store.store import StoreError
 from bondchain.schemas.status import MachineStatus, Process
 from bondchain.system import children, files
 from bondchain.system.children import usable_cores
+from bondchain.system.ports import PortClaims
 
 if TYPE_CHECKING:
     from bondchain.client import Client
@@ -153,28 +153,32 @@ def start(folder: Path, options: HostOptions, attached: bool) -> tuple[Config, c
     """Start the cluster's supervisor. If it is `attached`, it ends when its control socket is closed.
 
     The supervisor may have been started already, to import ahead. So it gets its folder over that socket,
-    together with the open lock and log.
+    together with the open log, the lock, and the claims on its ports.
     """
     slow_link.wanted_link()  # Better to refuse a bad one here than in every node.
     folder = folder.absolute()
-    with lock(folder) as held, open(folder / "log", "ab", opener=files.private_opener) as log:
-        config = configure(folder, options)
+    with (
+        lock(folder) as held,
+        open(folder / "log", "ab", opener=files.private_opener) as log,
+        PortClaims() as ports,
+    ):
+        config = configure(folder, options, ports=ports)
         config.save(config_path(folder))
         keys.generate_token(config)  # The supervisor makes the other keys, as it loads that library anyway.
         supervisor = children.start(children.SUPERVISOR)
         print(supervisor.process.pid, file=held)
         order = msgspec.msgpack.encode((bytes(folder), attached))
-        socket.send_fds(supervisor.control, [order], [held.fileno(), log.fileno()])
+        socket.send_fds(supervisor.control, [order], [log.fileno(), held.fileno(), *ports.descriptors])
         return config, supervisor
 
 
 def wait_for_start() -> tuple[Path, bool] | None:
     """The supervisor's side of `start`: its folder, and whether it is attached. None if it is not needed."""
     with socket.socket(fileno=os.dup(0)) as control:
-        order, descriptors, _, _ = socket.recv_fds(control, 2**16, 2)
+        order, descriptors, _, _ = socket.recv_fds(control, 2**16, 4)
     if not descriptors:
         return None
-    _, log = descriptors  # The other is the lock, which stays open here and in every child.
+    log, *_ = descriptors  # The lock and the claims stay open, here and in every child.
     os.dup2(log, 1)
     os.dup2(log, 2)
     os.close(log)
@@ -223,7 +227,9 @@ def lock(folder: Path, mode: int = 0o700) -> IO[str]:
     return file
 
 
-def configure(folder: Path, options: HostOptions, host: str = LOOPBACK) -> Config:
+def configure(
+    folder: Path, options: HostOptions, host: str = LOOPBACK, ports: PortClaims | None = None
+) -> Config:
     """An earlier start's URL and limits stay. So do its machines, if only to serve their files."""
     machine_count, racks = options.machines, options.racks
     if racks > machine_count:
@@ -241,8 +247,9 @@ def configure(folder: Path, options: HostOptions, host: str = LOOPBACK) -> Confi
         )
         for k in range(max(machine_count, len(earlier.machines) if earlier else 0))
     )
-    api_port = _free_port(preferred=earlier.coordinators[0].api_port if earlier else None)
-    port = _free_port(other_than=api_port)
+    with nullcontext(ports) if ports else PortClaims() as claims:
+        api_port = claims.take(preferred=earlier.coordinators[0].api_port if earlier else None)
+        port = claims.take()
     coordinator = CoordinatorConfig(
         name="c0", machine="m0", host=host, data_dir=folder / "coordinator", port=port, api_port=api_port
     )
@@ -253,16 +260,6 @@ def configure(folder: Path, options: HostOptions, host: str = LOOPBACK) -> Confi
         grace_s=options.grace_s,
         limits=earlier.limits if earlier else UserLimits(),
     )
-
-
-def _free_port(preferred: int | None = None, other_than: int | None = None) -> int:
-    """We pick one below the range that the system hands out, so that it is still free after a restart."""
-    port = preferred
-    while True:
-        if port and port != other_than:
-            with suppress(OSError), socket.create_server((LOOPBACK, port)):
-                return port
-        port = random.SystemRandom().randrange(10_000, 32_000)
 
 
 def has_all_nodes(config: Config, found: Iterable[MachineStatus]) -> bool:

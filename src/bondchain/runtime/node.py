@@ -10,6 +10,7 @@ worker that finishes a gate sends its sites and picks up the next gate itself, a
 """
 
 import logging
+import math
 import os
 import secrets
 import signal
@@ -37,12 +38,13 @@ from bondchain.runtime.net.stream import Service, StreamListener, Trust
 from bondchain.runtime.recorder import Recorder
 from bondchain.runtime.tasks import perform
 from bondchain.runtime.trace import tracer_if_wanted
-from bondchain.system.memory import Budget, limit_heaps
+from bondchain.system.memory import Budget, free_unused_memory, limit_heaps
 from bondchain.system.supervisor import StopNotice, crash_on_error, predecessor, start_thread
 
 TICK_S, IDLE_TICK_S = 0.04, 0.2  # With a run, and without.
 DISK_THREADS = 8
 MEASURE_MEMORY_EVERY_S = 0.5
+FREE_MEMORY_AFTER_S = 5.0  # Without a run. The next of a busy queue would only take it all again.
 LARGE_TASK_BYTES = 2**26  # A smaller task seldom waits for its memory.
 
 log = logging.getLogger(__name__)
@@ -78,6 +80,7 @@ class NodeProcess:
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
         pool.is_wanted = machine.threads > 1
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
+        self._free_memory_at_s = math.inf
         self._recorder = Recorder(predecessor(), identity.incarnation)
         coordinators = [host_port(each.host, each.port) for each in config.coordinators]
         self._node = Node(identity, coordinators, self._recorder.last_death)
@@ -100,6 +103,7 @@ class NodeProcess:
             self._listener.start(services)
             while True:
                 self._feed(self._next_tick())
+                self._free_memory_if_idle()
                 if self._tracer:
                     self._tracer.flush()
                 with self._lock:
@@ -118,6 +122,15 @@ class NodeProcess:
             with suppress(Empty):
                 self._feed(self._orders.get(timeout=wait_s))
                 self._trust.revoked = frozenset(self._node.orders.revoked)
+
+    def _free_memory_if_idle(self) -> None:
+        """The allocator keeps what a run has freed. Giving it back can be slow, so a disk thread does it."""
+        now_s = time.monotonic()
+        if self._node.run_shares:
+            self._free_memory_at_s = now_s + FREE_MEMORY_AFTER_S
+        elif now_s >= self._free_memory_at_s:
+            self._free_memory_at_s = math.inf
+            self._disk_threads.submit(free_unused_memory)
 
     def _receive(self, message: Message) -> None:
         """Orders go to the main thread, which must tick more often once they have brought work."""

@@ -147,7 +147,7 @@ class Budget:
     def _make_room(self, needed_bytes: int) -> int:
         """No other task runs, so all that can help is to free garbage and wait a little."""
         deadline_s = time.monotonic() + WAIT_FOR_ROOM_S
-        while (room := room_bytes(reusable_bytes=_free_unused_memory())) < needed_bytes:
+        while (room := room_bytes(reusable_bytes=free_unused_memory())) < needed_bytes:
             if time.monotonic() >= deadline_s:
                 raise self.refusal(needed_bytes)
             time.sleep(WAIT_FOR_ROOM_S / 4)
@@ -163,7 +163,7 @@ class _HeapStatistics(ctypes.Structure):
     _fields_ = (("before", 8 * ctypes.c_size_t), ("free_bytes", ctypes.c_size_t), ("after", ctypes.c_size_t))
 
 
-def _free_unused_memory() -> int:
+def free_unused_memory() -> int:
     """Give the system back all that can be given. Returns the address space that the heap keeps for reuse."""
     gc.collect()
     libc = ctypes.CDLL(None)
