@@ -21,6 +21,7 @@ from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
 from bondchain.primitives import Estimator
 from bondchain.runtime.members import pool
+from bondchain.system.children import MEMBER_WORKER, usable_cores
 from tests.circuit.test_sweep import ANGLES, points_for
 from tests.command import bondchain as command
 from tests.command import shared_cluster
@@ -88,9 +89,16 @@ def test_workers_give_the_same_bits_even_if_they_are_killed(in_workers, monkeypa
     assert list(map(bits, bondchain.run(hopping(), 4, parameters=VALUES))) == expected and killed
 
 
+def test_jobs_at_once_share_one_worker_for_each_core(in_workers):
+    pool.stop()
+    jobs = [Estimator(4).run([(hopping(), "IIIIIZ", VALUES)]) for _ in range(4)]
+    assert len({job.result()[0].data.evs.tobytes() for job in jobs}) == 1
+    assert 0 < len(workers_of(os.getpid())) <= usable_cores()
+
+
 def workers_of(pid):
     children = psutil.Process(pid).children(recursive=True)
-    return [each for each in children if each.status() != "zombie" and "member_worker" in each.cmdline()[-1]]
+    return [each for each in children if each.status() != "zombie" and MEMBER_WORKER in each.cmdline()]
 
 
 def test_a_worker_dies_with_its_parent():

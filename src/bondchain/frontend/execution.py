@@ -248,16 +248,17 @@ class Execution:
                 with suppress(_TooSlow) if may_use_workers else nullcontext():
                     for result in self._run_members(listed, file, on_gate, patience_s):
                         results[len(results)] = result
-            results |= sorted(self._run_in_workers(listed, file, len(results)))
+            if len(results) < len(listed.members):
+                results |= sorted(self._run_in_workers(listed, file, len(results)))
         return policy_for_list(ListOutline.of(listed), job.truncation).combine(Decision(()), results)
 
     def _run_in_workers(
         self, listed: MemberList, file: IO[bytes], first: int
     ) -> Iterator[tuple[int, Result]]:
         """The members from `first` on, with their numbers, as they end."""
-        members, circuit_of = listed.members, partial(listed.circuit, file=file)
+        members = listed.members
         gates_done = sum(member.gate_count for member in members[:first])
-        with closing(pool.run_all(range(first, len(members)), circuit_of, self._job.truncation)) as rounds:
+        with closing(pool.run_all(listed, file, first, self._job.truncation)) as rounds:
             for ended in rounds:
                 for number, encoded in ended.items():
                     yield number, _RESULTS.decode(encoded).with_origin(Origin(members[number].name))

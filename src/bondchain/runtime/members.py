@@ -14,7 +14,9 @@ import time
 from collections import deque
 from collections.abc import Callable, Generator
 from contextlib import suppress
+from functools import partial
 from multiprocessing.connection import Connection, wait
+from typing import IO
 
 import psutil
 from msgspec import msgpack
@@ -23,10 +25,11 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.members import WorkerReply
-from bondchain.results.members import ListedCircuit
+from bondchain.results.members import ListedCircuit, MemberList
 from bondchain.system import children
+from bondchain.system.memory import room_bytes
 
-WORKER_START_S = 0.4
+WORKER_START_S, WORKER_BYTES = 0.4, 2**26
 CHUNK_S = 0.03  # So much work is sent at once, by the clock, which makes the wait between two negligible.
 MOST_TRIES = 3  # Of members whose worker dies.
 POLL_S = 0.2
@@ -86,7 +89,7 @@ class MemberPool:
     def disown(self) -> None:
         """In a fork of this process, the workers are somebody else's."""
         self._lock, self._all, self._idle = threading.Lock(), set[_Worker](), list[_Worker]()
-        self._ended_cpu_s = 0.0
+        self._turn, self._ended_cpu_s = threading.Lock(), 0.0
 
     def run(self, circuit: ListedCircuit, truncation: Truncation) -> bytes:
         """One member, while this thread waits. Raises WorkerDied."""
@@ -104,13 +107,31 @@ class MemberPool:
             return result
 
     def run_all(
-        self, numbers: range, circuit_of: Callable[[int], ListedCircuit], truncation: Truncation
+        self, listed: MemberList, file: IO[bytes], first: int, truncation: Truncation
     ) -> Generator[dict[int, bytes], None, None]:
-        """Run these on all cores. It yields those that have ended, if any, several times a second."""
-        waiting, tries, chunk_size = deque(numbers), dict[int, int](), 1
+        """Run the members from `first` on. It yields those that have ended, if any, several times a second.
+
+        A list has all cores, or as many as there is memory for. So the lists of several threads take turns.
+        """
+        while not self._turn.acquire(timeout=POLL_S):
+            yield {}
+        try:
+            waiting = deque(range(first, len(listed.members)))
+            count = min(len(waiting), _most_workers(max(member.memory_bytes for member in listed.members)))
+            yield from self._run_on(count, waiting, partial(listed.circuit, file=file), truncation)
+        finally:
+            self._turn.release()
+
+    def _run_on(
+        self,
+        worker_count: int,
+        waiting: deque[int],
+        circuit_of: Callable[[int], ListedCircuit],
+        truncation: Truncation,
+    ) -> Generator[dict[int, bytes], None, None]:
         # Sending waits for a worker that is still starting, so all are started first.
-        free = [self._take() for _ in range(min(children.usable_cores(), len(numbers)))]
-        worker_count, busy = len(free), dict[object, tuple[_Worker, list[int], float]]()
+        free = [self._take() for _ in range(worker_count)]
+        busy, tries, chunk_size = dict[object, tuple[_Worker, list[int], float]](), dict[int, int](), 1
         ended: dict[int, bytes] = {}
         try:
             while waiting or busy:
@@ -146,8 +167,12 @@ class MemberPool:
 
     def start_ahead(self) -> None:
         """One for each core, unless they are there."""
-        for worker in [self._take() for _ in range(children.usable_cores())]:
-            self._put_back(worker)
+        if self._turn.acquire(blocking=False):
+            try:
+                for worker in [self._take() for _ in range(_most_workers(0))]:
+                    self._put_back(worker)
+            finally:
+                self._turn.release()
 
     def has_idle_workers(self) -> bool:
         """It also buries those that have ended."""
@@ -200,6 +225,10 @@ class MemberPool:
                 self._all.remove(worker)
         worker.child.kill()
         worker.connection.close()
+
+
+def _most_workers(member_bytes: int) -> int:
+    return max(1, min(children.usable_cores(), room_bytes() // (WORKER_BYTES + member_bytes)))
 
 
 pool = MemberPool()
