@@ -128,7 +128,8 @@ class Contractions:
             end += len(more)
         numbers = np.concatenate([np.zeros(size), *self._more.values()])
         packed = b"".join([_pack_contraction(*fields) for fields in self._list])
-        made, failure = kernel.contract(self._given, packed, numbers, threads) if packed else ([], 0)
+        arguments = self._given, packed, numbers, threads
+        made, failure = kernel.on_a_core(threads, kernel.contract, *arguments) if packed else ([], 0)
         if failure == _OUT_OF_MEMORY:
             raise MemoryError("no room for a product of a reading")
         if failure:

@@ -30,6 +30,7 @@ UPDATES = ("auto", "full")
 
 # The fields of a Site between its arrays and its bits. This is the Record of kernel/batch.c.
 _RECORD = struct.Struct(f"3Q{len(RUNNING_TOTALS)}d")
+_BATCH = struct.Struct("nd3i4d")  # And this is its Batch.
 _FAILURES: dict[int, tuple[type[Exception], str]] = {  # By their numbers in kernel/kernel.h's Route.
     3: (ArithmeticError, "no factorisation on bond {} passed its check"),
     4: (MemoryError, "no room for the gate on bond {}"),
@@ -94,9 +95,9 @@ def _passed(site: Site, page: Page, step: int) -> Site:
 
 
 def _run(left: Site, right: Site, pages: Sequence[Page], truncation: Truncation, threads: int) -> SitePair:
-    pair = map(site_for_kernel, (left, right), pages)
+    pair, settings = map(site_for_kernel, (left, right), pages), settings_for_kernel(truncation, threads)
     with single_threaded():
-        new_left, new_right, failure = kernel.advance(*pair, settings_for_kernel(truncation, threads))
+        new_left, new_right, failure = kernel.on_a_core(threads, kernel.advance, *pair, settings)
     raise_if_failed(failure, left.index)
     if new_left is None:
         raise ValueError(f"sites {left.index} and {right.index} have no gate in common next")
@@ -109,13 +110,12 @@ def raise_if_failed(failure: int, bond: int) -> None:
         raise error(message.format(bond))
 
 
-def settings_for_kernel(truncation: Truncation, threads: int) -> tuple[object, ...]:
-    """As `read_settings` in kernel/module.c takes them."""
+def settings_for_kernel(truncation: Truncation, threads: int) -> bytes:
     if truncation.max_bond < 1:
         raise ValueError("gates need a positive cap")
     shortcuts = truncation.precision == "auto", truncation.update == "auto"
-    costs = COST_TERMS_S, SINGLE_PRECISION_COST
-    return min(truncation.max_bond, 2**31), truncation.cutoff, threads, *shortcuts, *costs
+    costs = *COST_TERMS_S, SINGLE_PRECISION_COST
+    return _BATCH.pack(min(truncation.max_bond, 2**31), truncation.cutoff, threads, *shortcuts, *costs)
 
 
 def site_for_kernel(site: Site, page: Page) -> tuple[object, ...]:

@@ -14,6 +14,8 @@ import weakref
 from bisect import bisect_left
 from collections.abc import Sequence
 
+import numpy as np
+
 from bondchain.mps import gate
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import kernel, single_threaded
@@ -60,9 +62,11 @@ class TileLoop:
 
     def __init__(self, program: Program, truncation: Truncation, threads: int) -> None:
         """`threads` is the size of the process's pool of cores."""
-        self._program = program
-        self._memory = kernel.new_loop(program.site_count, gate.settings_for_kernel(truncation, threads))
+        self._program, self._threads = program, threads
+        row_length = program.site_count + 2  # There is an absent site beyond each end.
+        self._memory = np.zeros(kernel.loop_bytes(row_length), np.uint8)
         self._address = self._memory.ctypes.data
+        kernel.start_loop(self._address, gate.settings_for_kernel(truncation, threads), row_length)
         self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
         self.counts = TileCounts.from_buffer(self._memory)
         weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
@@ -89,8 +93,9 @@ class TileLoop:
 
     def advance(self, pace: TilePace, spent: Spent, most_sites: int) -> list[Site]:
         """Run gates on this thread for a while, add them to `spent`, and return the sites that come out."""
+        arguments = self._address, ctypes.byref(pace), ctypes.byref(spent)
         with single_threaded():
-            kernel.run_tiles(self._address, ctypes.byref(pace), ctypes.byref(spent))
+            kernel.on_a_core(self._threads, kernel.run_tiles, *arguments)
         gate.raise_if_failed(spent.failure, spent.failed_bond)
         return self.take(most_sites)
 

@@ -43,12 +43,11 @@ typedef struct {
 } Site;
 
 typedef struct {
-    Site *row;
-    Size count;
-    Settings settings;
-    int allows_single, allows_warm;
+    Size max_bond;
+    double cutoff;
+    int threads, allows_single, allows_warm;
     double cost_s[4]; /* The three terms of cost.py, and the factor for single precision. */
-} Batch;
+} Batch; /* What all its gates have in common, as gate.settings_for_kernel packs it. */
 
 typedef struct {
     double modelled_s, cpu_s, waited_s;
@@ -101,8 +100,8 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     *caution *= 0.96;
     if (strength > STRONGEST_WARM || strength * *caution > 1) return (Outcome){NO_ROUTE_PASSED};
     Size period = MIN(LONGEST_PERIOD, STRONGEST_WARM / strength);
-    double lost = b->allows_single ? expected_loss(right, matrix, bond, b->settings.cutoff) : 0;
-    Settings settings = b->settings;
+    double lost = b->allows_single ? expected_loss(right, matrix, bond, b->cutoff) : 0;
+    Settings settings = {b->max_bond, b->cutoff, b->threads};
     settings.is_warm = true;
     settings.light = LIGHT_PER_LOST * lost, settings.lighter = LIGHTER_PER_LOST * lost;
     settings.is_thorough = (Size)bond->warm_gates % period == 0 || strength * *caution > 0.1;
@@ -119,7 +118,7 @@ static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
         return (Outcome){MISFIT};
     const void *matrix = left->matrices[left->slots[left->step]];
     Record *bond = &right->record;
-    Settings settings = b->settings;
+    Settings settings = {b->max_bond, b->cutoff, b->threads};
     if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
         Outcome out = try_warm(left->tensor, right->tensor, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
@@ -182,10 +181,6 @@ static void run_gates(const Batch *b, Site *first, Site *end, double budget_s, S
         for (Site *left = first, *right = first + 1; right < end; left++, right++) {
             if (!meet(left, right) || is_too_wide(left) || is_too_wide(right)) continue;
             Size layer = left->layers[left->step];
-            Site *next = MIN(right + 1, end - 1); /* Fetching its matrix would show in a tiny gate. */
-            for (int i = 0; i <= 32 && next->step < next->step_count; i += 8)
-                __builtin_prefetch(next->matrices[next->slots[next->step]] + i);
-
             Outcome out = apply_next_gate(b, left, right);
             if (out.route >= NO_ROUTE_PASSED) {
                 spent->failure = out.route, spent->failed_bond = left->index;

@@ -30,7 +30,7 @@ void end_work(void);
 void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task, which shares nothing. */
-EXPORT bool take_core(int cores); /* Before anything is shared. Returns false if the thread held one. */
+EXPORT void take_core(int cores); /* Before anything is shared. A thread that holds one keeps it. */
 EXPORT void drop_core(void);
 EXPORT Times thread_times(void);
 double monotonic_s(void);

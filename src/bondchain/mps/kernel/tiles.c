@@ -14,7 +14,9 @@ typedef struct {
     _Atomic double left_s; /* Since when a site waits for a thread to take it out, or infinity. */
     pthread_mutex_t lock;
     pthread_cond_t wake;
-    Batch batch;            /* Site i is row[i + 1], so the first and the last have absent neighbours. */
+    Batch batch;
+    Size count;
+    Site *row;              /* Site i is row[i + 1], so the first and the last have absent neighbours. */
     _Atomic uint64_t *best; /* A tournament of the ready gates: each entry is the greater of two below it. */
     Size *leaving;
 } Loop;
@@ -23,16 +25,24 @@ typedef struct {
     double budget_s, shortest_tile_s, longest_tile_s, gather_s, wait_s;
 } Pace;
 
+EXPORT Size loop_bytes(Size count) { return sizeof(Loop) + count * (sizeof(Site) + 3 * sizeof(Size)); }
+
+/* Make an empty loop in so many bytes of zeros. `count` is the length of its row. */
+EXPORT void start_loop(Loop *l, const Batch *b, Size count) {
+    *l = (Loop){0, 0, 0, 0, INFINITY, PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER, *b, count};
+    l->row = (Site *)(l + 1), l->leaving = (Size *)(l->row + count), l->best = (void *)(l->leaving + count);
+}
+
 static void leave(Loop *l, Site *s, double since_s) {
     s->state = LEAVING;
-    l->leaving[l->leaving_count++] = s - l->batch.row;
+    l->leaving[l->leaving_count++] = s - l->row;
     l->left_s = MIN(l->left_s, since_s);
 }
 
 /* Enter the gate on a site's right in the tournament, or take it out. Low clocks, then low ranks, win. */
 static void rank_gate(Loop *l, Site *left) {
     Site *right = left + 1;
-    uint64_t at = left - l->batch.row, leaf = l->batch.count + at, score = 0;
+    uint64_t at = left - l->row, leaf = l->count + at, score = 0;
     if (left->state == WAITING && right->state == WAITING && meet(left, right)) {
         if (is_too_wide(left) || is_too_wide(right))
             leave(l, left, -INFINITY), leave(l, right, -INFINITY);
@@ -66,9 +76,9 @@ static void unlock(Loop *l) {
 
 /* A tile of w sites has up to w * w / 4 gates. It is wide only if that leaves gates for the other threads. */
 static void run_tile(Loop *l, const Pace *pace, Spent *spent) {
-    Site *first = l->batch.row + (uint32_t)~l->best[1], *end = first + 2;
+    Site *first = l->row + (uint32_t)~l->best[1], *end = first + 2;
     double gate_s = cost_s(l->batch.cost_s, first[0].tensor, first[1].tensor);
-    Size spare = l->ready_count / l->batch.settings.threads, largest = 512 + 4 * first->tensor.entry_count;
+    Size spare = l->ready_count / l->batch.threads, largest = 512 + 4 * first->tensor.entry_count;
     double tile_s = MAX(pace->shortest_tile_s, MIN(pace->longest_tile_s, gate_s * spare * spare / 16));
     Size width = sqrt(4 * tile_s / gate_s);
     while (end - first < width && end->state == WAITING && end->tensor.entry_count <= largest) end++;
@@ -98,14 +108,13 @@ static void wait_for_news(Loop *l, Spent *spent) {
         drop_core();
         pthread_cond_wait(&l->wake, &l->lock);
         pthread_mutex_unlock(&l->lock);
-        take_core(l->batch.settings.threads); /* This may wait, so it must not hold the lock. */
+        take_core(l->batch.threads); /* This may wait, so it must not hold the lock. */
         lock(l);
     }
     spent->waited_s += monotonic_s() - began_s;
 }
 
 EXPORT void run_tiles(Loop *l, const Pace *pace, Spent *spent) {
-    bool took_core = l->batch.settings.threads > 1 && take_core(l->batch.settings.threads);
     double wait_until_s = monotonic_s() + pace->wait_s;
     lock(l);
     while (l->ready_count || (is_calm(l) && monotonic_s() < wait_until_s)) {
@@ -116,12 +125,11 @@ EXPORT void run_tiles(Loop *l, const Pace *pace, Spent *spent) {
     }
     l->left_s = INFINITY, l->unwanted_count -= l->unwanted_count > 0;
     unlock(l);
-    if (took_core) drop_core();
 }
 
 /* These sites leave as soon as no gate of theirs is under way, and so many threads return. */
 EXPORT void call_back(Loop *l, Size start, Size stop, Size thread_count) {
-    Site *first = l->batch.row + 1 + start, *end = l->batch.row + 1 + stop;
+    Site *first = l->row + 1 + start, *end = l->row + 1 + stop;
     lock(l);
     for (Site *s = first; s < end; s++) s->stops[0] = s->stops[1] = 0;
     settle(l, first, end, WAITING);

@@ -209,8 +209,8 @@ void await(_Atomic Size *progress, Size least) {
     self.spun_s += useful_s() - began_s;
 }
 
-bool take_core(int cores) {
-    if (self.has_core) return false;
+void take_core(int cores) {
+    if (self.has_core) return;
     Claim claim = {.thread = &self};
     pthread_mutex_lock(&pool.lock);
     pool.cores = cores;
@@ -220,7 +220,6 @@ bool take_core(int cores) {
     join_line(&claim);
     wait_for_core();
     pthread_mutex_unlock(&pool.lock);
-    return true;
 }
 
 void drop_core(void) {
