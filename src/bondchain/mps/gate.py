@@ -53,11 +53,14 @@ def apply_gate(
     """Apply one gate with the inverse-free update, and advance both sites' clocks and histories."""
     if matrix.shape != (4, 4):
         raise ValueError(f"a gate's matrix is 4 by 4, not {matrix.shape}")
-    # The kernel takes gates from pages of a program, so make a page of one step: a layer, a bond, a slot.
-    numbers = np.array((layer, left.index, 0), np.uint32)
+    return _run(left, right, _pages_of_one_step(left, right, matrix, layer), truncation, threads)
+
+
+def _pages_of_one_step(left: Site, right: Site, matrix: Array, layer: int, slot: int = 0) -> Sequence[Page]:
+    """The kernel takes gates only from pages."""
+    numbers = np.array((layer, left.index, slot), np.uint32)
     step = numbers[:1], numbers[1:2], numbers[2:], for_kernel(matrix, complex)[None]
-    pages = Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
-    return _run(left, right, pages, truncation, threads)
+    return Page(left.clock, left.history, *step), Page(right.clock, right.history, *step)
 
 
 def advance(program: Program, left: Site, right: Site, truncation: Truncation, threads: int = 1) -> SitePair:
@@ -85,7 +88,9 @@ def _follow_recipe(
         truncation = replace(truncation, update="full")  # A warm gate trusts the old Schmidt vectors.
     elif matrix == drawing.IDENTITY:
         return _passed(left, page, step), _passed(right, page, step)
-    return apply_gate(left, right, as_array(matrix)[0], page.layers.item(step), truncation, threads)
+    slot = drawing.one_site_mark(recipe.staircase, matrix)
+    pages = _pages_of_one_step(left, right, as_array(matrix)[0], page.layers.item(step), slot)
+    return _run(left, right, pages, truncation, threads)
 
 
 def _passed(site: Site, page: Page, step: int) -> Site:

@@ -20,6 +20,9 @@ from bondchain.mps.tensor import Array
 # A page should hold about PAGE_MATRICES different matrices at most, which are 20 KiB. If no bond has more
 # than that, pages are long. Otherwise they are short, and only half of their steps are on the right bond.
 PAGE_MATRICES, SHORT_PAGE_STEPS, LONG_PAGE_STEPS = 80, 128, 1024
+# A slot has this added once if its step splits only the left site, and twice if only the right. No file has
+# such a slot: see dynamic/drawing.py.
+SLOT_LIMIT = 2**16
 HISTORY_FACTOR = 0x9E3779B97F4A7C15
 _HISTORY_POWERS = np.cumprod(np.full(LONG_PAGE_STEPS, HISTORY_FACTOR, np.uint64))
 _HASHES = struct.Struct("<QQ")  # The first history, and the checksum of the page's matrices.

@@ -11,6 +11,7 @@ from bondchain.mps.dynamic import drawing
 from bondchain.mps.dynamic.expressions import Formula, Register, evaluate
 from bondchain.mps.dynamic.recipes import Recipe
 from bondchain.mps.gate import Truncation
+from bondchain.mps.pages import SLOT_LIMIT
 from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.local import site_digest
@@ -175,3 +176,15 @@ def test_an_unlikely_outcome_does_not_wipe_out_the_state(monkeypatch):
     monkeypatch.setattr(drawing.Trajectory, "uniform", lambda *_: 1 - 1e-12)
     sites = run(chain.program())
     assert abs(vector_of(sites)[3]) == pytest.approx(1) and not sites[1].wipeouts
+
+
+@pytest.mark.parametrize("symmetry", [None, "U(1)"])
+def test_steps_that_split_one_site_give_the_state_of_those_that_split_two(symmetry, monkeypatch):
+    chain, start_bits = random_chain(5, 10, 12, symmetry), "01" * 5
+    slots = np.concatenate([chain.program().page(site, 0).slots for site in range(10)])
+    assert set(slots // SLOT_LIMIT) == {0, 1, 2}
+    found = run(chain.program(), start_bits=start_bits)
+    monkeypatch.setattr(drawing, "one_site_mark", lambda *_: 0)
+    expected = run(chain.program(), start_bits=start_bits)
+    np.testing.assert_allclose(vector_of(found), vector_of(expected), atol=1e-7)
+    assert [site.tensor.fill for site in found] == [site.tensor.fill for site in expected]

@@ -17,9 +17,9 @@ from msgspec.structs import replace
 
 from bondchain.mps.contraction import Contractions, weights_of
 from bondchain.mps.dynamic.expressions import evaluate
-from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
+from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe, Staircase
 from bondchain.mps.dynamic.table import as_array
-from bondchain.mps.pages import Page
+from bondchain.mps.pages import SLOT_LIMIT, Page
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array, BlockTensor, read_pattern
 
@@ -126,11 +126,21 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
             stops.append(page.layers.item(step))
         else:
             matrix = follow(page, step, trajectory, set())
-            if table.recipes[number].staircase:
+            if staircase := table.recipes[number].staircase:
                 matrix = _product(_NEVER_WARM, matrix)
-            slots[step] = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
+            slot = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))
+            slots[step] = slot + one_site_mark(staircase, matrix) if staircase else slot
     matrices = np.concatenate([page.matrices, as_array(b"".join(new_slots))])
     return replace(page, slots=slots, matrices=matrices, stops=tuple(stops))
+
+
+@lru_cache(maxsize=256)
+def one_site_mark(staircase: Staircase, matrix: bytes) -> int:
+    """What is added to a step's slot. It is 0 unless the matrix leaves the site ahead alone."""
+    entries = as_array(matrix).reshape(2, 2, 2, 2)  # p q s t
+    ahead = entries.transpose(1, 3, 0, 2) if staircase == Staircase.RIGHTWARD else entries.swapaxes(1, 2)
+    is_untouched = np.array_equal(ahead[0, 0], ahead[1, 1]) and not (ahead[0, 1].any() or ahead[1, 0].any())
+    return SLOT_LIMIT * staircase if is_untouched else 0
 
 
 def _pick(weights: Sequence[float], uniform: float) -> int:

@@ -32,6 +32,12 @@ canonical around them, and a matrix that is not unitary spoils that everywhere. 
 No other gate may come between the two staircases on a site, but a step may have any matrix and actions. Both
 may end at a bond that is sure to be 1. The first begins before the first draw, because warm gates leave the
 Schmidt values rough (journal/gate/trajectories.md).
+
+**Most steps split only one site.** If a step's matrix leaves the site ahead alone, that site need only follow
+the bond into its new basis. A *unit* takes its place in the gate: the identity on the bond, with a qubit in
+|0>. The eigenproblem is then half as wide, and what the gate makes of the unit turns the site ahead:
+
+    --[site]--[unit]--   =>   --[new site]--[turn]--        --[turn]--[ahead]--   =>   --[new ahead]--
 """
 
 from enum import IntEnum

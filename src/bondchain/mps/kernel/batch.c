@@ -17,6 +17,7 @@
 #define LONGEST_PERIOD 16     /* From one thorough warm gate to the next. */
 #define LIGHT_PER_LOST 3e7    /* Rounding lighter rows to single hardly moves the state. */
 #define LIGHTER_PER_LOST 2e5  /* In the last product, it blurs the lost weight by about 1%. */
+#define SLOT_LIMIT 0x10000    /* See pages.py. */
 #define HISTORY_FACTOR 0x9E3779B97F4A7C15u /* See pages.history_after. */
 
 /* The fields of site.Site that follow its arrays, in its order. It says what they mean. */
@@ -112,25 +113,47 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
 }
 
 /* Try single precision where it may do, unless that has too often been in vain on this bond. */
-static Outcome apply_next_gate(const Batch *b, Site *left, Site *right) {
-    if (!are_alike(bond_of(&left->tensor, true), bond_of(&right->tensor, false)) ||
-        left->slots[left->step] >= left->matrix_count)
-        return (Outcome){MISFIT};
-    const void *matrix = left->matrices[left->slots[left->step]];
-    Record *bond = &right->record;
+static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, const Batch *b, Record *bond) {
     Settings settings = {b->max_bond, b->cutoff, b->threads};
-    if (b->allows_warm && right->tensor.left >= WARM_BOND_FROM && right->tensor.left <= settings.max_bond) {
-        Outcome out = try_warm(left->tensor, right->tensor, matrix, b, bond);
+    if (b->allows_warm && right.left >= WARM_BOND_FROM && right.left <= settings.max_bond) {
+        Outcome out = try_warm(left, right, matrix, b, bond);
         if (out.route != NO_ROUTE_PASSED) return out;
     }
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;
     if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= bond->clock &&
-        may_suit_single(left->tensor, right->tensor, matrix, settings.max_bond, settings.least_discarded)) {
-        Outcome out = apply_gate_in_single(left->tensor, right->tensor, matrix, settings);
+        may_suit_single(left, right, matrix, settings.max_bond, settings.least_discarded)) {
+        Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out;
         bond->single_misses++;
     }
-    return apply_gate(left->tensor, right->tensor, matrix, settings);
+    return apply_gate(left, right, matrix, settings);
+}
+
+/* A unit stands in for the site `ahead`, and what the gate makes of it turns that site. See recipes.py. */
+static Outcome apply_to_one(Tensor pair[2], int ahead, const void *matrix, const Batch *b, Record *bond) {
+    Tensor site = pair[ahead], unit, turned;
+    Contraction to_unit = {1, 1, ADJOINT_B | UNIT, .factor = 1, .weights[0] = {{{1}, {0}}, {{0}, {1}}}};
+    if (contract(&to_unit, pair, &unit, (double[8]){0}, false) != SUCCESS) return (Outcome){OUT_OF_MEMORY};
+    memcpy(unit.schmidt, pair[1].schmidt, unit.left * sizeof(double)), pair[ahead] = unit;
+    Outcome out = apply_to_pair(pair[0], pair[1], matrix, b, bond);
+    free(unit.data);
+    if (out.route >= NO_ROUTE_PASSED) return out;
+    Tensor *turn = ahead ? &out.right : &out.left;
+    Contraction turning = {0, 1, turn->is_single ? SINGLE : 0, .factor = 1, .weights[0][0][0][0] = 1};
+    turning.weights[1][!ahead][ahead][0] = 1, pair[ahead] = site, pair[!ahead] = *turn;
+    if (contract(&turning, pair, &turned, (double[8]){0}, b->threads > 1) != SUCCESS)
+        return free(out.left.data), free(out.right.data), (Outcome){OUT_OF_MEMORY};
+    memcpy(turned.schmidt, pair[0].schmidt, turned.left * sizeof(double));
+    return free(turn->data), *turn = turned, out;
+}
+
+static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
+    Size slot = left->slots[left->step] % SLOT_LIMIT, one_site = left->slots[left->step] / SLOT_LIMIT;
+    Tensor pair[] = {left->tensor, right->tensor};
+    if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot >= left->matrix_count)
+        return (Outcome){MISFIT};
+    if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record);
+    return apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record);
 }
 
 static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
@@ -145,7 +168,7 @@ static void add_totals(Record *left, Record *right, const Outcome *out, Times be
     double blur = out->right.is_single ? SINGLE_BLUR : 0;
     right->discarded += out->discarded;
     right->discarded_amplitude += sqrt(out->discarded) + blur, right->blurred += blur;
-    right->log_fidelity += out->log_fidelity;
+    right->log_fidelity += out->is_wiped_out ? LOG_OF_NOTHING : log1p(-out->discarded);
     right->wipeouts += out->is_wiped_out;
     if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;
     right->single_gates += out->right.is_single, right->warm_gates += out->is_warm;

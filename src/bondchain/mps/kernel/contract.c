@@ -60,11 +60,13 @@ static bool lay_out_product(Work work, const Contraction *c, View *a, View *b, B
     return allocate(out, rows.count, width, t->block_count) && memcpy(out->table, t, table_bytes(t));
 }
 
-/* Of a Hermitian block, only the upper half is multiplied out. Returns the real part of its trace. */
+/* Of a Hermitian block, only the upper half is multiplied out, and of a UNIT nothing: that is the identity,
+ * in the blocks that the product would have. Returns the real part of the block's trace. */
 static double fill_block(Work work, const Contraction *c, View *a, View *b, Place place, Matrix out) {
     Matrix sum = take_zeros(&work, out.rows, out.columns), term = take_matrix(&work, out.rows, out.columns);
     int u = place.qubit, how = c->how & HERMITIAN && place.left == place.right ? UPPER : SET;
-    FOR_EACH_TERM(u, x->place.left == place.left) {
+    for (Size i = 0; c->how & UNIT && place.left == place.right && i < sum.rows; i++) *at(sum, i, i).re = 1;
+    FOR_EACH_TERM(u, x->place.left == place.left && !(c->how & UNIT)) {
         if (y->place.right != place.right) continue;
         multiply(work, term, how, x->matrix, y->matrix);
         add_to(sum.rows * sum.down, sum.first, (Complex){WEIGHT(u)[0], WEIGHT(u)[1]}, term.first);
@@ -89,6 +91,7 @@ static Route draw(Real *closed, Real *branches, Size shots, Size n, double *chan
 }
 
 Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
+    if (!IS_SINGLE && c->how & SINGLE) return contract_in_single(c, tensors, out, numbers, may_share);
     const Tensor *first = tensors + c->a, *second = tensors + c->b;
     if (c->how & DRAWN) return draw(first->data, second->data, first->left, first->right, numbers + c->more);
     bool turns_a = c->how & ADJOINT_A, turns_b = c->how & ADJOINT_B;

@@ -301,7 +301,6 @@ static Route try_route(Work work, Gate *g) {
         for (Size j = 0; j < g->plan.components[k].kept; j++)
             out->right.schmidt[g->plan.components[k].first_state + j] =
                 sqrt(g->parts[k].split.weights[j] / g->kept_weight);
-    out->log_fidelity = log1p(-out->discarded);
     return out->route;
 }
 
@@ -338,6 +337,6 @@ Outcome apply_gate(Tensor left, Tensor right, const void *matrix, Settings setti
 
     /* Never scale rounding up into a state. Record the loss, and go on from |00>. */
     Outcome out = apply_gate(left, right, NULL, settings);
-    out.is_wiped_out = true, out.is_by_blocks = false, out.discarded = 1, out.log_fidelity = LOG_OF_NOTHING;
+    out.is_wiped_out = true, out.is_by_blocks = false, out.discarded = 1;
     return out;
 }

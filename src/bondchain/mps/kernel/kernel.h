@@ -30,7 +30,7 @@ void end_work(void);
 void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
 void await(_Atomic Size *progress, Size least);                /* Of an earlier task, which shares nothing. */
-EXPORT void take_core(int cores); /* Before anything is shared. A thread that holds one keeps it. */
+EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT Times thread_times(void);
 double monotonic_s(void);
@@ -93,14 +93,14 @@ typedef enum { BY_GRAM, BY_LEVELS, BY_ROTATIONS, NO_ROUTE_PASSED, OUT_OF_MEMORY,
 typedef struct {
     Route route;
     Tensor left, right; /* These are the caller's to free. */
-    double discarded, log_fidelity;
+    double discarded;
     bool is_wiped_out; /* Earlier truncations had left nothing of the pair. */
     bool is_by_blocks; /* The pair was not one whole matrix. */
     bool is_warm;      /* Some component had a warm split. */
 } Outcome;
 
 enum { ADJOINT_A = 1, ADJOINT_B = 2, HERMITIAN = 4, RESCALED = 8, SINGLE = 16, TRACED = 32, FILLED = 64 };
-enum { DRAWN = 128, LAST_USE_OF_A = 256 };
+enum { DRAWN = 128, LAST_USE_OF_A = 256, UNIT = 512 };
 typedef struct {
     int32_t a, b, how, more; /* The last is where its further numbers lie, counted from its first eight. */
     double factor, weights[2][2][2][2];

@@ -210,7 +210,6 @@ void await(_Atomic Size *progress, Size least) {
 }
 
 void take_core(int cores) {
-    if (self.has_core) return;
     Claim claim = {.thread = &self};
     pthread_mutex_lock(&pool.lock);
     pool.cores = cores;
