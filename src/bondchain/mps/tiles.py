@@ -68,7 +68,7 @@ class TileLoop:
         self._address = self._memory.ctypes.data
         kernel.start_loop(self._address, gate.settings_for_kernel(truncation, threads), row_length)
         self._borrowed: dict[int, tuple[Site, object]] = {}  # The kernel points into their arrays.
-        self.counts = TileCounts.from_buffer(self._memory)
+        self.counts = TileCounts.from_buffer(self._memory.data)
         weakref.finalize(self, _empty, self._memory, program.site_count, self._borrowed).atexit = False
 
     def put(self, site: Site, left_stop: int, right_stop: int, widest: int, rank: int) -> None:
