@@ -7,6 +7,7 @@ be, that is a mixture of unitaries, whose outcome does not depend on the state a
 import json
 import math
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
@@ -99,6 +100,12 @@ class NoiseModel:
 
     def readout(self, qubit: int) -> Readout | None:
         return self._readouts.get((qubit,)) or self._readouts.get(())
+
+
+@lru_cache(maxsize=1)
+def read_model(text: str) -> NoiseModel:
+    """The circuits of a list share one model, and working out a device's channels takes seconds."""
+    return NoiseModel(text)
 
 
 def channels_of_error(error: Any, qubit_count: int) -> list[Channel]:

@@ -73,7 +73,7 @@ class _EventCollector(CallCollector):
         self._measuring, self._resetting = (
             self._matrices.numbers(on_left(each)) for each in (MEASURE, RESET)
         )
-        self._noise = noise.NoiseModel(converter.options.noise)
+        self._noise = noise.read_model(converter.options.noise)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._guard: Expression = 1  # The condition on all that is added now.
         self._memory, self._bit_count, self._new_bits = classical.Memory(), bit_count, count(bit_count)
