@@ -91,10 +91,13 @@ def test_a_bar_does_not_depend_on_what_else_is_read_nor_on_a_constant():
 
 
 def test_caps_that_agree_on_a_wrong_answer_give_no_bar_and_say_from_when():
-    """Three Bell pairs across one bond need 8 Schmidt values. They are made halfway through."""
+    """Three Bell pairs across one bond need 8 Schmidt values. They are made halfway through.
+
+    The other gates do next to nothing, but do not commute with them, so the compiler cannot make them sooner.
+    """
     circuit = QuantumCircuit(60)
     for layer in range(160):
-        circuit.rzz(0.0, range(layer % 2, 59, 2), range(layer % 2 + 1, 60, 2))
+        circuit.rxx(1e-9, range(layer % 2, 59, 2), range(layer % 2 + 1, 60, 2))
         if layer == 79:
             circuit.h([0, 1, 2])
             circuit.cx([0, 1, 2], [5, 4, 3])
