@@ -237,3 +237,9 @@ whose processes were killed, and its series and state were compared. The test no
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
 | `tests/simulation/test_lists.py`, the batch that is lost | It expects the batch that ran again under the same digest and size, but with attempt 2 in its name. It expected the very same name | A point's name now has its attempt, so that one which was never saved can be deleted | Not yet checked |
+
+## Profiles of the campaign
+
+| Test | Change | Reason | Independent check |
+|---|---|---|---|
+| `tests/faults/caller.py` | The record keeps more fields of a status | `each_batch_is_saved_once` read `member_count`, which was not kept, so the checker raised. `copies_are_in_two_racks` looked for `max_bond`, and without it skipped the statuses of ladders. The rest are for the checks below | Not yet checked |
