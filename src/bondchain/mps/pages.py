@@ -41,6 +41,8 @@ class Page(Struct, frozen=True, gc=False):
     axes: Array | None = None  # Of the site's basis, before the first step and after each. See basis.py.
     recipes: RecipeTable | None = None  # Only a dynamic program has them.
     stops: tuple[int, ...] = ()  # The layers of the recipes that need their sites, and so leave the kernel.
+    recipe_bytes: int = 0  # Of their table in the file, once it is inflated.
+    opening_s: float = 0.0  # What they should take to decode and to draw.
 
 
 def history_after(history: int, layers: Array, bonds: Array) -> int:

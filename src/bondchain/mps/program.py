@@ -35,6 +35,7 @@ from bondchain.mps.wiring import Wiring
 
 MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
+CACHED_RECIPE_BYTES = 2**26  # Fewer pages are kept if they have more. Decoded, they may take six times that.
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7
@@ -153,6 +154,7 @@ class Program:
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
         self.trajectory, self._shared_pages = Trajectory(), dict[tuple[int, int], Page]()
+        self.opening_s = 0.0  # The sum over the pages that were opened. A node limits how fast it may rise.
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
 
     def _is_consistent(self) -> bool:
@@ -160,6 +162,7 @@ class Program:
         return (
             len(step_counts) == self.site_count == max(2, header.held_count)
             and 0 <= step_counts.min() <= step_counts.max() <= self.depth == len(self.layer_starts) - 1
+            and (self.page_steps <= pages.SHORT_PAGE_STEPS or not self.is_dynamic)
             and len(self._page_offsets) == self._first_pages[-1] + 1
             and len(header.final_axes) in (0, self.site_count)
             and len(header.start_axes) in (0, len(header.final_axes))
@@ -189,6 +192,7 @@ class Program:
             if self.is_dynamic:
                 self._remember(self._shared_pages, place, page)
                 page = drawn_ahead(page, self.trajectory)
+                self.opening_s += page.opening_s
             self._remember(self._pages, site, page)
         return page
 
@@ -196,7 +200,7 @@ class Program:
         with self._lock:
             cache.pop(key, None)
             cache[key] = page
-            if len(cache) > CACHED_PAGES:
+            while len(cache) > min(CACHED_PAGES, CACHED_RECIPE_BYTES // max(1, page.recipe_bytes)):
                 del cache[next(iter(cache))]
 
     def next_step(self, site: Site) -> tuple[int, int]:
@@ -277,9 +281,13 @@ class Program:
         clocks = range(first_clock, min(first_clock + self.page_steps, self.step_counts.item(site)))
         recipes, steps = recipe_table.decode(raw, site, len(clocks)) if self.is_dynamic else (None, raw)
         page = pages.decode(steps, site, clocks, bool(self.header.final_axes), self._gather_matrices)
-        if recipes and np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):
+        if recipes is None:
+            return raw, page
+        if np.any(page.bonds[np.array(recipes.numbers) != NO_RECIPE] != site):
             raise Corrupt(f"the program has a recipe on the left bond of site {site}")
-        return raw, replace(page, recipes=recipes)
+        size = len(raw) - len(steps)
+        opening_s = recipe_table.opening_s(recipes, size)
+        return raw, replace(page, recipes=recipes, recipe_bytes=size, opening_s=opening_s)
 
     def _gather_matrices(self, numbers: Array) -> Array:
         """The numbers are ascending. Matrices that lie close together are read at once."""

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from bondchain.mps import program as program_module
+from bondchain.mps.dynamic.recipes import MAX_ACTIONS, MAX_OUTCOMES, Recipe
 from bondchain.mps.program import Program
 from bondchain.protocol.effects import Send, Tick
 from bondchain.protocol.layout import Layout, Range
@@ -14,18 +16,17 @@ from bondchain.protocol.tasks import ComputeTask, LoadSites, TaskDone
 from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.tasks import perform
-from tests.simulation.harness.simulation import simulate
+from tests.mps.dynamic.chains import ONE, Chain, X, on_left
+from tests.simulation.harness.simulation import DYNAMIC_FROM, simulate
 from tests.simulation.harness.workloads import Workload
 
 SITES, FEW = 60, 8
 
 
-def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monkeypatch):
-    monkeypatch.setattr(sites, "SITES_AT_ONCE", FEW)
-    monkeypatch.setattr(share, "NARROW_SITES", FEW)
-    monkeypatch.setattr(share, "PAGE_SITES", FEW)
-    disk, work = Disk(FileSystem(tmp_path)), Workload(SITES, [(0, 0)], Request())
-    program = disk.write("r1/work", ".program", lambda file: file.write(work.program_bytes))
+def loaded_node(folder, program_bytes):
+    """A node that has been given a run, and the events to come: its sites are loaded, and then it ticks."""
+    disk, work = Disk(FileSystem(folder)), Workload(SITES, [(0, 0)], Request())
+    program = disk.write("r1/work", ".program", lambda file: file.write(program_bytes))
     request = disk.write("r1/work", ".request", lambda file: file.write(work.request_bytes))
     inputs = Inputs(program.split("/")[2], request.split("/")[2], work.truncation)
     layout, participants = Layout((Range("n0", 0, SITES),)), {"n0": Participant(1, "n0", 1, (0, SITES))}
@@ -36,7 +37,14 @@ def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monke
     [load] = [
         e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is LoadSites
     ]
-    events = [TaskDone(load, perform(load, disk)), *(Tick(0.3 * step) for step in range(20))]
+    return node, [TaskDone(load, perform(load, disk)), *(Tick(0.3 * step) for step in range(20))]
+
+
+def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(sites, "SITES_AT_ONCE", FEW)
+    monkeypatch.setattr(share, "NARROW_SITES", FEW)
+    monkeypatch.setattr(share, "PAGE_SITES", FEW)
+    node, events = loaded_node(tmp_path, Workload(SITES, [(0, 0)], Request()).program_bytes)
 
     placed, reported, next_step = [], set(), Program.next_step
     monkeypatch.setattr(Program, "next_step", lambda *both: placed.append(both[1].index) or next_step(*both))
@@ -51,6 +59,31 @@ def test_a_wide_run_is_placed_and_reported_a_few_sites_at_a_time(tmp_path, monke
         assert len(placed) - placed_before <= FEW
     np.testing.assert_array_equal(sorted(placed), range(SITES))
     assert reported == set(range(SITES))
+
+
+def test_pages_with_much_noise_are_opened_a_few_at_a_time(tmp_path, monkeypatch):
+    chain = Chain(SITES)
+    noise = chain.action(on_left([ONE, X] * (MAX_OUTCOMES // 2)), chances=(1 / MAX_OUTCOMES,) * MAX_OUTCOMES)
+    for bond in [*range(0, SITES - 1, 2), *range(1, SITES - 1, 2)] * 32:
+        chain.gate(bond, recipe=Recipe((noise,) * MAX_ACTIONS))
+    monkeypatch.setattr(program_module, "CACHED_RECIPE_BYTES", 10**6)  # So most pages are read again.
+    node, events = loaded_node(tmp_path, chain.to_bytes())
+    opened, drawn_ahead = [], program_module.drawn_ahead
+    monkeypatch.setattr(program_module, "drawn_ahead", lambda *both: opened.append(1) or drawn_ahead(*both))
+    for event in events:
+        opened_before = len(opened)
+        node.handle(event)
+        assert len(opened) - opened_before <= FEW
+    assert len(opened) >= SITES // 2
+
+
+@pytest.mark.parametrize("seed", range(DYNAMIC_FROM, DYNAMIC_FROM + 20))
+def test_faults_change_only_the_speed_when_pages_wait_to_be_opened(seed, monkeypatch):
+    monkeypatch.setattr(saving, "OPENING_S", 0)
+    monkeypatch.setattr(sites, "OPENING_S", 0)
+    monkeypatch.setattr(sites, "DYNAMIC_SITES_AT_ONCE", 2)
+    monkeypatch.setattr(program_module, "CACHED_PAGES", 3)
+    simulate(seed)
 
 
 @pytest.mark.parametrize("seed", range(8_000, 8_040))

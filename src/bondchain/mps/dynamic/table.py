@@ -15,6 +15,8 @@ from bondchain.mps.tensor import Array
 
 MAX_TABLE_BYTES = 2**22  # Room for a channel of 16 new matrices, several times in each of a page's gates.
 TOLERANCE = 1e-4  # A product gathers the errors of all its factors.
+# About what one core takes to decode a byte, to follow an action, and for each of that action's outcomes.
+_BYTE_S, _ACTION_S, _OUTCOME_S = 50e-9, 3e-6, 30e-9
 
 Matrix = Annotated[bytes, Meta(min_length=256, max_length=256)]  # complex128[4, 4]. Bytes can be hashed.
 
@@ -68,6 +70,15 @@ def decode(raw: bytes, site: int, step_count: int) -> tuple[RecipeTable, bytes]:
     ):
         raise Corrupt(f"the program's recipes for site {site} contradict themselves")
     return table, raw[end:]
+
+
+def opening_s(table: RecipeTable, size_bytes: int) -> float:
+    """A model of the time that it takes to decode a table, and to draw all that can be drawn ahead."""
+    of_recipes = [
+        sum(_ACTION_S + _OUTCOME_S * len(action.chances) for action in recipe.actions)
+        for recipe in table.recipes
+    ]
+    return _BYTE_S * size_bytes + sum(of_recipes[number] for number in table.numbers if number != NO_RECIPE)
 
 
 def _fits(action: Action, matrix_count: int) -> bool:

@@ -30,6 +30,9 @@ from bondchain.protocol.tasks import Advanced, RunGate, RunTiles
 # In one event. Each may need a page of the program, which takes up to 0.1 ms. It must be at least two, since
 # a gate gets a task of its own only when both of its sites come out of the loop together.
 SITES_AT_ONCE = 1024
+# A page with recipes may take far longer. Between two ticks, a run may open pages that are worth this much.
+OPENING_S = 0.04
+DYNAMIC_SITES_AT_ONCE = 4  # So many are placed before that is looked at again.
 WIDEST_IN_TILES = 384  # A gate on wider bonds lasts many milliseconds even by blocks, and takes over 70 MB.
 STAY_S = 0.02  # A thread stays in the loop this long, which is far longer than the Python between two stays.
 SHORTEST_TILE_S = 100e-6  # A tile should last much longer than it takes to claim its sites.

@@ -21,7 +21,7 @@ from bondchain.protocol.layout import NEVER
 from bondchain.protocol.ledger import PendingCheckpoint, SavedPoint
 from bondchain.protocol.messages import OldValues, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.gates import SITES_AT_ONCE
+from bondchain.protocol.node.gates import OPENING_S, SITES_AT_ONCE
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.retained import RetainedSites
 from bondchain.protocol.tasks import WritePoint, WriteShard
@@ -99,7 +99,11 @@ class Saver:
             self.backlog.append(OldValues(layer, tuple(sites[SITES_AT_ONCE:])))
             sites = sites[:SITES_AT_ONCE]
         if self.snapshot and self.snapshot.takes_retained(layer):
-            for site in sites:
+            until_s = self._program.opening_s + OPENING_S  # Checking an old value opens its old page.
+            for given_count, site in enumerate(sites):
+                if self._program.opening_s > until_s:
+                    self.backlog.append(OldValues(layer, tuple(sites[given_count:])))
+                    break
                 self._give(self.snapshot, site)
         elif self._attempt.owned_sites:
             for site in sites:

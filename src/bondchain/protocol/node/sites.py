@@ -17,7 +17,8 @@ three places: a link to another node (link.py), the queue for gates here (gates.
 which wait for the leader to raise the horizon.
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
-or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
+or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off. So does
+one whose pages of the program take long to open, because they have much noise to draw.
 """
 
 from bisect import bisect_right
@@ -33,7 +34,7 @@ from bondchain.protocol import tasks
 from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import Assignment, OldValues, Payload, PieceMessage, SiteBatch, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
-from bondchain.protocol.node.gates import SITES_AT_ONCE, GateQueue
+from bondchain.protocol.node.gates import DYNAMIC_SITES_AT_ONCE, OPENING_S, SITES_AT_ONCE, GateQueue
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.readings import Readings
 from bondchain.protocol.node.saving import Points, Saver
@@ -50,6 +51,7 @@ class NodeSites:
         self.finished_tasks = self._running_tasks = 0
         self._parked: dict[int, TrackedSite] = {}  # By index.
         self._backlog: deque[TrackedSite] = deque()
+        self._opening_s_at_tick = program.opening_s
         self.gates = GateQueue(attempt, program)
         self.readings = Readings(attempt, links, program, reader)
         self.saver = Saver(attempt, links, program)
@@ -64,12 +66,24 @@ class NodeSites:
         """Keep each site here or send it on. If there are very many, the rest join the backlog."""
         self._backlog += tracked_sites[SITES_AT_ONCE:]
         leaving: dict[str, list[TrackedSite]] = defaultdict(list)
-        self._place(tracked_sites[:SITES_AT_ONCE], leaving)
+        self._place_in_time(tracked_sites[:SITES_AT_ONCE], leaving)
         # Placing these may release others at once, as when a wide site meets the partner that it waited for.
-        self._place(self.gates.take(), leaving)
+        self._place_in_time(self.gates.take(), leaving)
         for node, group in leaving.items():
             for batch in _in_batches(group):
                 self._links.send(node, batch)
+
+    def _place_in_time(self, tracked_sites: list[TrackedSite], leaving: dict[str, list[TrackedSite]]) -> None:
+        """Once this tick's time for opening pages is spent, the rest join the backlog."""
+        count, start = DYNAMIC_SITES_AT_ONCE if self._program.is_dynamic else SITES_AT_ONCE, 0
+        while start < len(tracked_sites) and self._program.opening_s <= self._opening_s_at_tick + OPENING_S:
+            stop = start + count
+            # A gate gets a task of its own only if its two sites are placed together.
+            if stop < len(tracked_sites) and tracked_sites[stop].bond == tracked_sites[stop - 1].bond:
+                stop += 1
+            self._place(tracked_sites[start:stop], leaving)
+            start = stop
+        self._backlog += tracked_sites[start:]
 
     def _place(self, tracked_sites: list[TrackedSite], leaving: dict[str, list[TrackedSite]]) -> None:
         """Those that must be sent are added to `leaving`, under the node that they go to."""
@@ -154,6 +168,7 @@ class NodeSites:
         self.points.forget_through(assignment.read_through)
 
     def tick(self) -> None:
+        self._opening_s_at_tick = self._program.opening_s
         self.points.tick()
         self.gates.tick()
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
