@@ -16,16 +16,20 @@ from qiskit.quantum_info import Operator
 
 from bondchain.circuit.readers.qiskit import load_qasm
 from bondchain.errors import BadInput
+from bondchain.mps.dynamic.recipes import Recipe, Staircase
 from bondchain.mps.gate import Truncation, apply_gate
 from bondchain.mps.program import Program
+from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
+from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, texts
+from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
 from tests.mps.pairs import bits, sites_of, with_spectrum
-from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork
+from tests.mps.symmetries import KINDS, charged_gate, evolved, symmetric_brickwork, symmetric_matrix
 from tests.mps.test_gate import SPECTRA, assert_truncated_as_by_svd
 from tests.mps.test_update import assert_follows_the_rule
 from tests.readout.test_environment import assert_contractions_agree
@@ -133,6 +137,31 @@ def tiles(seed: int) -> str:
     return COMPARED
 
 
+def staircases(seed: int) -> str:
+    """An upload's steps and draws may stand anywhere. Its state is then wrong, but the same in any order."""
+    rng, generator = Random(seed), np.random.default_rng(seed)
+    count, kind = rng.randint(2, 14), rng.choice([None, *KINDS])
+    chain = chains.Chain(count)
+    channels = chains.MEASURE, chains.RESET, chains.damping(1e-9), chains.damping(0.5)
+    for _ in range(rng.randint(1, 40 * count)):
+        bond, staircase = rng.randrange(count - 1), rng.choice(list(Staircase))
+        if rng.random() < 0.6:
+            chain.gate(bond, symmetric_matrix(kind, generator) if kind else chains.haar(generator))
+        elif rng.random() < 0.9:
+            chain.gate(bond, recipe=Recipe(staircase=staircase))
+        else:
+            side, bit = rng.choice([chains.on_left, chains.on_right]), rng.choice([0, 2**32 - 1])
+            draw = chain.action(side(rng.choice(channels)), bits=(bit,))
+            chain.gate(bond, recipe=Recipe((draw,), to_left=(bit,), staircase=staircase))
+    program, start_bits = compiled(chain.to_bytes()), ("01" * count)[:count]
+    truncation = Truncation(rng.choice([1, 2, 5, 20, 64]), rng.choice([0, 1e-14, 1e-3]))
+    _, expected = run_reference(program, truncation, Request(seed=seed, start_bits=start_bits))
+    start = [zero_site(index, start_bits) for index in range(count)]
+    found = run_to_end(program.for_trajectory(seed, 0), start, truncation, TilePace(1, 1, 1, 1, 0))
+    assert bits(found) == bits(expected)
+    return COMPARED
+
+
 def products(seed: int) -> str:
     """A reading's contractions, with any sectors, blocks and precision, against NumPy."""
     rng = Random(seed)
@@ -143,7 +172,7 @@ def products(seed: int) -> str:
 
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs
-TARGETS = {target.__name__: target for target in (*FRONT_END, gates, blocks, tiles, products)}
+TARGETS = {target.__name__: target for target in (*FRONT_END, gates, blocks, tiles, staircases, products)}
 
 
 def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:

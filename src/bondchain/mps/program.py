@@ -35,7 +35,7 @@ from bondchain.mps.wiring import Wiring
 
 MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
-CACHED_RECIPE_BYTES = 2**26  # Fewer pages are kept if they have more. Decoded, they may take six times that.
+CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more. Decoded, they take about 4 times that.
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7

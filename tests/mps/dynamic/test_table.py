@@ -5,6 +5,7 @@ import pytest
 
 from bondchain.circuit.precompiled import copy_program
 from bondchain.errors import Corrupt
+from bondchain.mps import pages
 from bondchain.mps.dynamic.expressions import MAX_NESTING, Formula, Register, evaluate
 from bondchain.mps.dynamic.recipes import Action, Recipe
 from tests.mps.dynamic.chains import MEASURE, Chain, on_left, random_chain
@@ -47,3 +48,12 @@ def test_expressions_wrap_around_at_their_width():
     five = Register((7, 8, 9))
     values = {name: evaluate(Formula(name, (five, 6), 3), {7, 9}) for name in ("+", "-", "*", "/", "<<", "<")}
     assert values == {"+": 3, "-": 7, "*": 6, "/": 0, "<<": 0, "<": 1}
+
+
+def test_an_upload_with_long_pages_of_recipes_is_refused(monkeypatch):
+    """A node opens a page while it answers nobody, so one page must never take long."""
+    with monkeypatch.context() as patch:
+        patch.setattr(pages, "SHORT_PAGE_STEPS", pages.LONG_PAGE_STEPS)
+        data = random_chain(0, 6, 3).to_bytes()
+    with pytest.raises(Corrupt):
+        copy_program(data, io.BytesIO())
