@@ -17,8 +17,8 @@ three places: a link to another node (link.py), the queue for gates here (gates.
 which wait for the leader to raise the horizon.
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
-or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off. So does
-one whose pages of the program take long to open, because they have much noise to draw.
+or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
+So does one whose pages of the program take long to open, because they have much noise to draw.
 """
 
 from bisect import bisect_right
