@@ -79,6 +79,11 @@ def test_all_three_commands_choose_the_same_caps_for_a_tolerance(environment, tm
     assert "cap 32: largest bar" in bondchain("status", run, env=environment, check=True).stdout
 
 
+def test_only_a_tolerance_does_without_a_bond_cap(circuit, tmp_path):
+    assert result_of("run", circuit, tmp_path, "--tolerance", 1e-3)["tolerance_met"]
+    assert "--max-bond" in bondchain("run", circuit).stderr
+
+
 def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circuit, tmp_path):
     where = "--dir", tmp_path / "run", "--nodes", 2
     alone = result_of("run", circuit, tmp_path, "--max-bond", 4, *where)

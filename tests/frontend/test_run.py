@@ -301,3 +301,13 @@ def test_bits_may_be_given_as_an_array(bits):
 def test_help_lists_every_option():
     assert inspect.signature(bondchain.run).parameters["cutoff"].default == 1e-14
     assert "at_barriers: Read a time series" in bondchain.run.__doc__
+
+
+def test_a_tolerance_needs_no_bond_cap_but_any_other_run_does():
+    circuit = QuantumCircuit(3)
+    circuit.h(0)
+    circuit.cx([0, 1], [1, 2])
+    result = bondchain.run(circuit, observables="Z0 Z2", tolerance=1e-6)
+    assert result.tolerance_met and result.values == pytest.approx([1])
+    with pytest.raises(BadInput, match="needs a bond cap"):
+        bondchain.run(circuit)

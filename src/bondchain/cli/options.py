@@ -57,13 +57,13 @@ def _make_job(
         Argument(metavar="CIRCUIT...", help="OpenQASM 2, OpenQASM 3 or QPY. Several run as one list."),
     ],
     max_bond: Annotated[
-        str,
+        str | None,
         Option(
             metavar="N[,N...]",
             help="Keep at most so many Schmidt values on each bond. Several caps also give error bars.",
             rich_help_panel=_ACCURACY,
         ),
-    ],
+    ] = None,
     observe: Annotated[
         list[str] | None,
         _read(help='"X10 Y11", or "energy = 0.5 Z0 Z1 - X3". May be repeated. Default: Z on every qubit.'),
@@ -78,12 +78,7 @@ def _make_job(
     *,
     options: Annotated[dict[str, Any], MadeBy(with_parameters(lambda **given: given, _job_parameters))],
 ) -> JobDescription:
-    try:
-        caps = [int(word) for word in max_bond.split(",")]
-    except ValueError:
-        raise BadInput(
-            f"the bond cap cannot be {max_bond[:60]!r}.", "give a whole number, or several as in 64,128,256."
-        ) from None
+    caps = None if max_bond is None else _parse_caps(max_bond)
     job = make_job(circuits[0], caps, [*(observe or ()), *_read_observables(observables)], **options)
     if parameters and len(circuits) > 1:
         raise BadInput("a sweep has one circuit.", "run one for each.")
@@ -122,6 +117,15 @@ def _make_host(
 GivenHost = Annotated[HostOptions, MadeBy(_make_host)]
 GivenJob = Annotated[JobDescription, MadeBy(_make_job)]
 GivenTuning = Annotated[Tuning, MadeBy(_make_tuning)]
+
+
+def _parse_caps(text: str) -> list[int]:
+    try:
+        return [int(word) for word in text.split(",")]
+    except ValueError:
+        raise BadInput(
+            f"the bond cap cannot be {text[:60]!r}.", "give a whole number, or several as in 64,128,256."
+        ) from None
 
 
 def _read_observables(path: Path | None) -> list[str]:

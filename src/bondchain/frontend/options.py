@@ -20,6 +20,8 @@ from bondchain.readout.request import Request
 from bondchain.results.ladder import choose_ladder
 from bondchain.schemas.submission import MAX_NOISE_TEXT
 
+DEFAULT_LARGEST_CAP = 1024  # Of a tolerance. A site then takes up to 32 MiB, so going further is a choice.
+
 
 class JobOption(NamedTuple):
     name: str
@@ -41,7 +43,9 @@ ACCURACY = [
     JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
     JobOption("update", str, "auto", "auto: a weak gate may start from its bond's old basis. full: never."),
     JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
-    JobOption("tolerance", float, None, "Raise the cap, up to the one given, until all bars are below this."),
+    JobOption(
+        "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below this."
+    ),
     JobOption("exact_readout", bool, False, "Sweep the whole chain in turn, and not its stretches at once."),
     JobOption("light_cone", bool, False, "Leave out the gates and qubits that cannot affect what is read."),
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
@@ -73,6 +77,9 @@ def make_job(circuit: Any, max_bond: object, observables: Iterable[str], **given
     for option in JOB_OPTIONS:
         if given.get(option.name) is not None:
             values[option.name] = _convert(option.name, option.kind, given[option.name])
+    if max_bond is None and values["tolerance"] is None:
+        raise BadInput("a run needs a bond cap.", "give max_bond (--max-bond), such as 64, or a tolerance.")
+    max_bond = DEFAULT_LARGEST_CAP if max_bond is None else max_bond
     caps = _convert("the bond cap", list[int], max_bond)
     truncation = Truncation(max(caps, default=0), values["cutoff"], values["precision"], values["update"])
     of_request = {name: value for name, value in values.items() if name in Request.__struct_fields__}
