@@ -128,6 +128,17 @@ def test_a_lost_machine_is_replaced_under_a_new_name_at_its_address(site: Site) 
     assert len(site.events("restart")) == count
 
 
+def test_verify_reads_etcd_and_the_files_that_are_on_its_own_host(site: Site) -> None:
+    site.finish()
+    elsewhere = bondchain("verify", "--config", site.config)
+    assert elsewhere.returncode == 0 and "r1: ok" in elsewhere.stdout and "were not read" in elsewhere.stderr
+
+    for name in "a", "b", *HEADS:
+        (site.folder / "data" / name).mkdir(parents=True)  # As if each were on this host, and had lost all.
+    here = bondchain("verify", "--config", site.config)
+    assert here.returncode == 1 and ".point is missing" in here.stdout and "were not read" not in here.stderr
+
+
 def test_a_revoked_machine_is_shut_out_and_new_keys_keep_the_run(site: Site) -> None:
     def listed(machine: str) -> dict:
         return next(each for each in json.loads(site("machine", "list", "--json")) if each["name"] == machine)

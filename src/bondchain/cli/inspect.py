@@ -13,12 +13,15 @@ from typer import Argument, Exit, Option
 from bondchain.cli.connect import AsJson, ConfigFile, Folder, T, connect, print_json, print_list
 from bondchain.cli.options import check_writable
 from bondchain.client import Client
+from bondchain.config.cluster import Config
 from bondchain.errors import BadInput
 from bondchain.frontend.display import describe_phase, where_saved
 from bondchain.launch import one_host
 from bondchain.launch.inspection import history_in, status_in
 from bondchain.launch.verify import verify as verify_cluster
+from bondchain.launch.verify import verify_from_outside
 from bondchain.mps.fidelity import format_fidelity
+from bondchain.protocol.run.stalls import name_some
 from bondchain.results.tables import TextTable, describe_climb
 from bondchain.schemas.status import Status
 
@@ -41,12 +44,18 @@ def history(run: AnyRun = None, folder: Folder = None, config_file: ConfigFile =
     sys.stdout.buffer.write(history_in(folder, run) if folder else _ask(Client.history, run, config_file))
 
 
-def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or a cluster.")]) -> None:
+def verify(folder: Folder = None, config_file: ConfigFile = None) -> None:
     """Check the history and the files against the promises. Changes nothing, and exits with 1 on a breach."""
-    config = one_host.load_config(folder)
-    checks = verify_cluster(config, partial(one_host.read_store, folder))
-    if not checks and not config.sqlite_path.exists():
-        raise BadInput(f"{folder} has no store, so there is nothing to check against.")
+    if folder and not config_file:
+        config = one_host.load_config(folder)
+        checks = verify_cluster(config, partial(one_host.read_store, folder))
+        if not checks and not config.sqlite_path.exists():
+            raise BadInput(f"{folder} has no store, so there is nothing to check against.")
+    elif config_file and not folder:
+        config = Config.load(config_file)
+        checks = verify_from_outside(config)
+    else:
+        raise BadInput("which cluster?", "give either --dir or --config.")
     for check in checks:
         for breach in check.breaches:
             print(f"{check.run}: BREACH: {breach}")
@@ -56,6 +65,8 @@ def verify(folder: Annotated[Path, Option("--dir", help="The folder of a run or 
         )
     if not checks:
         print("no run has been submitted")
+    if unread_count := sum(check.unread_count for check in checks):
+        print(f"note: {unread_count:,} copies are on other hosts, and were not read", file=sys.stderr)
     if config.copy_count < 2:
         print("note: this cluster is one machine, so nothing is saved on two", file=sys.stderr)
     elif config.one_file_system:
@@ -103,9 +114,9 @@ def _show(found: Status) -> None:
         "largest bond": f"{found.largest_bond} of at most {found.max_bond}",
         "truncation error": f"{found.truncation_error:.3e}",
         "fidelity": f"{format_fidelity(found.log_fidelity_pessimistic)} (pessimistic)",
-        "nodes": " ".join(found.nodes),
+        "nodes": name_some(found.nodes),
         "why so many": found.nodes_reason,
-        "unreachable": " ".join(found.unreachable),
+        "unreachable": name_some(found.unreachable),
     }
     if found.member_count:  # Only its result tells of these.
         del lines["largest bond"], lines["truncation error"], lines["fidelity"]

@@ -1,17 +1,18 @@
-"""Holding a one-host cluster's history and files to the promises. It changes nothing."""
+"""Holding a cluster's history and files to the promises. It changes nothing."""
 
 import io
 from collections import Counter
 from collections.abc import Iterator, Sequence
-from contextlib import AbstractContextManager, nullcontext
+from contextlib import AbstractContextManager, closing, nullcontext
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import IO, Any
 
 import msgspec
 
 from bondchain.config.cluster import Config
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, Unreachable
 from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites
 from bondchain.protocol.cluster.replication import name_sites
@@ -20,7 +21,8 @@ from bondchain.protocol.run.checkpoints import KEPT_MANIFESTS
 from bondchain.readout.point import Point
 from bondchain.reference.state import ChainCheck
 from bondchain.results.members import ListOutline, decode_list
-from bondchain.runtime.store.store import Read, read_history, read_ledger
+from bondchain.runtime.store.sqlite import peek
+from bondchain.runtime.store.store import Read, StoreError, open_store, read_history, read_ledger
 from bondchain.schemas.shards import fits_name
 
 HistoryEntry = dict[str, Any]
@@ -31,12 +33,16 @@ class CheckResult:
     run: str
     event_count: int = 0
     copy_count: int = 0
+    unread_count: int = 0  # Of the copies on other hosts.
     checkpoint_count: int = 0
     breaches: list[str] = field(default_factory=list)
 
 
-def verify(config: Config, read: Read) -> list[CheckResult]:
-    """The cluster may be running, so a file counts as missing only if the store still names it afterwards."""
+def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckResult]:
+    """The cluster may be running, so a file counts as missing only if the store still names it afterwards.
+
+    If it `is_spread` over several hosts, the copies of machines that have no folder here are left unread.
+    """
     ledger, check_results = read_ledger(read), []
     for job in map(ledger.job, ledger.job_ids()):
         events = [msgspec.json.decode(line) for line in read_history(read, job.id).splitlines()]
@@ -48,10 +54,23 @@ def verify(config: Config, read: Read) -> list[CheckResult]:
         for run in ledger.runs_in(job.id):
             own = _events_of(run, job, events)
             check_result.breaches += check_history(own, run.spec.site_count, run.spec.keep_state)
-            sound |= _check_copies(config, read, job, run, ledger.saved[run.id], check_result)
+            sound |= _check_copies(config, read, job, run, ledger.saved[run.id], check_result, is_spread)
             _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
     return check_results
+
+
+def verify_from_outside(config: Config) -> list[CheckResult]:
+    """For a cluster of fixed machines. With etcd, it needs the store's keys and a quorum."""
+    try:
+        if config.store == "sqlite":
+            if not config.sqlite_path.exists():
+                raise BadInput("the cluster's store is not on this host.", "run this on its coordinator.")
+            return verify(config, partial(peek, config.sqlite_path), is_spread=True)
+        with closing(open_store(config)) as store:
+            return verify(config, store.read, is_spread=True)
+    except StoreError as error:
+        raise Unreachable(f"cannot read the store: {error}") from None
 
 
 def _events_of(run: Run, job: Job | Run, events: list[HistoryEntry]) -> list[HistoryEntry]:
@@ -177,7 +196,7 @@ def _check_batches(run: Run, saved: Saved, outline: ListOutline) -> Iterator[str
 
 
 def _check_copies(
-    config: Config, read: Read, job: Job | Run, run: Run, saved: Saved, result: CheckResult
+    config: Config, read: Read, job: Job | Run, run: Run, saved: Saved, result: CheckResult, is_spread: bool
 ) -> dict[str, Path]:
     """Check every copy against its name. Returns a sound copy of each file that has one."""
     sound: dict[str, Path] = {}
@@ -188,7 +207,11 @@ def _check_copies(
         if len(machines) < config.copy_count:
             result.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")
         for machine in sorted(machines):
-            path = config.machine(machine).data_dir / name
+            folder = config.machine(machine).data_dir
+            if is_spread and not folder.is_dir():
+                result.unread_count += 1
+                continue
+            path = folder / name
             result.copy_count += 1
             if fault := _fault_of(path):
                 faults.append((name, machine, f"{path} {fault}"))
