@@ -45,6 +45,16 @@ def test_versions_that_lose_data_are_refused(
             find_etcd()
 
 
+def test_a_version_whose_log_we_may_misread_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "etcd").write_text("#!/bin/sh\necho etcd Version: 3.6.0\n")
+    (tmp_path / "etcd").chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    with pytest.raises(BadInput, match="too new"):
+        find_etcd()
+
+
 def test_etcd_dies_with_its_parent(tmp_path: Path) -> None:
     etcd_config(tmp_path).save(tmp_path / "cluster.toml")
     command = [sys.executable, "-c", PARENT, tmp_path / "cluster.toml"]

@@ -22,7 +22,7 @@ GO_SETTINGS = {
 
 
 def find_etcd() -> str:
-    fix = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.3 or newer."
+    fix = "install etcd 3.4.23 or a later 3.4 (Debian: apt install etcd-server), or 3.5.3 or a later 3.5."
     program = shutil.which("etcd") or shutil.which("etcd", path=Path(sys.executable).parent)
     if program is None:
         raise BadInput("There is no etcd on the PATH.", fix)
@@ -33,6 +33,8 @@ def find_etcd() -> str:
     version = tuple(map(int, match.groups()))
     if version < (3, 4, 23) or (3, 5, 0) <= version < (3, 5, 3):
         raise BadInput(f"{program} is etcd {'.'.join(match.groups())}, which can lose data.", fix)
+    if version >= (3, 6, 0):  # log.py reads etcd's files, whose format is not a promise.
+        raise BadInput(f"{program} is etcd {'.'.join(match.groups())}, which is too new for bondchain.", fix)
     return program
 
 
