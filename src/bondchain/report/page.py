@@ -151,7 +151,7 @@ def _repeat(result: Result) -> str:
     }
     caption = (
         "A run that shows the same program digest and arithmetic ends with the same state digest, on any "
-        "number of nodes. The arithmetic depends on the versions of bondchain, NumPy and SciPy, and on the "
+        "number of nodes. The arithmetic depends on the versions of bondchain and NumPy, and on the "
         "processor or OPENBLAS_CORETYPE."
     )
     return _section("To repeat it", caption, body + _facts(digests | result.origin.versions, "digests"))

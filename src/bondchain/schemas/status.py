@@ -31,7 +31,7 @@ class Status(Struct, frozen=True, kw_only=True):
     phase: WorkPhase | None = None  # None while the run waits for nodes, and after its end.
     phase_done: float = 0.0  # The share of that phase that is behind it.
     time_left_s: float | None = None  # Until the answer, at the present pace. None if that is not known.
-    is_slowing: bool = False  # Bonds are growing, so it will probably take longer than that.
+    is_slowing: bool = False  # Bonds are growing, or a larger cap may follow, so it may take longer.
     gates_done: int
     gate_count: int
     saved_gate_index: int | None  # Of the newest checkpoint.

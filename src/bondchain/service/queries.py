@@ -146,11 +146,16 @@ class Queries:
                 raise
             with self._process.lock:
                 return machine_statuses(self._process.roster, None if caller.operator else ())
-        return with_duties(found, runs, copies)
+        return with_duties(found, runs, copies, self._configured_machines())
+
+    def _configured_machines(self) -> set[str]:
+        config = self._process.config
+        own = {each.name for each in config.machines if not each.guest}
+        return own | {each.machine for each in config.coordinators}
 
     def declare(self, machine: str, state: MachineState) -> None:
         config = self._process.config
-        known = {each.name for each in config.machines} | {each.machine for each in config.coordinators}
+        known = self._configured_machines()
         with self._process.leading() as term:
             known.update(self._process.roster.machines, term.ledger.cluster.machines)
             known.update(+term.ledger.copy_counts)  # The plus leaves out machines whose count is 0.

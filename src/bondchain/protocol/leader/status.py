@@ -17,7 +17,7 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import why_quarantined
-from bondchain.protocol.run.stalls import Stall, why_no_node_can_run
+from bondchain.protocol.run.stalls import Stall, name_some, why_no_node_can_run
 from bondchain.protocol.run.timeline import cuts_of, profile
 from bondchain.results.members import ListOutline
 from bondchain.results.result import Frame
@@ -61,6 +61,8 @@ def job_status(
     unfinished = [each for each in statuses.values() if each.ended_at is None]
     at_work = unfinished[0] if unfinished and main.ended_at is not None else main
     state, reason = _job_state(job, unfinished, stale)
+    ladder = job.spec.ladder
+    may_go_higher = bool(ladder and ladder.tolerance) and main.max_bond < job.max_bond
     warnings = [each.warnings for each in unfinished]
     if detail and unfinished:  # The job still needs what its finished runs have saved.
         warnings += [tuple(rack_warnings(ledger.saved[run], roster)) for run in statuses]
@@ -72,7 +74,7 @@ def job_status(
         phase=at_work.phase,
         phase_done=at_work.phase_done,
         time_left_s=_time_left_s(ledger, unfinished) if state == "running" else None,
-        is_slowing=any(each.is_slowing for each in unfinished),
+        is_slowing=any(each.is_slowing or may_go_higher for each in unfinished),
         unsaved_s=max(each.unsaved_s for each in statuses.values()),
         unreachable=_union(each.unreachable for each in unfinished),
         warnings=_union(warnings),
@@ -81,7 +83,7 @@ def job_status(
         restart_count=sum(run.restart_count for run in runs),
         started_at=statuses[name].started_at,
         ended_at=job.ended_at,
-        ladder=job.spec.ladder,
+        ladder=ladder,
         climb=job.decision.climb,
     )
 
@@ -246,12 +248,16 @@ def on_one_file_system(status: Status) -> Status:
 
 
 def with_duties(
-    machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str]
+    machines: Iterable[MachineStatus], runs: Iterable[Run], copies: Counter[str], configured: Iterable[str]
 ) -> list[MachineStatus]:
-    """Add what the ledger still expects of each machine. One that is silent but holds copies is added too."""
+    """Add what the ledger still expects of each machine.
+
+    One that this coordinator has never heard from is added too, if it holds copies or is `configured`.
+    """
     participants = {name for run in runs if run.plan for name in run.plan.participants}
     known = {each.name: each for each in machines}
-    known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(copies.keys() - known)}
+    unheard = {*copies, *configured} - known.keys()
+    known |= {name: MachineStatus(name, "serving", False, "", ()) for name in sorted(unheard)}
 
     def is_drained(machine: MachineStatus) -> bool:
         is_idle = participants.isdisjoint(node.name for node in machine.nodes)
@@ -334,13 +340,13 @@ def _warnings(run: Run, saved: Saved, roster: Roster, controller: Controller | N
         warnings.append(f"the run is kept apart from other runs until it has got past this: {why}")
     if low_on_memory := [name for name, node in roster.nodes.items() if node.report.is_low_on_memory]:
         warnings.append(
-            f"other programs have taken the memory of {', '.join(low_on_memory)}, so work goes elsewhere"
+            f"other programs have taken the memory of {name_some(low_on_memory)}, so work goes elsewhere"
         )
     identities = [node.identity for node in roster.nodes.values() if node.identity.threads]
     if unlike := sorted({who.machine for who in identities if run.arithmetic not in (None, who.arithmetic)}):
         warnings.append(
             f"kept out, because their arithmetic gives other bits: {', '.join(unlike)}. "
-            "Give all machines the same bondchain, NumPy and SciPy, and the same OPENBLAS_CORETYPE "
+            "Give all machines the same bondchain and NumPy, and the same OPENBLAS_CORETYPE "
             "(Haswell suits any recent Intel or AMD)"
         )
     if roster.term and len(roster.storage_machines()) < roster.copy_count and roster.machines:

@@ -1,0 +1,31 @@
+"""Status leaves out no machine, and promises no end that it cannot know."""
+
+from collections import Counter
+
+import pytest
+
+from bondchain.protocol.leader.status import job_status, with_duties
+from bondchain.protocol.run.controller import RunController
+from bondchain.protocol.run.progress import Stage
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
+
+
+def test_a_dead_machine_is_listed_by_a_leader_that_has_never_heard_from_it():
+    found = with_duties([], [], Counter(holder=2), configured=["empty"])
+    rows = [(each.name, each.reachable, each.copy_count) for each in found]
+    assert rows == [("empty", False, 0), ("holder", False, 2)]
+
+
+@pytest.mark.parametrize(("ladder", "is_lower_limit"), [(Ladder((8,), 1e-9), True), (Ladder((4, 8)), False)])
+def test_the_time_left_is_a_lower_limit_while_a_larger_cap_may_follow(ladder, is_lower_limit, monkeypatch):
+    monkeypatch.setattr(RunController, "stage", lambda *_: Stage("gates", 0.5, 10.0, is_slowing=False))
+    with scene() as cluster:
+        cluster.submit_workload(LadderWorkload(ladder, 8, brickwork(8, 60), Request()), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.started_at)
+        core = cluster.leader().core
+        status = job_status(core.term.ledger, "r1", core.roster, core.term.controllers)
+        assert status.time_left_s and status.is_slowing == is_lower_limit
