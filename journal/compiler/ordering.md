@@ -41,7 +41,7 @@ loses some at every bond. The price is that a ring still has little to run in pa
 ## The route
 
 We expected a good order and the old tether to be enough. They missed the rival by more than a tenth in 15 of 46 cases:
-swaps that stay do far better on shallow circuits and rings than routing.md suggests. So we ran 55 ways on those cases.
+swaps that stay do far better on shallow circuits and rings than routing.md suggests. So we ran 56 ways on those cases.
 
 | In the annealed order | Infidelity over the rival's, geometric mean | Misses of 46 |
 |---|---|---|
@@ -95,7 +95,7 @@ often, about one case in four of those that truncate, mostly on rings and all pa
 
 ## QASMBench and MQT Bench
 
-195 unitary circuits, with 1,000 shots at cap 64, once each on one core of a busy host, for 20 s at most. MQT Bench's have
+196 unitary circuits, with 1,000 shots at cap 64, once each on one core of a busy host, for 20 s at most. MQT Bench's have
 about 16, 40 and 100 qubits. Eleven of QASMBench's largest files were not at hand. Aer's time includes unfolding the gates that
 it does not know. It takes a second or more on about 30 circuits. Neither finishes two of them, and we are slower on four:
 
