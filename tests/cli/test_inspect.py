@@ -5,7 +5,11 @@ import os
 import signal
 import subprocess
 
+from msgspec.structs import replace
+
+from bondchain.cli.inspect import _show
 from bondchain.launch import one_host
+from bondchain.launch.inspection import status_in
 from tests.command import BONDCHAIN, bondchain, workload
 from tests.etcd_cluster import eventually
 
@@ -53,3 +57,9 @@ def test_they_answer_while_it_runs_hangs_and_is_dead_and_change_nothing(tmp_path
     before, breach = contents(), bondchain("verify", "--dir", folder)
     assert breach.returncode == 1 and f"{path} is damaged" in breach.stdout
     assert contents() == before
+
+
+def test_a_status_counts_the_nodes_that_it_has_no_room_to_name(tmp_path, capsys):
+    one_host.configure(tmp_path, one_host.HostOptions()).save(one_host.config_path(tmp_path))
+    _show(replace(status_in(tmp_path, None), nodes=tuple(f"n{number}" for number in range(96))))
+    assert "n6, n7 and 88 more" in capsys.readouterr().out
