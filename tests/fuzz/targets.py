@@ -18,7 +18,7 @@ from bondchain.circuit.readers.qiskit import load_qasm
 from bondchain.errors import BadInput
 from bondchain.mps.dynamic.recipes import Recipe, Staircase
 from bondchain.mps.gate import Truncation, apply_gate
-from bondchain.mps.program import Program
+from bondchain.mps.program import Header, Program
 from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.request import Request
@@ -188,7 +188,8 @@ def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
         for layer, expected in zip(with_barriers.header.barrier_layers, at_barriers, strict=True):
             _assert_close(_unitary(with_barriers, layer), expected)
         _, sites = run_reference(program, Truncation(64))
-        np.testing.assert_allclose(dense(sites).ravel(), state_of(program), atol=1e-6)
+        state = dense(sites).ravel()[_places(program.header.qubit_order, program.header)]
+        np.testing.assert_allclose(state, state_of(program), atol=1e-6)
     except Exception as error:
         error.add_note(f"The source: {source!r}" if isinstance(source, bytes) else str(source))
         raise
@@ -205,7 +206,14 @@ def _unitary(program: Program, until_layer: float = np.inf) -> np.ndarray:
     for layer, bond, matrix in program.gates():
         if layer < until_layer:
             product = (matrix @ product.reshape(2**bond, 4, -1)).reshape(size, size)
-    return product
+    header = program.header
+    return product[np.ix_(_places(header.qubit_order, header), _places(header.start_order, header))]
+
+
+def _places(order: tuple[int, ...], header: Header) -> np.ndarray:
+    """Where each of the user's basis states is among those of a chain in this order."""
+    places = np.arange(2**header.site_count)
+    return places.reshape([2] * len(order)).transpose(np.argsort(order)).ravel() if order else places
 
 
 def _ask(question: Callable[[], object]):
