@@ -126,3 +126,12 @@ def test_a_forged_shape_is_refused():
             compiled(data, angles)
     with pytest.raises(BadInput, match="another release"):
         with_program(points[0]._replace(shape=replace(shape, compiler="other").encoded()))
+
+
+@pytest.mark.parametrize("case", [*CASES, *range(4)])
+def test_the_quick_look_for_an_axis_changes_no_program(case, monkeypatch):
+    circuit = CASES[case](6, np.random.default_rng(0))[0] if case in CASES else random_circuit(case)
+    bound = [circuit.assign_parameters(row) for row in points_for(circuit)]
+    programs = [program_of(each, CompileOptions()) for each in bound]
+    monkeypatch.setattr("bondchain.circuit.symmetry.search.may_carry_an_axis", lambda *_: True)
+    assert programs == [program_of(each, CompileOptions()) for each in bound]
