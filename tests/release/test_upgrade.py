@@ -1,0 +1,102 @@
+"""Today's commands take over clusters that release 0.1 has left. make_old_clusters.py says what is in them."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.command import BONDCHAIN
+from tests.etcd_cluster import eventually
+from tests.release.clusters import CLUSTERS, AnyCluster
+from tests.release.make_old_clusters import DATA, FINISHED, WAITING
+
+VALUES = "observables", "correlations", "entropies", "spectra", "amplitudes", "series"
+
+
+def assert_holds(new: object, old: object, tolerance: float, place: str = "") -> None:
+    """Everything in the old JSON must be in the new, which may have more keys."""
+    if isinstance(old, dict):
+        for key in old:
+            assert_holds(new[key], old[key], tolerance, f"{place}/{key}")
+    elif isinstance(old, list):
+        assert len(new) == len(old), place
+        for index, pair in enumerate(zip(new, old, strict=True)):
+            assert_holds(*pair, tolerance, f"{place}/{index}")
+    else:
+        assert new == (pytest.approx(old, rel=0, abs=tolerance) if isinstance(old, float) else old), place
+
+
+class Researcher:
+    """Ada, with the token and the runs that she had before the upgrade."""
+
+    def __init__(self, cluster: AnyCluster, token: str, runs: dict[str, str]) -> None:
+        self.cluster, self.token, self.runs = cluster, token, runs
+
+    def say(self, *arguments: object, code: int = 0) -> str:
+        return self.cluster.say(*arguments, token=self.token, code=code)
+
+    def status(self, key: str) -> dict:
+        return json.loads(self.say("status", self.runs[key], "--json"))
+
+    def events(self, key: str) -> list[dict]:
+        return [json.loads(line) for line in self.say("history", self.runs[key]).splitlines()]
+
+    def result(self, key: str, *options: str) -> dict:
+        self.say("result", self.runs[key], "--out", "new.json", *options)
+        return self.read("new.json")
+
+    def read(self, name: str) -> dict:
+        return json.loads((self.cluster.folder / name).read_text())
+
+
+@pytest.mark.parametrize("store", CLUSTERS)
+def test_a_cluster_of_the_first_release_is_taken_over(store: str, tmp_path: Path):
+    with tarfile.open(DATA / f"0.1-{store}.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    facts = json.loads((tmp_path / "facts.json").read_text())
+    cluster = CLUSTERS[store](BONDCHAIN, tmp_path)
+    ada = Researcher(cluster, facts["ada"], facts["runs"])
+    cluster.upgrade_keys()
+    with cluster:
+        assert "revoked" in cluster.say("runs", token=facts["revoked"], code=2)
+        assert {each["run"] for each in json.loads(ada.say("runs", "--json"))} == set(ada.runs.values())
+        check_finished_run(ada)
+        check_waiting_runs(ada)
+        check_begun_runs(ada, facts["arithmetic"])
+        if store == "sqlite":
+            cluster.operate("verify")
+
+
+def check_finished_run(ada: Researcher) -> None:
+    assert_holds(ada.result("finished", "--save-state", "fetched"), ada.read("finished.json"), tolerance=0)
+    old_history = (ada.cluster.folder / "finished.history").read_text()
+    assert ada.say("history", ada.runs["finished"]).startswith(old_history)
+    ada.say("report", "finished.json")
+    # One state was fetched before the upgrade, and the other after it.
+    for state in ("state", "fetched"):
+        options = [state if word == "state" else word for word in WAITING["from_state"]]
+        ada.runs[state] = ada.say("submit", *options)
+        old = ada.read("from_state.json")
+        assert_holds(ada.result(state, "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
+    assert "key" in ada.say("submit", *FINISHED, "--keep-state", "--key", "finished", code=2)
+
+
+def check_waiting_runs(ada: Researcher) -> None:
+    arithmetic = ada.say("arithmetic")
+    for key in WAITING:
+        new, old = ada.result(key, "--wait"), ada.read(f"{key}.json")
+        assert_holds(new, {name: old[name] for name in VALUES}, tolerance=1e-6, place=key)
+        assert ada.status(key)["arithmetic"] == arithmetic
+
+
+def check_begun_runs(ada: Researcher, old_arithmetic: str) -> None:
+    """They pause and say why. What they have read is kept, and no node of today's gets any part in them."""
+    ada.say("resume", ada.runs["suspended"])
+    for key in ("under_way", "suspended"):
+        eventually(lambda key=key: f"bound to arithmetic {old_arithmetic}" in ada.status(key)["reason"])
+        assert ada.status(key)["state"] == "paused"
+        assert "restart" not in [each["event"] for each in ada.events(key)]
+    assert len(ada.result("suspended", "--partial")["series"]["layers"]) > 1
+    ada.say("cancel", ada.runs["under_way"])
+    assert ada.status("under_way")["state"] == "cancelled"
