@@ -1,4 +1,4 @@
-"""Two clusters that are started, stopped and upgraded as docs/operating.md says, by the commands of any release."""
+"""Two clusters that the commands of any release start, stop and upgrade, as docs/operating.md says."""
 
 import fcntl
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 from tests.etcd_cluster import eventually
 
 COORDINATORS, COMPUTE_MACHINES = ("c0", "c1", "c2"), ("m0", "m1")
-# etcd keeps its members' addresses in its log, so they are fixed, and only one such cluster can run at a time.
+# etcd keeps its members' addresses in its log, so they are fixed, and such clusters must take turns.
 HOSTS = {name: f"127.201.1.{number}" for number, name in enumerate(COORDINATORS + COMPUTE_MACHINES, 1)}
 LOCK = Path(tempfile.gettempdir(), f"bondchain-upgrade-{os.getuid()}.lock")
 
@@ -52,7 +52,7 @@ class OneHostCluster(AnyCluster):
 
 
 class FixedMachinesCluster(AnyCluster):
-    """Each machine has a folder, with its own copy of the cluster's file and only the keys that are its due."""
+    """Each machine has a folder, with a copy of the cluster's file and only the keys that it should have."""
 
     def set_up(self) -> None:
         text = 'store = "etcd"\n[defaults]\nfirst_node_port = 7410\n'

@@ -1,4 +1,4 @@
-"""Make the archives in data/: clusters that release 0.1 has used and stopped, with what it said about them.
+"""Make the archives in data/: clusters that release 0.1 has used and stopped, and its answers.
 
     git worktree add ../bondchain-0.1 5b088a6 && make -C ../bondchain-0.1 setup etcd
     .venv/bin/python -m tests.release.make_old_clusters ../bondchain-0.1/.venv/bin/bondchain
@@ -18,7 +18,7 @@ from tests.release.clusters import CLUSTERS, AnyCluster
 DATA = Path(__file__).with_name("data")
 READINGS = ["--observe", "Z0", "--observe", "energy = 0.5 Z0 Z1 - X3", "--correlations", "ZZ", "--entropies"]
 READINGS += ["--spectrum", "3", "--amplitude", "01100101", "--shots", "20", "--seed", "5"]
-# The options of each run. Eight qubits at bond 16 are not truncated, so every release must find the same values.
+# The options of each run. Eight qubits at bond 16 are not truncated, so all releases must agree on them.
 FINISHED = ["short.qasm", "--max-bond", "16", "--every-layers", "4", *READINGS]
 UNDER_WAY = ["long.qasm", "--max-bond", "24", "--cutoff", "0", "--observe", "Z0", "--every-layers", "5000"]
 WAITING = {

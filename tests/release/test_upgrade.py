@@ -1,4 +1,4 @@
-"""Today's commands take over clusters that release 0.1 has left. make_old_clusters.py says what is in them."""
+"""Today's commands take over clusters of release 0.1. make_old_clusters.py says what is in them."""
 
 import json
 import tarfile
@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.command import BONDCHAIN
+from tests.command import BONDCHAIN, bondchain
 from tests.etcd_cluster import eventually
 from tests.release.clusters import CLUSTERS, AnyCluster
 from tests.release.make_old_clusters import DATA, FINISHED, WAITING
@@ -50,10 +50,28 @@ class Researcher:
         return json.loads((self.cluster.folder / name).read_text())
 
 
+def unpack(store: str, folder: Path) -> None:
+    with tarfile.open(DATA / f"0.1-{store}.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.3 has none.
+        archive.extractall(folder)
+
+
+def test_a_run_leaves_a_folder_of_the_first_release_as_it_was(tmp_path: Path):
+    """Release 0.1 could not go on from a store to which a later one has written."""
+
+    def contents() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in (tmp_path / "cluster").rglob("*") if path.is_file()}
+
+    unpack("sqlite", tmp_path)
+    before = contents()
+    done = bondchain("run", *FINISHED, "--dir", "cluster", cwd=tmp_path)
+    assert done.returncode == 2 and "release 0.1" in done.stderr
+    assert contents() == before
+
+
 @pytest.mark.parametrize("store", CLUSTERS)
 def test_a_cluster_of_the_first_release_is_taken_over(store: str, tmp_path: Path):
-    with tarfile.open(DATA / f"0.1-{store}.tar.xz") as archive:
-        archive.extractall(tmp_path)
+    unpack(store, tmp_path)
     facts = json.loads((tmp_path / "facts.json").read_text())
     cluster = CLUSTERS[store](BONDCHAIN, tmp_path)
     ada = Researcher(cluster, facts["ada"], facts["runs"])
@@ -79,7 +97,7 @@ def check_finished_run(ada: Researcher) -> None:
         ada.runs[state] = ada.say("submit", *options)
         old = ada.read("from_state.json")
         assert_holds(ada.result(state, "--wait"), {name: old[name] for name in VALUES}, tolerance=1e-6)
-    assert "key" in ada.say("submit", *FINISHED, "--keep-state", "--key", "finished", code=2)
+    assert "earlier release" in ada.say("submit", *FINISHED, "--keep-state", "--key", "finished", code=2)
 
 
 def check_waiting_runs(ada: Researcher) -> None:

@@ -84,6 +84,8 @@ class HostCluster:
         self._stack = ExitStack()
 
     def __enter__(self) -> Self:
+        if self._options.folder:
+            _refuse_first_release(self._options.folder)
         with self._stack:  # It undoes what was done so far, should the start fail.
             self._folder = self._options.folder or Path(tempfile.mkdtemp(prefix="bondchain-"))
             if not self._options.folder:
@@ -135,6 +137,16 @@ class HostCluster:
             raise error
         if self._supervisor.process.poll() is not None:
             raise Unreachable(f"the cluster has stopped. The end of its log:\n{last_words(self._folder)}")
+
+
+def _refuse_first_release(folder: Path) -> None:
+    """Only release 0.1 can finish a run that it began, and it cannot read a store that we have written to."""
+    keys_dir = folder / "keys"
+    if os.access(keys_dir / "cluster.key", os.F_OK) and not (keys_dir / keys.AUTHORITY).exists():
+        raise BadInput(
+            f"{folder} was made by release 0.1, whose arithmetic gives other bits. It is left as it was.",
+            "finish or read its run with release 0.1, or start again in another folder.",
+        )
 
 
 # Starting and stopping.

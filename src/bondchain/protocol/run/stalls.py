@@ -31,7 +31,8 @@ def why_no_node_can_run(run: Run, roster: Roster) -> Stall | None:
             return None
         return Stall(
             f"the run is bound to arithmetic {run.arithmetic}, and no node computes the same bits. "
-            "Start nodes with the same bondchain, NumPy and OPENBLAS_CORETYPE as those that began it"
+            "Start nodes with the same bondchain, NumPy and OPENBLAS_CORETYPE as those that began it, "
+            "or cancel it and submit it again with a new key"
         )
     expected = (name for name in roster.nodes if not roster.is_revoked(roster.machine_of(name)))
     if silent := tuple(name for name in expected if not roster.responsive(name)):

@@ -1,0 +1,34 @@
+# The upgrade is tested on clusters that release 0.1 made, and goes one way
+
+## The problem
+Many changes took care to read what 0.1 had written, but no test had ever started on a cluster that 0.1 had really left. The
+operator's guide also promised that whoever switches too early can switch back.
+
+## How to test it
+
+| | For | Against |
+|---|---|---|
+| Install 0.1 in the test | Both directions can be tried | Needs the git history, a package index and a build, which took 23 s |
+| Write old records by hand | Small | It tests what we remember of 0.1 |
+| **Keep stopped clusters as archives** | The real bytes, of SQLite and of etcd, with no network | 1.6 MB in the repository. etcd's log fixes its members' addresses, so two such tests on one host take turns |
+
+Only the last was built: `tests/release/`. Each cluster has a finished run with a kept state, four runs under way, a suspended one,
+three that wait, and a revoked token. The one on SQLite was killed, and the one on etcd was stopped in order. The finished result must come back
+unchanged in every value. The waiting runs are not truncated, so they must agree with 0.1's reference. Each test takes 20 to 35 s on two cores.
+
+## What it found
+The way forward worked at the first try. The way back, tried by hand, did not.
+
+- **0.1 crashes on a store to which we have written.** Its `Truncation` refuses unknown fields, and ours has `precision`. Merely taking up an
+  unfinished run writes its record again.
+- **So a refusal lost work.** `bondchain run --dir` on an unfinished folder of 0.1 started a cluster, and only then refused the run. After
+  that neither release could finish it. The folder is now refused before anything is written.
+- **The commands of 0.1 cannot read our results,** for the same reason. They can still submit, and show a status.
+
+## Why we did not mend the way back
+Leaving default fields out of the records would cure that crash. But a waiting run is computed as soon as the new version starts, and
+its files are [named by BLAKE3](../saving/trusted-names.md), which 0.1 cannot check. We expect that it would take them for damaged, and a
+crash is better than that. So the guide now says to copy the folders while everything is stopped. We tried that once on etcd: after
+an upgrade and a restore of all five machines, 0.1 went on with its runs.
+
+`cluster up` and `coordinator` do not ask before they take over a store in which 0.1 has begun runs. Only the guide and the changelog warn of it.
