@@ -8,7 +8,7 @@ NATIVE := setup.py $(shell find src -name '*.[ch]')
 # Tests start clusters of their own, so each gets two cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 2) / 2 )))
 
-.PHONY: accuracy calibration demo setup dev etcd browser slurm pennylane lint test simulate faults fuzz bench pin
+.PHONY: accuracy calibration demo setup dev dist etcd browser slurm pennylane lint test simulate faults fuzz bench pin
 
 demo: setup  ## Run a circuit whose entanglement piles up in one place after another.
 	mkdir -p out
@@ -74,6 +74,14 @@ lint: dev
 
 test: lint etcd browser slurm pennylane
 	$(BIN)/pytest --numprocesses $(TEST_PROCESSES) --dist worksteal
+
+# The wheel is built from the sdist, and gets the newest dependencies that it allows, as a user's would.
+dist: $(BIN)/uv  ## Build an sdist and a wheel in dist/, and follow the README with the wheel in a clean environment.
+	rm -rf dist src/*.egg-info/SOURCES.txt
+	$(BIN)/uv build --quiet --python $(BIN)/python
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/clean
+	$(BIN)/uv pip install --quiet --python build/clean/bin/python --compile-bytecode dist/*.whl
+	build/clean/bin/python tests/release/try_installation.py
 
 FIRST ?= 0
 SEEDS ?= 10000
