@@ -32,8 +32,7 @@ def check_files() -> None:
 def check_imports() -> None:
     """This fails if a module needs a package that only developers have."""
     for module in pkgutil.walk_packages(bondchain.__path__, "bondchain."):
-        is_native = module.name.rpartition(".")[2].startswith("_kernel")  # Some are for other processors.
-        if not is_native and not module.name.endswith("__main__"):
+        if "._" not in module.name:  # Those are native, or are programs. The examples load them.
             importlib.import_module(module.name)
 
 
