@@ -27,6 +27,7 @@ class Caller:
     """Call it from one thread. Each method tries every server once, and returns the last call's line."""
 
     def __init__(self, who: str, servers: Sequence[str], token: str, ca: Path | None, record: Record) -> None:
+        self.most_ended_runs: int | None = None  # That a list of runs is to have.
         self.who, self._servers, self._record = who, list(servers), record
         self._histories: dict[str, list[Line]] = {}
         self._http = httpx.Client(
@@ -48,6 +49,9 @@ class Caller:
         if job.tolerance:
             submission["ladder"] = {"caps": [job.max_bond], "tolerance": job.tolerance}
         files = {"submission": ("submission", json.dumps(submission)), "circuit": ("circuit", job.source())}
+        if job.points:
+            files["members"] = "members", job.member_list()
+            del submission["request"]
         about = {"key": key, "job": job, "tuning": tuning}
         return self._call("submit", "POST", "/runs", about, wait_s=20, files=files)
 
@@ -69,7 +73,8 @@ class Caller:
         return self._call("delete", "DELETE", f"/runs/{run}", {"run": run}, wait_s=5)
 
     def runs(self) -> Line:
-        return self._call("runs", "GET", "/runs", {}, wait_s=5)
+        params = {"limit": self.most_ended_runs} if self.most_ended_runs else {}
+        return self._call("runs", "GET", "/runs", {}, wait_s=5, params=params)
 
     def machines(self) -> Line:
         return self._call("machines", "GET", "/machines", {})

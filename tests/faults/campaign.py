@@ -3,6 +3,7 @@
 Each cluster has three coordinators with etcd and four machines of two nodes, in network namespaces.
 The load (load.py) records all its calls, and a witness (witness.py) what appears on the disks.
 A seed fixes the circuits and the faults, though not the scheduling of processes.
+A profile (profiles.py) makes the cluster old, or adds large states, a hostile user or sweeps to the load.
 """
 
 import argparse
@@ -13,26 +14,28 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from contextlib import nullcontext
 from pathlib import Path
 
 from tests.faults import losses, record
 from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import Cluster
-from tests.faults.harm import namespaces
-from tests.faults.harm.nemesis import CONTROL, NODE_PORTS, Nemesis
-from tests.faults.lookout import RECOVER_WITHIN_S
+from tests.faults.harm import namespaces, old_age
+from tests.faults.harm.nemesis import NODE_PORTS, Nemesis
+from tests.faults.lookout import RECOVER_WITHIN_S, Lookout
+from tests.faults.profiles import PROFILES
 from tests.faults.promises.runs import ROUTES
 from tests.faults.promises.trial import Trial
+from tests.faults.record import CONTROL
 from tests.faults.scene import Traps
 
 MACHINES = ("c0", "c1", "c2", "m0", "m1", "m2", "m3")
 RACKS = {"a": ["c0", "m0", "m1"], "b": ["c1", "m2"], "c": ["c2", "m3"]}  # For the clusters of odd seeds.
 GRACE_S = 3.0  # Short, so that faults on both sides of it take little time.
-CORES_PER_CLUSTER = 2
 FAULTS_TO_SEE_EVERY_ROUTE = 20  # A shorter campaign may end before each kind of circuit has had its turn.
 
 
-def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> None:
+def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str], profile_name: str) -> None:
     def launcher(machine: str) -> list[str]:
         """Real machines would not share cores, so the nodes give way to the coordinators."""
         for_nodes = ["nice", *traps.launcher, "FAULT_TRAPS_ONLY=harm,oom,readout,drawn_tiles"]
@@ -44,6 +47,7 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
             [sys.executable, "-m", f"tests.faults.{name}", folder / "record", *map(str, arguments)]
         )
 
+    profile = PROFILES[profile_name]
     network, traps = namespaces.Network(MACHINES), Traps(folder / "traps")
     traps.put("sizes")
     cluster = Cluster(folder, network.hosts, GRACE_S, len(NODE_PORTS), launcher, RACKS if seed % 2 else None)
@@ -52,14 +56,25 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
         namespaces.make_disk(cluster.disk(machine))
     if cluster.config.racks:
         cluster.record.add("racks", racks=RACKS)
+    limits = {"resume_within_s": profile.resume_within_s, "running_idle_s": profile.running_idle_s}
+    cluster.record.add("limits", **limits)
     cluster.start(*MACHINES)
+    if profile.kept_run_count:
+        Lookout(cluster).wait_until_well({})
+        old_age.age(cluster, profile.kept_run_count)
     watcher = tool("witness", *(f"{machine}={root}" for machine, root in roots.items()))
     access = ["--servers", ",".join(cluster.servers), "--token-file", folder / "keys" / "operator.token"]
-    load = tool("load", *access, "--ca", cluster.ca, "--seed", seed)
+    access += ["--ca", cluster.ca, "--seed", seed]
+    load = tool("load", *access, "--profile", profile_name)
+    users = [load, tool("harm.hostile", *access)] if profile.has_attacker else [load]
     try:
         nemesis = Nemesis(cluster, network, traps, seed)
-        nemesis.campaign(fault_count, only)
-        load.terminate()
+        with old_age.visits(cluster, seed) if profile.kept_run_count else nullcontext():
+            nemesis.campaign(fault_count, only)
+            if profile.calm_s:
+                nemesis.keep_calm(profile.calm_s)
+        for user in users:
+            user.terminate()
         load.wait()
         nemesis.lookout.wait_for_repairs()
         cluster.record.add("saved", files=cluster.saved_files(RECOVER_WITHIN_S))
@@ -69,8 +84,9 @@ def try_one_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) 
         subprocess.run(keep_the_disks, check=False)  # They live in memory, and would go with this process.
     for crash in cluster.crashes():
         cluster.record.add("trouble", what=crash)
-    load.kill()
-    load.wait()
+    for user in users:
+        user.kill()
+        user.wait()
     watcher.terminate()  # It then records what is left on the disks.
     watcher.wait()
     cluster.kill(*MACHINES)
@@ -86,21 +102,26 @@ def write_verdict(folder: Path) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    cores = sorted(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--faults", type=int, default=500)
-    parser.add_argument("--clusters", type=int, default=min(10, max(1, len(cores) // CORES_PER_CLUSTER)))
+    parser.add_argument("--clusters", type=int, help="by default as many as the cores allow, up to 10")
+    parser.add_argument("--profile", choices=PROFILES, default="plain")
     parser.add_argument("--seed", type=int, default=0, help="of the first cluster; the others count on")
     parser.add_argument("--only", action="append", default=[], metavar="KIND", help="of fault; repeatable")
     parser.add_argument("--dir", type=Path, help="for records and logs; it must be new")
     parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    room = len(os.sched_getaffinity(0)) // PROFILES[arguments.profile].cores
+    arguments.clusters = arguments.clusters or min(10, max(1, room))
+    return arguments
 
 
-def start_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) -> subprocess.Popen[bytes]:
+def start_cluster(
+    folder: Path, seed: int, fault_count: int, only: list[str], profile: str
+) -> subprocess.Popen[bytes]:
     """Run `try_one_cluster` in namespaces of its own."""
     folder.mkdir(parents=True)
-    options = [f"--dir={folder}", f"--seed={seed}", f"--faults={fault_count}"]
+    options = [f"--dir={folder}", f"--seed={seed}", f"--faults={fault_count}", f"--profile={profile}"]
     options += [f"--only={kind}" for kind in only]
     command = [sys.executable, "-m", "tests.faults.campaign", "--inside", *options]
     return subprocess.Popen(["setpriv", "--pdeathsig=KILL", *namespaces.PRIVATE, *command])
@@ -109,7 +130,9 @@ def start_cluster(folder: Path, seed: int, fault_count: int, only: list[str]) ->
 def main() -> None:
     arguments = parse_arguments()
     if arguments.inside:
-        return try_one_cluster(arguments.dir, arguments.seed, arguments.faults, arguments.only)
+        return try_one_cluster(
+            arguments.dir, arguments.seed, arguments.faults, arguments.only, arguments.profile
+        )
 
     began_s, top = time.monotonic(), (arguments.dir or Path(tempfile.mkdtemp(prefix="faults-"))).absolute()
     print(f"Records and logs are in {top}", file=sys.stderr)
@@ -117,7 +140,7 @@ def main() -> None:
     for number in range(arguments.clusters):
         seed, fault_count = arguments.seed + number, len(range(number, arguments.faults, arguments.clusters))
         folder = top / f"seed-{seed}"
-        children[folder] = start_cluster(folder, seed, fault_count, arguments.only)
+        children[folder] = start_cluster(folder, seed, fault_count, arguments.only, arguments.profile)
 
     found, counts = [], Counter()
     for folder, child in children.items():
@@ -129,7 +152,10 @@ def main() -> None:
         counts.update(check_result["counts"])
     if arguments.faults >= FAULTS_TO_SEE_EVERY_ROUTE:
         found += [f"no result was {route}" for route in ROUTES if not counts[f"results {route}"]]
-    print(losses.table(Trial(record.read(folder / "record")) for folder in children), end="\n\n")
+        found += [
+            f"there were no {name}" for name in PROFILES[arguments.profile].must_see if not counts[name]
+        ]
+    print(losses.tables({folder.name: folder / "record" for folder in children}), end="\n\n")
     print(*found, ", ".join(f"{count:,} {name}" for name, count in counts.items()), sep="\n")
     print(f"{len(found)} breaches, in {time.monotonic() - began_s:.0f} s")
     sys.exit(bool(found))

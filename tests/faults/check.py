@@ -12,7 +12,7 @@ from pathlib import Path
 
 from tests.faults import record
 from tests.faults.jobs import digest_until, reference, state_digest
-from tests.faults.promises import runs, saving
+from tests.faults.promises import runs, saving, status, strain
 from tests.faults.promises.trial import Trial
 
 CHECKS = (
@@ -34,6 +34,13 @@ CHECKS = (
     runs.confirmed_runs_end_once,
     runs.no_wrong_refusal,
     runs.nothing_else_went_wrong,
+    status.work_resumes_in_time,
+    status.running_means_progress,
+    status.nothing_runs_on_an_absent_machine,
+    status.the_last_status_fits_the_history_and_the_result,
+    strain.attacks_are_refused,
+    strain.old_runs_are_kept,
+    strain.a_calm_cluster_keeps_its_leader,
 )
 
 

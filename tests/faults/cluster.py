@@ -29,6 +29,7 @@ from tests.faults.witness import by_rack, irreplaceable_files, short_of_copies
 
 T = TypeVar("T")
 MOST_CALLERS = 20
+LISTED_WHEN_OLD = 200  # The campaign asks for the runs ten times a second, and records every answer.
 
 
 def wait_for(what: str, look: Callable[[], T | None], within_s: float = 240.0) -> T:
@@ -70,6 +71,7 @@ class Cluster:
         self.coordinators = [name for name in hosts if name.startswith("c")]
         self.workers = [name for name in hosts if name not in self.coordinators]
         self.record = Record(folder / "record", "driver")
+        self.kept_runs: list[str] = []  # Finished runs with one point each, which were put there to age it.
         self._running: dict[str, subprocess.Popen[bytes]] = {}
         machines = [
             {
@@ -104,7 +106,9 @@ class Cluster:
         return self.disk(machine) / "files"
 
     def operator(self) -> Caller:
-        return Caller("operator", self.servers, self.token, self.ca, self.record)
+        operator = Caller("operator", self.servers, self.token, self.ca, self.record)
+        operator.most_ended_runs = LISTED_WHEN_OLD if self.kept_runs else None
+        return operator
 
     def call_for_each(self, runs: Sequence[str], call: Callable[[Caller, str], Line]) -> list[Line]:
         """Side by side, as the operator. On a busy host, one caller takes minutes over hundreds of runs."""
@@ -184,12 +188,13 @@ class Cluster:
         """Until the circuit and saved readings of each run so far are intact on so many machines or racks."""
         operator = self.operator()
         listing = wait_for("the runs", lambda: (call := operator.runs())["code"] == 200 and call, within_s)
-        pending = {run["run"] for run in listing["body"]}
+        pending = {run["run"] for run in listing["body"]}.union(self.kept_runs)
         left_s = countdown(within_s)
 
         def are_there() -> bool:
-            calls = self.call_for_each(sorted(pending), Caller.status)
+            calls = self.call_for_each(sorted(pending.difference(self.kept_runs)), Caller.status)
             point_counts = {call["run"]: call["body"]["point_count"] for call in calls if call["code"] == 200}
+            point_counts |= dict.fromkeys(pending.intersection(self.kept_runs), 1)
             saved, files = self.saved_files(left_s()), self.intact_files([without])
             disks = by_rack(files, self.config.racks) if in_racks else files.values()
             short = short_of_copies(point_counts, saved, disks, copies)

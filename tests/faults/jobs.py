@@ -38,6 +38,15 @@ class Job(NamedTuple):
     every_layers: int | None = None
     tolerance: float | None = None  # With one, the run climbs a ladder of caps, up to `max_bond` at most.
     shots: int = 0  # With these, so many trajectories are the members of one job.
+    points: int = 0  # With these, the workload is "sweep": one circuit with parameters, at so many values.
+
+    @property
+    def is_in_batches(self) -> bool:
+        return bool(self.shots or self.points)
+
+    @property
+    def has_members(self) -> bool:
+        return self.is_in_batches or bool(self.tolerance)
 
     @property
     def is_trajectory(self) -> bool:
@@ -47,7 +56,28 @@ class Job(NamedTuple):
     def source(self) -> bytes:
         if self.is_trajectory:
             return bytes(random_chain(self.seed, self.qubits, self.layers).to_bytes())
-        return self.qasm().encode()
+        return self.values().tobytes() if self.points else self.qasm().encode()
+
+    def values(self) -> np.ndarray:
+        """A row of two angles for each point of a sweep."""
+        return np.random.default_rng(self.seed).uniform(0.2, 1.3, (self.points, 2)).astype("<f8")
+
+    def kicked_ising(self, angles: Sequence[float] = ()) -> str:
+        """The circuit of a sweep, in OpenQASM 3. Without `angles`, it has them as its parameters."""
+        coupling, kick = [repr(float(angle)) for angle in angles] or ["coupling", "kick"]
+        lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', f"qubit[{self.qubits}] q;"]
+        lines += [] if len(angles) else ["input float coupling;", "input float kick;"]
+        for layer in range(self.layers):
+            lines += [f"rx({kick}) q[{qubit}];" for qubit in range(self.qubits)]
+            lines += [f"cp({coupling}) q[{k}], q[{k + 1}];" for k in range(layer % 2, self.qubits - 1, 2)]
+        return "\n".join(lines) + "\n"
+
+    def member_list(self) -> bytes:
+        """The part `members` of a sweep's submission, written from docs/api.md."""
+        point = {"size_bytes": self.values()[0].nbytes, "request": 0, "shape": 0, "seed": 0}
+        members = [point | {"name": f"point {number}"} for number in range(self.points)]
+        shapes = [self.kicked_ising().encode()]
+        return msgspec.msgpack.encode({"members": members, "requests": [{}], "shapes": shapes})
 
     def qasm(self) -> str:
         return "\n".join(workloads.statements(self.workload, self.qubits, self.layers, self.seed)) + "\n"
@@ -59,7 +89,7 @@ HARMFUL_JOB = Job("lab", qubits=13, layers=50, max_bond=8)
 
 class Reference(NamedTuple):
     result: dict[str, Any]
-    # Each site's digest, at each gate index where a layer begins. For a ladder or shots there are none.
+    # Each site's digest, at each gate index where a layer begins. A job with members has none.
     sites: dict[int, list[str]]
 
 
@@ -99,6 +129,8 @@ def reference(job: Job) -> Reference:
         if done in starts:
             found[done] = digests(sites)
 
+    if job.points:
+        return Reference({"members": [_result_at(job, angles) for angles in job.values()]}, {})
     with tempfile.TemporaryDirectory() as scratch:
         source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
         source.write_bytes(job.source())
@@ -121,6 +153,17 @@ def reference(job: Job) -> Reference:
             found = {0: digests([zero_site(index) for index in range(program.site_count)])}
             result, _ = run_reference(program, Truncation(job.max_bond, 1e-14), request, on_gate=on_gate)
     return Reference(json.loads(msgspec.json.encode(result)), found)
+
+
+def _result_at(sweep: Job, angles: Sequence[float]) -> dict[str, Any]:
+    """That of a plain circuit with these angles written into it, which no code for sweeps has touched."""
+    with tempfile.TemporaryDirectory() as scratch:
+        source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
+        source.write_text(sweep.kicked_ising(angles))
+        compile_file(source, compiled, CompileOptions(max_bond=sweep.max_bond))
+        with compiled.open("rb") as file:
+            result, _ = run_reference(Program(file), Truncation(sweep.max_bond, 1e-14), Request())
+    return json.loads(msgspec.json.encode(result))
 
 
 def digest_until(job: Job, gate_index: int) -> str:

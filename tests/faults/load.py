@@ -15,24 +15,17 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
 from pathlib import Path
-from typing import NamedTuple
 from zlib import crc32
 
 from tests.faults.caller import UNSETTLED, Caller
 from tests.faults.jobs import Job
+from tests.faults.profiles import PROFILES, Habits
 from tests.faults.promises.trial import ENDED
 from tests.faults.record import Line, Record
 
 POLL_S = 0.2
 HISTORY_EVERY_POLLS = 10
 GIVE_UP_AFTER_S = 300.0  # Counted from when the load is told to stop.
-
-
-class Habits(NamedTuple):
-    jobs: tuple[Job, ...]
-    cancel_share: float  # Of their runs.
-    longest_rest_s: float  # Between two runs.
-    max_unsaved_s: float | None = None
 
 
 RESEARCHERS = {
@@ -58,9 +51,11 @@ RESEARCHERS = {
     # Shots of such a circuit, which go out in batches.
     "hal": Habits((Job("trajectory", qubits=12, layers=20, max_bond=8, shots=150),), 0.1, 4.0),
 }
-WITH_MEMBERS = {
-    who for who, habits in RESEARCHERS.items() if any(job.tolerance or job.shots for job in habits.jobs)
+EVERYBODY = RESEARCHERS | {
+    who: habits for each in PROFILES.values() for who, habits in each.newcomers.items()
 }
+WITH_MEMBERS = {who for who, habits in EVERYBODY.items() if any(job.has_members for job in habits.jobs)}
+SEEDS_APART = 10**9  # For the runs that one researcher has under way at once.
 
 
 class Researcher:
@@ -68,7 +63,7 @@ class Researcher:
 
     def __init__(self, caller: Caller, seed: int, stop: threading.Event, everyones: list[str]) -> None:
         self._caller, self._seed, self._stop, self._everyones = caller, seed, stop, everyones
-        self._habits, self._random = RESEARCHERS[caller.who], random.Random(f"{seed} {caller.who}")
+        self._habits, self._random = EVERYBODY[caller.who], random.Random(f"{seed} {caller.who}")
         self._stopped_s: float | None = None
 
     def work(self) -> None:
@@ -93,6 +88,8 @@ class Researcher:
         tuning = {"checkpoint_every_s": draw.choice([0.2, 1.0, None]), "balance": draw.random() < 0.8}
         if self._habits.max_unsaved_s:
             tuning["max_unsaved_s"] = self._habits.max_unsaved_s
+        if self._habits.priority:
+            tuning["priority"] = self._habits.priority
         for _ in range(1 + (draw.random() < 0.2)):  # Again, as if the first answer had been lost.
             call = self._insist(lambda: caller.submit(key, job, **tuning))
         assert call["code"] < 300, call
@@ -132,15 +129,20 @@ class Researcher:
                 raise TimeoutError(f"{self._caller.who} is still waiting")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+def parse_arguments(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--servers", type=lambda text: text.split(","), required=True)
     parser.add_argument("--token-file", type=Path, required=True, help="the operator's")
     parser.add_argument("--ca", type=Path)
     parser.add_argument("--seed", type=int, default=0, help="use a new one for each load on the same cluster")
     parser.add_argument("--seconds", type=int, default=0)
-    arguments = parser.parse_args()
+    parser.add_argument("--profile", choices=PROFILES, default="plain", help="which may add researchers")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments(__doc__)
     record, stop, everyones = Record(arguments.folder, "load"), threading.Event(), []
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGALRM):
         signal.signal(number, lambda *_: stop.set())
@@ -149,19 +151,21 @@ def main() -> None:
     def caller(who: str, token: str) -> Caller:
         return Caller(who, arguments.servers, token, arguments.ca, record)
 
-    def play_researcher(who: str) -> None:
+    def play_researcher(who: str, seed: int) -> None:
         try:
             operator = caller("operator", arguments.token_file.read_text().strip())
             token = secrets.token_urlsafe()
             while operator.add_token(who, token)["code"] in UNSETTLED:
                 time.sleep(POLL_S)
-            Researcher(caller(who, token), arguments.seed, stop, everyones).work()
+            Researcher(caller(who, token), seed, stop, everyones).work()
         except Exception as error:
             record.add("trouble", what=f"{who} gave up: {error!r}")
             raise
 
-    with ThreadPoolExecutor(len(RESEARCHERS)) as pool:
-        list(pool.map(play_researcher, RESEARCHERS))
+    cast = RESEARCHERS | PROFILES[arguments.profile].newcomers
+    parts = [(who, arguments.seed + k * SEEDS_APART) for who in cast for k in range(cast[who].at_once)]
+    with ThreadPoolExecutor(len(parts)) as pool:
+        list(pool.map(lambda part: play_researcher(*part), parts))
 
 
 if __name__ == "__main__":

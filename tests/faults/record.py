@@ -10,6 +10,7 @@ from typing import Any
 Line = dict[str, Any]
 
 # The kinds of fault that the checker, too, knows by name.
+CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
 LONG_CUT = "long cut between the leader and the nodes"
 REVOKED = "revoke a machine"
 STARVED = "a starved machine"
@@ -22,6 +23,7 @@ class Record:
 
     def __init__(self, folder: Path, writer: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
+        self.folder = folder
         self._path = folder / f"{writer}-{secrets.token_hex(4)}.jsonl"
         self._lock = threading.Lock()
 

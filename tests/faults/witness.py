@@ -1,6 +1,8 @@
 """The witness watches machines' folders, and loads each checkpoint file with NumPy before it is deleted.
 
 python -m tests.faults.witness RECORD_FOLDER MACHINE=DATA_DIR...       until SIGTERM
+
+Runs that the record calls `kept` ended long ago, and are too many to look into ten times a second.
 """
 
 import os
@@ -10,7 +12,7 @@ import sys
 import threading
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from contextlib import suppress
 from io import BytesIO
 from pathlib import Path
@@ -19,7 +21,7 @@ import numpy as np
 from blake3 import blake3
 
 from tests.faults.jobs import site_digest
-from tests.faults.record import Record
+from tests.faults.record import Record, read
 
 SWEEP_EVERY_S = 0.1
 BLIND_AFTER_S = 0.5  # A longer time between two looks is recorded, so that nobody is blamed for it.
@@ -67,12 +69,13 @@ def by_rack(disks: Mapping[str, list[str]], racks: Mapping[str, Iterable[str]]) 
 
 def watch(folder: Path, roots: Mapping[str, Path], stop: threading.Event) -> None:
     record, seen = Record(folder, "witness"), {machine: set() for machine in roots}
+    kept = {run for line in read(folder) if line["kind"] == "kept" for run in line["runs"]}
     for machine in roots:
         record.add("blind", machine=machine, began=0.0)
     looked = dict.fromkeys(roots, time.time())
     while not stop.wait(SWEEP_EVERY_S):
         for machine, root in roots.items():
-            began, present = time.time(), set(_files(root, "checkpoint-"))
+            began, present = time.time(), set(_files(root, "checkpoint-", kept))
             for name in seen[machine] - present:
                 record.add("shard gone", machine=machine, file=name)
             seen[machine] &= present
@@ -96,8 +99,8 @@ def _load(name: str, root: Path) -> dict[int, str] | None:
         return {int(row["index"]): site_digest(row, shard) for row in shard["sites"]}
 
 
-def _files(root: Path, kind: str) -> Iterator[str]:
-    for run in _names(f"{root}"):
+def _files(root: Path, kind: str, skipped_runs: Container[str] = ()) -> Iterator[str]:
+    for run in (name for name in _names(f"{root}") if name not in skipped_runs):
         for folder in _names(f"{root}/{run}"):
             if folder.startswith(kind):
                 names = _names(f"{root}/{run}/{folder}")

@@ -9,6 +9,7 @@ import io
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
+from itertools import cycle, islice
 from pathlib import Path
 
 import msgspec
@@ -16,7 +17,15 @@ import psutil
 from msgspec.structs import replace
 
 from bondchain.protocol.files import input_name
-from bondchain.protocol.ledger import Changes, Ledger, history_prefix, run_key, saved_key, timeline_key
+from bondchain.protocol.ledger import (
+    Changes,
+    Ledger,
+    history_key,
+    history_prefix,
+    run_key,
+    saved_key,
+    timeline_key,
+)
 from bondchain.runtime.store.store import Store, StoreError, open_store
 from bondchain.schemas.shards import content_name, content_of
 from tests.faults.cluster import Cluster, wait_for
@@ -49,14 +58,19 @@ def as_leader(cluster: Cluster) -> Iterator[tuple[Store, int]]:
                 process.resume()
 
 
-def add_copies(cluster: Cluster, counts: Mapping[str, int]) -> list[str]:
-    """Make so many copies of each run, and return their ids. Those of an unfinished run start afresh."""
+def add_copies(cluster: Cluster, counts: Mapping[str, int], event_count: int = 0) -> list[str]:
+    """Make so many copies of each run, and return their ids. Those of an unfinished run start afresh.
+
+    With `event_count`, the history of a finished run is drawn out to so many events.
+    """
     with as_leader(cluster) as (store, term):
         ledger, made = Ledger(), list[str]()
         ledger.apply(store.read(Ledger.PREFIX))
         changes: Changes = {}
         for original in (name for name in counts if name in ledger.runs):
             copier = _Copier(cluster, store, ledger, original)
+            if event_count:
+                copier.draw_out_history(event_count)
             for _ in range(counts[original]):
                 made.append(f"r{ledger.cluster.last_run + len(made) + 1}")
                 changes |= copier.copy(made[-1])
@@ -76,6 +90,14 @@ class _Copier:
         self._bytes = {
             name: (cluster.files(self._saved.copies[name][0]) / name).read_bytes() for name in names
         }
+
+    def draw_out_history(self, event_count: int) -> None:
+        """Repeat all but its first and last events, as if the run had been suspended again and again."""
+        run = self._run
+        first, *middle, last = (self._records[history_key(run.id, k + 1)] for k in range(run.event))
+        events = [first, *islice(cycle(middle), event_count - 2), last]
+        self._records |= {history_key(run.id, k + 1): event for k, event in enumerate(events)}
+        self._run = replace(run, event=event_count, history_bytes=sum(map(len, events)))
 
     def copy(self, name: str) -> Changes:
         run, number, workers = self._run, int(name[1:]), self._cluster.workers

@@ -12,6 +12,7 @@ from pathlib import Path
 
 PRIVATE = ["unshare", "--map-root-user", "--net", "--mount", "--pid", "--kill-child", "--mount-proc"]
 DISK_BYTES = 2**31
+SECOND_CLIENT = "192.0.2.253"  # An address from which to call, for a user who is not on the others' machine.
 
 
 def sh(command: str, machine: str = "", text: str = "") -> str:
@@ -33,6 +34,7 @@ class Network:
         sh("ip link set lo up")
         sh("ip link add switch up type bridge")
         sh("ip address add 192.0.2.254/24 dev switch")
+        sh(f"ip address add {SECOND_CLIENT}/24 dev switch")
         for name, host in self.hosts.items():
             sh(f"ip netns add {name}")
             sh(f"ip link add to-{name} up master switch type veth peer name eth0 netns {name}")

@@ -29,14 +29,14 @@ from tests.faults.harm.outages import expect_service_without, expect_shut_out, r
 from tests.faults.jobs import HARMFUL_JOB
 from tests.faults.load import WITH_MEMBERS
 from tests.faults.lookout import NAMED_WITHIN_S, RECOVER_WITHIN_S, STORE_PORT, Lookout
-from tests.faults.record import LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line, Record
+from tests.faults.record import CONTROL, LONG_CUT, REVOKED, SLOW_DISK, STARVED, WORKERS_CUT, Line, Record
 from tests.faults.scene import Traps
 
 COORDINATOR_PORT, GUARD_PORT, NODE_PORTS = 7400, 7404, (7500, 7501)
 CALLS = "tcp dport 7400-7599"  # The sender cannot call the receiver, but can still answer its calls.
 LONG_SHARE, LONG_S = 0.04, 35.0  # Some faults outlast every timeout, and cost a store member its seat.
+NEW_TERM = "leading, in term"  # As a coordinator logs it.
 KEPT_RUN_COUNT = 700  # Each has three files or more, on two machines.
-CONTROL = "no fault"  # Shows how much of the time lost is only the noise of a busy host.
 
 Harm = Iterator[None]
 
@@ -129,6 +129,13 @@ class Nemesis:
             # A further fault could set off one that was stuck, and so hide it.
             self.lookout.wait_for_repairs()
             self._strike(name, least_s)
+
+    def keep_calm(self, for_s: float) -> None:
+        """Do no harm for a while, and record how often the lead changed all the same."""
+        self.lookout.wait_for_repairs()
+        began, terms = time.time(), self._cluster.count_in_logs(NEW_TERM)
+        time.sleep(for_s)
+        self._cluster.record.add("calm", began=began, new_terms=self._cluster.count_in_logs(NEW_TERM) - terms)
 
     def _strike(self, name: str, least_s: float) -> None:
         lasts_s = self._random.uniform(0.2, 1.7 * self._cluster.config.grace_s)
@@ -243,7 +250,7 @@ class Nemesis:
         """No disk is harmed, so no leader may resign over one. The kept runs are deleted afterwards."""
 
         def finished_runs() -> list[str]:
-            """But for ladders and shots, which `add_copies` cannot copy."""
+            """But for jobs with members, which `add_copies` cannot copy."""
             runs = self.lookout.runs("done") or {}
             return [name for name, run in runs.items() if run["owner"] not in WITH_MEMBERS]
 

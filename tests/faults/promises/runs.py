@@ -57,13 +57,21 @@ def answers_are_the_references(trial: Trial) -> Iterator[str]:
             if wrong := differences(call["body"], reference(job).result):
                 yield f"{run}: the result differs from the reference in {', '.join(wrong)}"
         for result in (call["body"] for call in trial.answers["result", run][:1]):
+            trial.counts["results over a sweep"] += bool(job.points)
             for route, was_taken in ROUTES.items():
                 trial.counts[f"results {route}"] += was_taken(result)
                 trial.counts[f"restarts of those {route}"] += was_taken(result) * result["counts"]["restarts"]
 
 
 def differences(got: Line, right: Line) -> list[str]:
-    """The fields in which two results differ. A ladder's result holds a whole result for each rung."""
+    """The fields in which two results differ. A ladder's result holds a whole result for each rung.
+
+    That of a sweep is judged by its members, each of which names its point as its origin.
+    """
+    if points := right["members"]:
+        members = [member | {"origin": points[0]["origin"]} for member in got["members"]]
+        wrong = {name for pair in zip(members, points, strict=False) for name in differences(*pair)}
+        return sorted(wrong) if len(members) == len(points) else ["members"]
     wrong = [
         name for name in right if name not in (*NOT_OF_THE_ANSWER, "ladder") and got[name] != right[name]
     ]

@@ -7,6 +7,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
+from pathlib import Path
 
 from tests.faults.jobs import reference
 from tests.faults.promises.trial import ENDED, MEMBER_ENDED, Trial
@@ -16,6 +17,7 @@ from tests.faults.witness import by_rack
 SEEN_WITHIN_S = 1.0  # A witness that is not blind sees a file that is there for this long.
 BACK_WITHIN_S = 30.0  # After a fault has ended, a machine may take this long to start and list its files.
 LISTED_WITHIN_S = 3.0  # Once every machine answers again, the leader soon knows their files.
+LARGE_FROM_BYTES = 200e6
 UNSAVED_SLACK_S = 3.0  # A client cannot see a short pause, in which no work adds up.
 
 
@@ -73,11 +75,18 @@ def saved_tensors_are_the_references(trial: Trial) -> Iterator[str]:
                 if line["sites"] != {str(site): right[site] for site in shard["sites"]}:
                     yield f"{run}: {line['file']} is not the reference's state at gate {event['gate_index']}"
         trial.counts["checkpoints loaded whole"] += len(loaded) == len(right)
+        if sum(map(_size_bytes, event["shards"])) > LARGE_FROM_BYTES:
+            trial.counts["large checkpoints loaded whole"] += len(loaded) == len(right)
+
+
+def _size_bytes(shard: Line) -> int:
+    """A file's name ends in its size."""
+    return int(Path(shard["file"]).stem.rpartition("-")[2])
 
 
 def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
     for run, history in trial.histories_of_members():
-        if trial.jobs[run].shots:
+        if trial.jobs[run].is_in_batches:
             continue  # It has batches in place of manifests: see `each_batch_is_saved_once`.
         saved: list[Line] = []
         for event in history:

@@ -1,0 +1,218 @@
+"""A user with a valid token and bad intentions, who plays one trick after another until SIGTERM.
+
+    python -m tests.faults.harm.hostile RECORD_FOLDER --servers URL,URL --token-file FILE --ca FILE
+
+Each answer goes into the record as an `attack` line, with the codes that would have been right. What the
+tricks do to everybody else is left to the other checks.
+"""
+
+import json
+import random
+import resource
+import secrets
+import socket
+import ssl
+import time
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from typing import Any
+
+import httpx
+
+from tests.faults.caller import NO_ANSWER, Caller
+from tests.faults.cluster import wait_for
+from tests.faults.harm.namespaces import SECOND_CLIENT
+from tests.faults.harm.outages import NEW_JOB, settled
+from tests.faults.load import parse_arguments
+from tests.faults.record import Record
+
+USER = "mallory"
+IDLE_COUNT, STALLED_COUNT, FLOODER_COUNT = 700, 20, 32  # The first two pass the limits of docs/api.md.
+TRICK_S, REST_S = 3.0, 0.5
+HEAD = 'OPENQASM 2.0;\ninclude "qelib1.inc";\n'
+FORM_TYPE = "multipart/form-data; boundary=b"
+FORM_OPENING = b'--b\r\nContent-Disposition: form-data; name="circuit"; filename="c"\r\n\r\n'
+
+Codes = Iterator[int]
+
+
+class Attacker:
+    def __init__(self, operator: Caller, servers: Sequence[str], ca: Path, record: Record, seed: int) -> None:
+        self._operator, self._record, self._random = operator, record, random.Random(seed)
+        self._token, self._tls = secrets.token_urlsafe(), ssl.create_default_context(cafile=ca)
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=FLOODER_COUNT)
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {self._token}"},
+            transport=httpx.HTTPTransport(verify=self._tls, local_address=SECOND_CLIENT, limits=limits),
+            timeout=httpx.Timeout(10, connect=1),
+        )
+        settled("a token", lambda: operator.add_token(USER, self._token))
+        own = Caller(USER, servers, self._token, ca, Record(record.folder.with_name("hostile"), USER))
+        self._own_run = settled("a run", lambda: own.submit(USER, NEW_JOB))["body"]["run"]
+        self._leader = ""
+        self._idle: list[socket.socket] = []
+
+    def play(self) -> None:
+        tricks: dict[str, tuple[Callable[[], Codes], tuple[int, ...]]] = {
+            "bad uploads": (self._upload_nonsense, (422,)),
+            "a small circuit with a huge answer": (self._ask_for_too_much, (413, 422)),
+            "an upload that says it is too large": (self._declare_too_much, (413,)),
+            "an endless upload": (self._upload_for_ever, (413, 507)),
+            "stalled uploads": (self._stall_uploads, (429,)),
+            "idle connections": (self._hold_connections, (200,)),
+            "a flood of calls": (self._flood, (200, 409)),
+            "other people's runs": (self._meddle, (403, 404)),
+            "the operator's calls": (self._pose_as_operator, (403,)),
+            "a wrong token": (self._guess_token, (401,)),
+        }
+        while True:
+            for name in self._random.sample(list(tricks), len(tricks)):
+                trick, right_codes = tricks[name]
+                self._leader = wait_for("a leader", self._find_leader)
+                for code in set(trick()):
+                    self._record.add("attack", trick=name, code=code, right_codes=right_codes)
+                time.sleep(REST_S)
+
+    def _find_leader(self) -> str | None:
+        call = self._operator.machines()
+        return call["server"] if call["code"] == 200 else None
+
+    def _call(self, method: str, path: str, **options: Any) -> int:
+        try:
+            return self._http.request(method, self._leader + path, **options).status_code
+        except httpx.TransportError:
+            return NO_ANSWER
+
+    def _submit(self, circuit: str | bytes, parts: dict[str, bytes] | None = None, **settings: Any) -> int:
+        key = secrets.token_hex(8)
+        submission = {"key": key, "name": key, "truncation": {"max_bond": 64}} | settings
+        form = {"submission": json.dumps(submission), "circuit": circuit} | (parts or {})
+        return self._call("POST", "/runs", files={name: (name, data) for name, data in form.items()})
+
+    def _connect(self) -> socket.socket:
+        url = httpx.URL(self._leader)
+        return socket.create_connection((url.host, url.port), 1.0, (SECOND_CLIENT, 0))
+
+    def _begin_upload(self, framing: str) -> socket.socket:
+        """Send the head of a submission. `framing` is the header that says how long its body is."""
+        link = self._tls.wrap_socket(self._connect(), server_hostname=httpx.URL(self._leader).host)
+        headers = "Host: cluster", f"Authorization: Bearer {self._token}", f"Content-Type: {FORM_TYPE}"
+        link.sendall("\r\n".join(["POST /runs HTTP/1.1", *headers, framing, "", ""]).encode())
+        return link
+
+    # The tricks.
+
+    def _upload_nonsense(self) -> Codes:
+        noise, circuit = self._random.randbytes(2**20), NEW_JOB.source()
+        yield self._submit(noise)
+        yield self._submit(b"QISKIT" + noise)
+        yield self._submit(HEAD + "qreg q[2];\nrx(" + "(" * 100_000 + ") q[0];\n")
+        yield self._submit(circuit, {"submission": b"[" * 100_000})
+        yield self._submit(circuit, {"state": b"PK\x03\x04" + noise})
+        yield self._submit(circuit, {"members": noise})
+        yield self._submit(circuit, truncation={"max_bond": -1})
+        yield self._submit(circuit, name="\x1b[2J")
+
+    def _ask_for_too_much(self) -> Codes:
+        yield self._submit(HEAD + "qreg q[2000000000];\nh q;\n")
+        yield self._submit(HEAD + "qreg q[20000];\nh q;\n", request={"correlations": ["ZZ"]})
+        ladder = {"caps": list(range(1, 65))}
+        yield self._submit(HEAD + "qreg q[64];\nh q;\n", request={"shots": 2**20}, ladder=ladder)
+
+    def _declare_too_much(self) -> Codes:
+        with suppress(OSError), self._begin_upload(f"Content-Length: {2**40}") as link:
+            yield _read_code(link)
+
+    def _upload_for_ever(self) -> Codes:
+        """It declares no length, and is to be stopped before the leader's disk is full."""
+        with suppress(OSError), self._begin_upload("Transfer-Encoding: chunked") as link:
+            piece, code = FORM_OPENING, NO_ANSWER
+            while code == NO_ANSWER:
+                link.settimeout(10)
+                link.sendall(b"%x\r\n%b\r\n" % (len(piece), piece))
+                piece, code = bytes(2**22), _read_code(link, wait_s=0.001)
+            yield code
+
+    def _stall_uploads(self) -> Codes:
+        links = []
+        with suppress(OSError):
+            for _ in range(STALLED_COUNT):
+                links.append(self._begin_upload(f"Content-Length: {2**20}"))
+                links[-1].sendall(FORM_OPENING)
+        time.sleep(TRICK_S)
+        for link in links:
+            with link:
+                yield _read_code(link, wait_s=0.001)
+
+    def _hold_connections(self) -> Codes:
+        """They stay open during the other tricks. The one call is to show that the API still listens."""
+        while self._idle:
+            self._idle.pop().close()
+        with suppress(OSError):
+            for _ in range(IDLE_COUNT):
+                self._idle.append(self._connect())
+        yield self._call("GET", "/health")
+
+    def _flood(self) -> Codes:
+        def keep_asking(path: str) -> set[int]:
+            codes = set()
+            while time.monotonic() < until_s:
+                codes.add(self._call("GET", path))
+            return codes
+
+        run, until_s = f"/runs/{self._own_run}", time.monotonic() + TRICK_S
+        paths = [run, f"{run}/result", f"{run}/history", f"{run}/timeline", "/runs", "/queue", "/metrics"]
+        with ThreadPoolExecutor(FLOODER_COUNT) as pool:
+            for codes in pool.map(keep_asking, self._random.choices(paths, k=FLOODER_COUNT)):
+                yield from codes
+
+    def _meddle(self) -> Codes:
+        """With a run that is under way, and with one that is done."""
+        listing = settled("the runs", self._operator.runs)["body"]
+        by_state = {each["state"]: each["run"] for each in listing if each["owner"] != USER}
+        for run in (f"/runs/{by_state[state]}" for state in ("running", "done") if state in by_state):
+            for part in "", "/result", "/history", "/timeline", "/events", "/observables", "/state/0":
+                yield self._call("GET", run + part)
+            yield self._call("GET", run, params={"stale": True})
+            yield self._call("PATCH", run, json={"suspended": True})
+            yield self._call("POST", f"{run}/cancel")
+            yield self._call("DELETE", run)
+
+    def _pose_as_operator(self) -> Codes:
+        yield self._call("PUT", "/machines/m0", json={"state": "gone"})
+        yield self._call("PUT", f"/tokens/digests/{'0' * 64}", json={"user": USER, "operator": True})
+        yield self._call("DELETE", "/tokens/ada")
+        yield self._call("GET", "/tokens")
+
+    def _guess_token(self) -> Codes:
+        for guess in secrets.token_urlsafe(), self._token[:-1], "operator":
+            yield self._call("GET", "/runs", headers={"Authorization": f"Bearer {guess}"})
+
+
+def _read_code(link: socket.socket, wait_s: float = 5.0) -> int:
+    """From the first line of an answer, such as `HTTP/1.1 413 ...`."""
+    link.settimeout(wait_s)
+    try:
+        return int(link.recv(2**16).split()[1])
+    except (OSError, IndexError):
+        return NO_ANSWER
+
+
+def main() -> None:
+    arguments = parse_arguments(__doc__)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    record = Record(arguments.folder, USER)
+    token = arguments.token_file.read_text().strip()
+    operator = Caller("operator", arguments.servers, token, arguments.ca, record)
+    try:
+        Attacker(operator, arguments.servers, arguments.ca, record, arguments.seed).play()
+    except Exception as error:
+        record.add("trouble", what=f"{USER} gave up: {error!r}")
+        raise
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,52 @@
+"""What a cluster of the campaign must bear besides its faults. Each profile adds to the plain load."""
+
+from typing import NamedTuple
+
+from tests.faults.jobs import Job
+
+
+class Habits(NamedTuple):
+    jobs: tuple[Job, ...]
+    cancel_share: float  # Of their runs.
+    longest_rest_s: float  # Between two runs.
+    max_unsaved_s: float | None = None
+    priority: int = 0
+    at_once: int = 1  # How many runs they have under way.
+
+
+class Profile(NamedTuple):
+    newcomers: dict[str, Habits] = {}  # noqa: RUF012 - Further researchers.
+    kept_run_count: int = 0  # Finished runs that the cluster has before the first fault.
+    has_attacker: bool = False
+    calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
+    cores: int = 2  # For one cluster with its load and its checker.
+    # The limits of promises/status.py, which docs/guarantees.md states.
+    resume_within_s: float = 30.0
+    running_idle_s: float = 15.0
+    must_see: tuple[str, ...] = ()  # Counts of the checker that show that the profile did its work.
+
+
+PROFILES = {
+    "plain": Profile(calm_s=0.0),
+    "old": Profile(kept_run_count=3000, must_see=("results of old runs",)),
+    # States of 240 MB in few sites, and of 310 MB in many.
+    "large": Profile(
+        {"lars": Habits((Job("lab", 128, 36, 256), Job("lab", 600, 36, 128)), 0.0, 0.0)},
+        cores=4,
+        must_see=("large checkpoints loaded whole",),
+    ),
+    # Beside the attacker, one user tries to crowd the others out with tiny runs that claim a huge bond cap.
+    "hostile": Profile(
+        {"max": Habits((Job("distinct", 24, 3, 2**14),), 0.2, 2.0, priority=1000, at_once=4)},
+        has_attacker=True,
+        must_see=("attacks answered rightly",),
+    ),
+    "sweeps": Profile(
+        {
+            "sam": Habits(
+                (Job("sweep", 12, 12, 16, points=300), Job("sweep", 24, 40, 24, points=40)), 0.1, 1.0
+            )
+        },
+        must_see=("results over a sweep",),
+    ),
+}
