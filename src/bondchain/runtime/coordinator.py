@@ -57,12 +57,18 @@ if TYPE_CHECKING:
 RENEW_EVERY_S = 0.2
 SHORTEST_TICK_S = 0.004
 LONGEST_TICK_S = 0.05
+LONGEST_REST_S = 1.0  # Between two ticks. A tick in which the process was frozen can have taken any time.
 ANSWER_WITHIN_S = 20.0
 SURVEY_EVERY_S = 0.5
 PARALLEL_READS = 8
 ACCEPTOR_THREADS = 8  # All nodes call at once when a coordinator starts.
 
 log = logging.getLogger(__name__)
+
+
+def tick_period_s(cost_s: float) -> float:
+    """Ticks take a twelfth of the time if they can, and unless they are very long, half at most."""
+    return max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), cost_s + min(cost_s, LONGEST_REST_S))
 
 
 class CoordinatorProcess:
@@ -133,7 +139,7 @@ class CoordinatorProcess:
             yield self.term()
 
     def ask(self, command: Command) -> str:
-        """Raises Refused or NotLeader."""
+        """Raises Refused, NotFound or NotLeader."""
         answer: Future[str | Exception] = Future()
         self._feed(Ask(command, answer.set_result))
         try:
@@ -169,12 +175,9 @@ class CoordinatorProcess:
                 notice.answer(self.settings.name, self._core.close())
 
     def _listen_until_next_tick(self, began_s: float) -> None:
-        """Decide soon after news, but spend most of the time listening, however large the cluster.
-
-        Ticks take a twelfth of the time if they can, and half at most.
-        """
+        """Decide soon after news, but spend most of the time listening, however large the cluster."""
         cost_s = time.monotonic() - began_s
-        soonest_s = began_s + max(SHORTEST_TICK_S, min(12 * cost_s, LONGEST_TICK_S), 2 * cost_s)
+        soonest_s = began_s + tick_period_s(cost_s)
         latest_s = max(soonest_s, began_s + LONGEST_TICK_S)
         while time.monotonic() < (soonest_s if self._has_news else latest_s):
             for message in self._inbox.receive(SHORTEST_TICK_S):

@@ -9,7 +9,7 @@ from bondchain.protocol.leader.commands import Cancel, Delete, Put, Submit, carr
 from bondchain.protocol.leader.coordinator import Ask, Coordinator
 from bondchain.protocol.ledger import Inputs, Ledger, Spec
 from bondchain.results.ladder import Ladder
-from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 
 
 def submit(key: str, max_bond: int = 4) -> Submit:
@@ -33,6 +33,15 @@ def asked():
     (commit,) = [effect for effect in coordinator.handle(Tick(0.0)) if isinstance(effect, Commit)]
     assert answers == [] and coordinator.term.ledger == Ledger()
     return coordinator, answers, commit
+
+
+def test_a_repeated_deletion_that_waited_behind_the_first_finds_no_run(asked):
+    coordinator, answers, _ = asked
+    coordinator.handle(Ask(Delete("r2"), answers.append))
+    coordinator.handle(Committed(1))
+    for now_s in 0.1, 0.2:
+        coordinator.handle(Tick(now_s))
+    assert isinstance(answers[-1], NotFound)
 
 
 def test_each_sees_the_effects_of_those_before_it(asked):

@@ -10,7 +10,7 @@ from bondchain.protocol.leader.jobs import member_spec
 from bondchain.protocol.ledger import UNFINISHED, Changes, Job, Ledger, Run, Saved, Spec, note_key
 from bondchain.results.error_bars import smaller_cap
 from bondchain.results.ladder import Ladder
-from bondchain.schemas.refusals import Refused
+from bondchain.schemas.refusals import NotFound, Refused
 from bondchain.schemas.shards import is_old_name
 from bondchain.schemas.status import MachineState
 from bondchain.schemas.submission import Tuning
@@ -60,7 +60,7 @@ class Ask(Struct):
 def carry_out(
     command: Command, ledger: Ledger, wall_s: float, is_answering: Callable[[str], bool]
 ) -> tuple[Changes, str]:
-    """What to commit, and the id of the job that it is about, if any. Raises Refused."""
+    """What to commit, and the id of the job that it is about, if any. Raises Refused or NotFound."""
     match command:
         case Submit(spec) if name := ledger.find(spec.owner, spec.key):
             return _submit_again(draft_job(ledger, name, wall_s), spec).changes(ledger), name
@@ -102,7 +102,7 @@ def job_named_by(command: Command, ledger: Ledger) -> str | None:
 
 def _find(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
     if name not in ledger.runs:
-        raise Refused(f"there is no run {name}")
+        raise NotFound(f"there is no run {name}")  # Deleted while this command waited.
     return draft_job(ledger, name, wall_s)
 
 

@@ -44,7 +44,7 @@ from bondchain.protocol.leader.upkeep import Upkeep
 from bondchain.protocol.ledger import UNFINISHED, Changes, runs_changed_by
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
-from bondchain.schemas.refusals import NotLeader, Refused
+from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 
 COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
 
@@ -138,7 +138,7 @@ class Term:
             try:
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
                 check_readable(own)
-            except Refused as refusal:
+            except (NotFound, Refused) as refusal:
                 own, answer = {}, refusal
             except Exception as error:
                 own, answer = {}, error  # Whoever asked gets our bug, and logs it.
