@@ -14,6 +14,7 @@ import numpy as np
 from xxhash import xxh3_128
 
 from benchmarks import workloads
+from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.mps.gate import Truncation
@@ -160,7 +161,7 @@ def _result_at(sweep: Job, angles: Sequence[float]) -> dict[str, Any]:
     with tempfile.TemporaryDirectory() as scratch:
         source, compiled = Path(scratch) / "circuit.qasm", Path(scratch) / "program"
         source.write_text(sweep.kicked_ising(angles))
-        compile_file(source, compiled, CompileOptions(max_bond=sweep.max_bond))
+        compile_circuit(source, compiled, CompileOptions(max_bond=sweep.max_bond))
         with compiled.open("rb") as file:
             result, _ = run_reference(Program(file), Truncation(sweep.max_bond, 1e-14), Request())
     return json.loads(msgspec.json.encode(result))

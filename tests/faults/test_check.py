@@ -12,7 +12,8 @@ from bondchain.frontend import examples
 from tests.faults import losses, record
 from tests.faults.check import audit_the_oracle, breaches
 from tests.faults.cluster import wait_for
-from tests.faults.promises import runs, saving
+from tests.faults.jobs import Job, reference
+from tests.faults.promises import runs, saving, status, strain
 from tests.faults.promises.trial import Trial
 from tests.faults.record import Line
 from tests.faults.scene import scene
@@ -120,6 +121,44 @@ def compute_on_unsaved(f: Forgery) -> None:
         f.later("status")["body"].update(state="running", gates_done=gates_done, unsaved_s=0.0)
 
 
+def stand_still(f: Forgery, for_s: int, state: str, fault: str = "kill a node", fault_s: float = 0.0) -> None:
+    """A second run has one gate done, and gets no further for so long. A fault begins at the same time."""
+    f.later("submit", key="second", body={"run": "r2"})
+    f.lines.append({"kind": "limits", "resume_within_s": 30.0, "running_idle_s": 15.0})
+    harm = {"fault": fault, "victims": ["m1"], "damages": [], "began": f.end + 1, "time": f.end + 1 + fault_s}
+    f.lines.append({"kind": "fault", **harm})
+    for gates_done in [1] * for_s + [2]:
+        f.later("status", run="r2")["body"].update(state=state, gates_done=gates_done, nodes=["m1-0"])
+
+
+def keep_an_old_run(f: Forgery, has_files: bool = True, history_length: int = 0) -> Line:
+    """It is a copy of the true run. Returns its result."""
+    run = f.calls("submit")[0]["body"]["run"]
+    f.lines.append(
+        {"kind": "kept", "original": run, "runs": ["r9"], "history_lengths": {"r9": history_length}}
+    )
+    for files in (line["files"] for line in f.lines if line["kind"] == "inventory" and has_files):
+        files += [name.replace(f"{run}/", "r9/") for name in files]
+    f.later("history", run="r9", body={"same": 0, "new": f.history})
+    return f.later("result", run="r9")["body"]
+
+
+def be_calm(f: Forgery, servers: list[str], new_terms: int = 0) -> None:
+    began = f.end
+    for server in servers:
+        f.later("status", server=server)
+    f.lines.append({"kind": "calm", "began": began, "time": f.end, "new_terms": new_terms})
+
+
+def attack(f: Forgery, code: int) -> None:
+    f.lines.append({"kind": "attack", "trick": "meddling", "code": code, "right_codes": [403]})
+
+
+def miscount(name: str) -> tuple[Callable, Callable[[Forgery], object]]:
+    check = status.the_last_status_fits_the_history_and_the_result
+    return check, lambda f: f.later("status")["body"].update({name: 99_999})
+
+
 LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "one copy": (saving.manifests_are_whole, lambda f: f.shard["copies"].pop()),
     "two copies on one machine": (
@@ -213,7 +252,42 @@ LIES: dict[str, tuple[Callable, Callable[[Forgery], object]]] = {
     "a forgotten run": (runs.no_wrong_refusal, lambda f: f.later("status", code=404)),
     "a server error": (runs.no_wrong_refusal, lambda f: f.later("result", code=500)),
     "a stranger is answered": (runs.no_wrong_refusal, lambda f: f.later("result", who="eve")),
+    "late after a fault": (
+        status.work_resumes_in_time,
+        lambda f: stand_still(f, 45, "paused", "kill everything", 10),
+    ),
+    "waiting for a dead machine": (
+        status.work_resumes_in_time,
+        lambda f: stand_still(f, 45, "paused", "kill a machine", 40),
+    ),
+    "queued in an idle cluster": (status.work_resumes_in_time, lambda f: stand_still(f, 45, "queued")),
+    "running, and idle": (status.running_means_progress, lambda f: stand_still(f, 20, "running")),
+    "running on a dead machine": (
+        status.nothing_runs_on_an_absent_machine,
+        lambda f: stand_still(f, 9, "running", "kill a machine", 8),
+    ),
+    **{name: miscount(name) for name in ("gates_done", "gate_count", "checkpoint_count", "restart_count")},
+    "an attack that works": (strain.attacks_are_refused, lambda f: attack(f, 204)),
+    "an attack that crashes a handler": (strain.attacks_are_refused, lambda f: attack(f, 500)),
+    "an old result changes": (strain.old_runs_are_kept, lambda f: keep_an_old_run(f).update(state_digest="")),
+    "an old run has no files": (strain.old_runs_are_kept, lambda f: keep_an_old_run(f, has_files=False)),
+    "an old history is cut": (strain.old_runs_are_kept, lambda f: keep_an_old_run(f, history_length=10_000)),
+    "another leader": (strain.a_calm_cluster_keeps_its_leader, lambda f: be_calm(f, ["c0", "c1"])),
+    "a leader resigns": (strain.a_calm_cluster_keeps_its_leader, lambda f: be_calm(f, ["c0"], new_terms=1)),
+    "no leader": (strain.a_calm_cluster_keeps_its_leader, lambda f: be_calm(f, [])),
 }
+
+# Each is close to one of the lies, and must pass.
+TRUTHS: list[tuple[Callable, Callable[[Forgery], object]]] = [
+    (saving.nothing_saved_is_lost, lambda f: retire_out_of_reach(f, 11, fault_s=20)),
+    (runs.reasons_fit_the_faults, lambda f: give_a_reason(f, "a reading waits for the disk of m1")),
+    (status.work_resumes_in_time, lambda f: stand_still(f, 45, "paused", "kill everything", 40)),
+    (status.running_means_progress, lambda f: stand_still(f, 20, "paused")),
+    (status.nothing_runs_on_an_absent_machine, lambda f: stand_still(f, 9, "paused", "kill a machine", 8)),
+    (strain.attacks_are_refused, lambda f: attack(f, 403)),
+    (strain.old_runs_are_kept, keep_an_old_run),
+    (strain.a_calm_cluster_keeps_its_leader, lambda f: be_calm(f, ["c0", "c0"])),
+]
 
 
 def test_a_true_record_passes_and_every_lie_is_caught(tmp_path: Path) -> None:
@@ -235,24 +309,31 @@ def test_a_true_record_passes_and_every_lie_is_caught(tmp_path: Path) -> None:
         lie(forgery := Forgery(lines))
         missed += [name] * (not list(catcher(Trial(forgery.lines))))
     assert missed == []
-    retire_out_of_reach(honest := Forgery(lines), 11, fault_s=20)
-    assert not list(saving.nothing_saved_is_lost(Trial(honest.lines)))
-    give_a_reason(honest := Forgery(lines), "a reading waits for the disk of m1")
-    assert not list(runs.reasons_fit_the_faults(Trial(honest.lines)))
+    for check, truth in TRUTHS:
+        truth(honest := Forgery(lines))
+        assert not list(check(Trial(honest.lines)))
+
+
+def test_a_sweep_is_held_against_each_of_its_points() -> None:
+    right = reference(Job("sweep", 4, 3, 4, points=3)).result
+    first, second, third = right["members"]
+    assert not runs.differences(right, right)
+    assert "state_digest" in runs.differences({"members": [first, third, second]}, right)
+    assert runs.differences({"members": [first, second]}, right)
 
 
 def test_time_lost_takes_in_the_work_that_is_done_again() -> None:
-    def status(time: float, gates_done: int) -> Line:
-        body = {"state": "running", "gates_done": gates_done}
+    def look(time: float, gates_done: int) -> Line:
+        body = {"state": "running", "gates_done": gates_done, "phase": "gates", "stale": False}
         return {"kind": "call", "op": "status", "run": "r1", "time": time, "code": 200, "body": body}
 
-    job = ["lab", 4, 4, 4]
+    submission = {"job": ["lab", 4, 4, 4], "who": "ada", "key": "first", "began": 0}
     lines = [
-        {"kind": "call", "op": "submit", "time": 0, "code": 200, "job": job, "body": {"run": "r1"}},
+        {"kind": "call", "op": "submit", "time": 0, "code": 200, **submission, "body": {"run": "r1"}},
         {"kind": "fault", "fault": "kill", "began": 2.5, "time": 3.0},
-        *map(status, [1, 2, 3, 4, 5, 6, 7], [10, 20, 20, 5, 15, 25, 35]),
+        *map(look, [1, 2, 3, 4, 5, 6, 7], [10, 20, 20, 5, 15, 25, 35]),
     ]
-    assert list(losses.time_lost(Trial(lines))) == [("kill", 0.5, pytest.approx(3.5))]
+    assert list(losses.time_lost(Trial(lines))) == [("kill", 0.5, pytest.approx(3.5), pytest.approx(2.0))]
 
 
 @pytest.mark.parametrize(("gone_at", "breach_count"), [(5, 1), (7, 0)])

@@ -52,8 +52,10 @@ def waits(trial: Trial) -> Iterator[tuple[str, Span]]:
         submitting = [first_tried[submission["who"], submission["key"]], submission["time"]]
         yield from ((run, span) for span in pairwise(sorted(submitting + signs + in_queue)))
         all_signs += signs
-    faults_end = max((fault["time"] for fault in trial.lines["fault"]), default=0.0)
-    yield from (("the cluster", span) for span in pairwise(sorted(all_signs)) if span[0] < faults_end)
+    faults = trial.lines["fault"]  # Before the first and after the last, there may be nothing to do.
+    for since, until in pairwise(sorted(all_signs)) if faults else ():
+        if faults[0]["began"] < until and since <= faults[-1]["time"]:
+            yield "the cluster", (since, until)
 
 
 def unexcused_s(trial: Trial, span: Span) -> float:
