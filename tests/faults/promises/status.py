@@ -49,7 +49,11 @@ def waits(trial: Trial) -> Iterator[tuple[str, Span]]:
         calls = trial.statuses(run)
         signs = list(_signs_of_life(calls))
         in_queue = [call["time"] for call in calls if call["body"]["state"] == "queued"]
-        submitting = [first_tried[submission["who"], submission["key"]], submission["time"]]
+        submitting = [submission["time"]]
+        if not trial.jobs[
+            run
+        ].points:  # No time is promised for compiling, which only a sweep takes long for.
+            submitting.append(first_tried[submission["who"], submission["key"]])
         yield from ((run, span) for span in pairwise(sorted(submitting + signs + in_queue)))
         all_signs += signs
     faults = trial.lines["fault"]  # Before the first and after the last, there may be nothing to do.
