@@ -93,6 +93,7 @@ faults: dev etcd  ## 500 faults on real processes. Needs Linux, iproute2 and nft
 ifndef FAULTS  # The whole campaign ends with the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --seed 72001 --clusters 1 --faults 28
 	$(BIN)/python -m tests.faults.campaign --seed 81002 --clusters 1 --faults 30
+	$(BIN)/python -m tests.faults.campaign --seed 82200 --clusters 1 --faults 6 --profile sweeps
 endif
 
 # A copy of the package with its own native modules, so that the ordinary build stays as it is.

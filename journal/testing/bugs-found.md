@@ -191,7 +191,22 @@ the order mattered. A page now holds whole jobs, the newest first (`test_file_ke
 A first fix listed the runs with working copies or checkpoints first. The seed passed, but 5 of 45 other seeds with kept runs and such small pages failed
 on the folders of a deleted job. All six seeds are kept.
 
+## A leader that rested for as long as it had been frozen
+
+The first use of `running_means_progress` showed three runs of campaign seed 81002 as `running` for 12 s, in which nothing happened. A coordinator had been frozen
+for 15.5 s, took the lead again 3 s after it woke, and then committed nothing until 15.3 s after waking. Its status even warned that fewer than two machines could be reached.
+
+The first guess was that file keepers were slow to list 700 kept runs. But deletions waited too, and those need no list. After each tick a coordinator listens for at least
+as long as the tick took, and by the times, this one had been frozen in the middle of a tick. Its lease is renewed by another thread. A virtual machine that was suspended for an hour could
+so have stopped its cluster for another hour. The rest is now a second at most (`tests/runtime/test_coordinator.py`). The simulator has its own loop, and could not have found this.
+
+In the same seed, a deletion that got no answer was repeated. The second passed the check of access while the first was not yet committed, and was then told "there is no run" with
+409 in place of 404 (`test_commands.py`). The seed is kept.
+
 ## Still open
+
+**A repeated submission is compiled again,** even if its run exists, and the compiling for a client that has hung up goes on. In seed 82200 of the profile `sweeps`, a client that
+gave up after 20 s needed 248 s to hear of a run that had been done after 28 s. Our own client waits for as long as compiling takes.
 
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did
 not wait for all nodes before a run whose shards must be spread, which it now does. And it suspends a run that lasts only seconds: held up for 4 s before

@@ -243,3 +243,8 @@ whose processes were killed, and its series and state were compared. The test no
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
 | `tests/faults/caller.py` | The record keeps more fields of a status | `each_batch_is_saved_once` read `member_count`, which was not kept, so the checker raised. `copies_are_in_two_racks` looked for `max_bond`, and without it skipped the statuses of ladders. The rest are for the checks below | Not yet checked |
+| `promises/status.py`, `promises/strain.py` | Seven new checks. They read the record afterwards, so the old seeds are held to more and run as before | [Profiles](fault-campaign.md#profiles) | Not yet checked |
+| `campaign.py`, `load.py`, `nemesis.py`, `kept_runs.py`, `cluster.py`, `witness.py`, `jobs.py` | `--profile`. With the default, `plain`, the researchers, draws, waits and limits are the same. The clients' network has a second address | The same | Not yet checked |
+| `losses.py`, `test_check.py` | A column for the time until work resumed, and the worst cases. New lies; the two honest forgeries moved into a list | The same | Not yet checked |
+| The profile `sweeps` | A sweep's submission waits for 120 s, where it waited for 20 s, and the time until it is confirmed is not held against the 30 s. Its run is, and so are all other submissions | Seed 82200 failed on that: Qiskit took over 20 s to read the circuit on crowded cores. docs/api.md says that a call has no short timeout for this reason. The seed is kept | Not yet checked |
+| `Makefile` | `make faults` ends with seeds 81002 and 82200 too | [They failed](bugs-found.md#a-leader-that-rested-for-as-long-as-it-had-been-frozen) | Not yet checked |
