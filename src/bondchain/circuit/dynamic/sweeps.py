@@ -157,9 +157,21 @@ class StepScheduler:
         for site in bond, bond + 1:
             operation = self._ready(site)
             is_here = operation and operation.sites in ((site,), (bond, bond + 1))
-            if operation and is_here and (may_draw or not self._needs_sweep(operation)):
+            if not (operation and is_here):
+                continue
+            if not self._needs_sweep(operation) or (may_draw and not self._is_better_drawn_next(site, bond)):
                 return operation
         return None
+
+    def _is_better_drawn_next(self, site: int, bond: int) -> bool:
+        """A draw on a step's left site costs less than one on its right, as it needs only that site.
+
+        So one on the right waits for the next step, if there is one, unless that would hold up this bond.
+        """
+        if site == bond or not self._is_open[site]:
+            return False
+        pairs = (operation.sites for operation in self._queues[site] if len(operation.sites) == 2)
+        return next(pairs, None) != (bond, site)
 
     def _ready(self, site: int) -> _Operation | None:
         """The site's next operation, if nothing else must come before it."""
