@@ -134,12 +134,16 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
     return replace(page, slots=slots, matrices=matrices, stops=tuple(stops))
 
 
-@lru_cache(maxsize=256)
+@lru_cache(maxsize=4096)
 def one_site_mark(staircase: Staircase, matrix: bytes) -> int:
     """What is added to a step's slot. It is 0 unless the matrix leaves the site ahead alone."""
-    entries = as_array(matrix).reshape(2, 2, 2, 2)  # p q s t
-    ahead = entries.transpose(1, 3, 0, 2) if staircase == Staircase.RIGHTWARD else entries.swapaxes(1, 2)
-    is_untouched = np.array_equal(ahead[0, 0], ahead[1, 1]) and not (ahead[0, 1].any() or ahead[1, 0].any())
+    entries = as_array(matrix)[0].tolist()
+    ahead = 1 if staircase == Staircase.RIGHTWARD else 2  # That qubit's bit, in a row's or a column's number.
+    is_untouched = all(
+        entries[row][column] == (0 if (row ^ column) & ahead else entries[row ^ ahead][column ^ ahead])
+        for row in range(4)
+        for column in range(4)
+    )
     return SLOT_LIMIT * staircase if is_untouched else 0
 
 
