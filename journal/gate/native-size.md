@@ -34,6 +34,19 @@ Dropping the prefetch of a product's result and the special case for whole tiles
 
 Both hosts were noisy, so a gain of a few percent is not ruled out. The free lines went to [drawing samples](../readout/native-readings.md#samples).
 
+[Steps that split one site](trajectories.md#steps-that-split-one-site) took 25 lines. They had taken 32, until a product laid out their unit for them. These made room, and changed no bit.
+Together they cost 0 to 2% in gates at bonds 2 to 8, as that entry's table shows.
+
+| Change | Lines |
+|---|---|
+| Python packs the settings, as it does a site's record, and allocates a loop's memory | −13 |
+| Python takes a core for a caller that has none. A node's workers always have one | −7 |
+| No prefetching of the next gate's matrix | −4 |
+| A gate's outcome no longer carries the logarithm of its fidelity | −1 |
+
+Three more would not do. The plain loop of the branch for Clang gives up to nine times the instructions under GCC, so both shuffles stay. Running a lone gate through a loop of two sites (−16)
+would put the loop of tiles inside the reference that checks it. And the kernel's check of a table (−20) repeats Python's, but is the only one for a site that comes from another node.
+
 We also tried again without blocks of reflectors (−49 lines). A full gate at bond 1,024 took 15 to 25% longer in both precisions, so they stay.
 The rest of this entry is about the earlier limit.
 
