@@ -166,7 +166,8 @@ The slowest tables that we could make, 4 MiB of conditions, gave an event of 0.6
 Such a table takes 15 MB once decoded, and compresses to 23 KB. So the cache of 2,048 pages is now also limited by their bytes, to about 1 GB for each run.
 That memory is not counted in the run's grant. A run with more than that reads its pages again and again, and is slow.
 
-The first version never ended in one seed of the simulator. It placed sites a few at a time, and could part the two sites of a draw at every turn.
+With no time for pages and a cache of three, the simulator found two ways in which a run then never ended. Placing a few sites at a time could part the two sites of a draw
+at every turn. And the sites that each tick calls back could take turns with their partners in the backlog. Both are mended, and 306 fresh seeds then passed.
 
 **Unsound staircases harm only their owner.** They give a wrong state, as a wrong circuit does. Runs share only caches of pure functions, and files that are named by their content.
-The fuzzer's target `staircases` puts steps and draws anywhere. No case in 1,359 crashed, raised, or had other bits in the native loop than in the reference.
+The fuzzer's target `staircases` puts steps and draws anywhere. No case in 2,555, under the sanitisers, crashed, raised, or had other bits in the native loop than in the reference.

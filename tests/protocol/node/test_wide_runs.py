@@ -77,13 +77,16 @@ def test_pages_with_much_noise_are_opened_a_few_at_a_time(tmp_path, monkeypatch)
     assert len(opened) >= SITES // 2
 
 
-@pytest.mark.parametrize("seed", range(DYNAMIC_FROM, DYNAMIC_FROM + 20))
-def test_faults_change_only_the_speed_when_pages_wait_to_be_opened(seed, monkeypatch):
+ONCE_STUCK = [(1060, 2), (1099, 4)]
+
+
+@pytest.mark.parametrize(("number", "at_once"), [*((number, 2) for number in range(20)), *ONCE_STUCK])
+def test_faults_change_only_the_speed_when_pages_wait_to_be_opened(number, at_once, monkeypatch):
     monkeypatch.setattr(saving, "OPENING_S", 0)
     monkeypatch.setattr(sites, "OPENING_S", 0)
-    monkeypatch.setattr(sites, "DYNAMIC_SITES_AT_ONCE", 2)
+    monkeypatch.setattr(sites, "DYNAMIC_SITES_AT_ONCE", at_once)
     monkeypatch.setattr(program_module, "CACHED_PAGES", 3)
-    simulate(seed)
+    simulate(DYNAMIC_FROM + number)
 
 
 @pytest.mark.parametrize("seed", range(8_000, 8_040))

@@ -170,7 +170,10 @@ class NodeSites:
     def tick(self) -> None:
         self._opening_s_at_tick = self._program.opening_s
         self.points.tick()
-        self.gates.tick()
+        # Sites that are called back may have to wait for their pages. Two partners could then take turns in
+        # the backlog for ever, so that is worked off first.
+        if not (self._backlog and self._program.is_dynamic):
+            self.gates.tick()
         self._place_all([self._backlog.popleft() for _ in range(min(len(self._backlog), SITES_AT_ONCE))])
         self.saver.tick(self.tracked_sites())
 
