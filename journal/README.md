@@ -30,7 +30,7 @@ circuits of `benchmarks/workloads.py`, and *the lab's size* is 1,500 qubits at b
 | [finding-symmetries.md](compiler/finding-symmetries.md) | The compiler carries each qubit's axis through the gates, and finds a charge in any basis |
 | [lasting-symmetries.md](compiler/lasting-symmetries.md) | A symmetry outlasts the transpiler, the preparation and the saved state |
 | [qiskit-backend.md](compiler/qiskit-backend.md) | A backend that asks the transpiler for nothing, and PennyLane in a folder of its own |
-| [dynamic-circuits.md](compiler/dynamic-circuits.md) | Sweeps do the circuit's next gates on their way, and no classical bit is written twice |
+| [dynamic-circuits.md](compiler/dynamic-circuits.md) | Staircases do the circuit's next gates on their way, and no classical bit is written twice |
 | [light-cone.md](compiler/light-cone.md) | A light cone that knows which gates commute |
 
 | Readings, and how far to trust them: `readout/` | |

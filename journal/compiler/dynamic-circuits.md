@@ -1,16 +1,16 @@
-# Sweeps do the circuit's next gates on their way, and no classical bit is written twice
+# Staircases do the circuit's next gates on their way, and no classical bit is written twice
 
 ## The problem
 
 A draw from the state needs [two staircases](../gate/trajectories.md) along the chain, and each step of those costs about as much as a gate.
-Written plainly, a layer of 50 gates on 100 qubits is followed by 200 steps. The compiler decides how many sweeps there are, and what else they do.
+Written plainly, a layer of 50 gates on 100 qubits is followed by 200 steps. The compiler decides how many staircases there are, and what else they do.
 
-## Which gates run before a sweep
+## Which gates run before the staircases
 
 One core of a busy host, 100 qubits, cap 64, the mean of four trajectories. The monitored chains have 20 layers of Haar gates, or 12 at 2%.
 The last row is 10 steps of Ising, with a damping channel on both qubits after each gate. A cell has steps, seconds, and the discarded weight.
 
-| Measured in each layer | A sweep for each layer | As late as possible (dd7767d) | **As soon as the circuit goes on** |
+| Measured in each layer | Staircases for each layer | As late as possible (dd7767d) | **As soon as the circuit goes on** |
 |---|---|---|---|
 | 2% | 1,847; 0.51; 0.21 | 1,021; 0.40; 0.23 | 1,051; 0.26; 0.17 |
 | 10% | 4,362; 1.29; 0.36 | 2,129; 0.85; 0.57 | 1,955; 0.61; 0.34 |
@@ -20,23 +20,23 @@ The last row is 10 steps of Ising, with a damping channel on both qubits after e
 The first column is what barriers force. In the other two, each step of a staircase also takes in whatever is ready on its two sites, so
 a staircase does a whole layer of gates for nothing. The times vary by a quarter from run to run, and the weights by outcome. Trust the steps.
 
-We first ran every gate that could run, so that a sweep would serve as many draws as possible, from several layers at once. That was the wrong guess.
+We first ran every gate that could run, so that one pair of staircases would serve as many draws as possible, from several layers at once. That was the wrong guess.
 Measuring shrinks the bonds, and gates that overtake a measurement meet them at their largest: at 10% they discarded 1.7 times as much. It did not even
-save steps, because a gate that has run ahead is one that a staircase cannot do for free. Now a gate that is written after a ready draw waits for the sweep.
+save steps, because a gate that has run ahead is one that a staircase cannot do for free. Now a gate that is written after a ready draw waits for the staircases.
 
 That has a price where a circuit measures each ancilla as soon as it is done with it. Ten rounds of a repetition code on 99 qubits, written so, take 2,290 steps
 where they took 1,608, and five rounds on a 9 by 9 grid take 17,032 where they took 13,069. With each round's measurements written together, both ways take 1,608 and 6,406.
 
-The change first made the damped chain take 8,496 steps. In its first layers each gate opened one more bond, and each draw swept all those before it.
+The change first made the damped chain take 8,496 steps. In its first layers each gate opened one more bond, and each draw's staircases spanned all those before it.
 So a staircase now also crosses a closed bond if a gate is ready there.
 
 **Not built.** Draws on the leftward staircase would halve the damped row, whose two-qubit channel leaves the rightward one no gate to do. The density of one site is not
 valid there, so each would need that of the pair. With channels on one qubit, ten such steps take 1,872.
 
-## Where a sweep stops
+## Where a staircase stops
 
 The compiler keeps one flag for each bond, and one for each site. A bond is closed until a gate crosses it, and again once the qubits between it and a closed bond are measured.
-We thought of following clusters of entangled qubits, which would stop sweeps sooner. But truncating a bond that two clusters share entangles them, so only a bond of 1 is safe.
+We thought of following clusters of entangled qubits, which would stop staircases sooner. But truncating a bond that two clusters share entangles them, so only a bond of 1 is safe.
 The flags assume a start from |0…0⟩, as a skipped leading reset does. The program says so, and is refused with another start.
 
 ## Classical bits

@@ -16,7 +16,7 @@ The protocol changed in one condition: a recipe that needs its sites gets a task
 - **Only a gate's left site knows of its recipe.** It waits in the native loop as if it were too wide, and the loop gives back both sites when they meet.
 - **Bits live on sites,** so they migrate, are saved and roll back with no code of their own but one array in a shard.
 
-The prototype also had three sweeps of environments and then one change of gauge on all bonds. Those could run in stretches, side by side. We did not build it:
+The prototype also had three traversals of environments and then one change of gauge on all bonds. Those could run in stretches, side by side. We did not build it:
 it is a second kind of travelling piece that changes the state, and so a second protocol.
 
 ## Where the rightward staircase begins
@@ -92,7 +92,7 @@ A step whose matrix leaves the site ahead alone need only split the other, so it
 above 1.9 times as fast, and lost only to the limit on C. It came back once we had [made room](native-size.md), and now also serves draws and noise on the site that is split.
 
 **A compiled circuit gains less,** because [its staircases do the circuit's gates](../compiler/dynamic-circuits.md) in about half their steps.
-This is the monitored chain of `benchmarks/shots.py`, with and without such steps in turn. The speeds are medians of 25 pairs, or of 7 from cap 32 on.
+This is the monitored chain of `benchmarks/lists/shots.py`, with and without such steps in turn. The speeds are medians of 25 pairs, or of 7 from cap 32 on.
 
 | Cap | 1 | 2 | 4 | 8 | 16 | 32 | 64 |
 |---|---|---|---|---|---|---|---|
@@ -121,7 +121,7 @@ A deviation is an amplitude: each entry's error, divided by the root of the sum 
 **We did not build it.** With no loss of accuracy it gains under 3%, and every step would pay for the test. A step at bond 1 costs next to nothing as it is.
 We had guessed that a measurement's effect would fade within a few sites. Perhaps it does, but each truncation and each warm gate leaves a deviation of its own.
 Only the last row would gain, by leaving errors of 1e-7 in the Schmidt values, which is why we stopped beginning at the first draw.
-So a sweep still goes on through a bond that turns out to be 1, and after a conditional draw that was skipped.
+So a staircase still goes on through a bond that turns out to be 1, and after a conditional draw that was skipped.
 
 ## The fidelities of a trajectory
 

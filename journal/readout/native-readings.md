@@ -12,7 +12,7 @@ In memory they shared their arrays, but on the wire they did not. When a cut mov
 ## The design
 
 - **One native routine** (`kernel/contract.c`) multiplies two tensors in blocks, or takes the trace of their product. Python lists such
-  contractions, later ones naming the results of earlier ones, and the kernel runs the list in one call. Sweeps, pairs, strings and samples
+  contractions, later ones naming the results of earlier ones, and the kernel runs the list in one call. Traversals, pairs, strings and samples
   all use it, and every decision stays in Python. Of a Hermitian result it computes only half.
 - **Sites rest and other pieces move** (`readout/step_queue.py`). A reading keeps one record of each site, with its two halves. A moving piece takes all the
   ready sites that its node has in a row: up to 64 small ones, or one large one. Each site's arithmetic is the same however they are grouped,
@@ -41,7 +41,7 @@ commit 23a2faa, so wall times also differ by what else has changed, such as a qu
 | `far`, one correlation over the same distance | 1.7 s, of 7.0 | **3.1 s**, of 5.9 |
 
 The aim for the first row was 3 s, and for error bars 1.3 times. What is left in the first is the run without readings. In the second it is
-mostly the second run at half the cap: probes add only 1.2 s of CPU time, over 8 cores. `far` now has the [exact sweep](stretches.md#where-it-does-not-guess)
+mostly the second run at half the cap: probes add only 1.2 s of CPU time, over 8 cores. `far` now has the [exact traversal](stretches.md#where-it-does-not-guess)
 in double precision, on purpose. We did not find why `string` waits longer; the passes around each product, which only one thread makes, are our guess.
 
 **On 32 quiet cores** (AMD), three times in turn: 23a2faa as 32 nodes of one thread, which spared it the queueing, against 21057f7 as
@@ -116,7 +116,7 @@ A test of the distribution then failed at its one seed, with p = 0.00035. Over 4
 
 - **A step for each stretch of 16 sites, at the owner of its first.** That keeps a fixed graph, but a range rarely begins where a stretch
   does. Up to half of the state would cross a link for every reading, and a hot spot would gather on one node.
-- **Environments at the boundaries alone,** and each stretch swept again to read it. It saves the halves' memory, for half as much work again or more.
+- **Environments at the boundaries alone,** and each stretch traversed again to read it. It saves the halves' memory, for half as much work again or more.
 - **One light step at a time in a node.** A prototype halved the loss, but it cannot use a second thread.
 
 ## Wrong guesses

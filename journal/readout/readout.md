@@ -1,7 +1,7 @@
 # Read the true state, in small steps that travel like sites
 
 The steps, the tree of partial results and the pairs described here are superseded by [native-readings.md](native-readings.md).
-Long chains are now read in [stretches](stretches.md), all at once. The two sweeps described here remain for short chains, small bonds and `--exact-readout`.
+Long chains are now read in [stretches](stretches.md), all at once. The two traversals described here remain for short chains, small bonds and `--exact-readout`.
 
 ## The problem
 
@@ -16,11 +16,11 @@ A reading is a graph of pure steps, each tied to one site (`readout/reading.py`)
 sites, so migration needs nothing new, and the reference runs the same steps from a loop of a dozen lines.
 The graph depends on the program and the request alone, so the answers have the same bits on any layout.
 
-- Two sweeps, one from each end, carry only the bare environment, rescaled to trace 1 at each site.
-- Crossing a site takes two products, and the sweeps hand out the array between the two. The inner product of a
+- Two traversals, one from each end, carry only the bare environment, rescaled to trace 1 at each site.
+- Crossing a site takes two products, and the traversals hand out the array between the two. The inner product of a
   left and a right one is ⟨ψ|ψ⟩, so one-site observables, and the last letter of any string, cost no product.
-  The price is memory: what waits for the other sweep is as large as the site, where an environment is half that.
-- Everything else is a *walk* of its own beside the sweeps. Strings that differ only in where they end
+  The price is memory: what waits for the other traversal is as large as the site, where an environment is half that.
+- Everything else is a *walk* of its own beside the traversals. Strings that differ only in where they end
   share one environment, so a row of a correlation table costs what one long string does.
 
 All figures below are for the `lab` circuit on 1,500 qubits at bond 64, on a shared host with a load of 5 to 12.
@@ -45,7 +45,7 @@ A step costs a node about 30 µs, so one walk for each string is wasteful; one w
 The first guess was 16 (commit 1395ba4). Eight does the same work on a shorter path.
 
 Walks that run side by side can also pile up on one slow node: the rows of a full table at bond 1,024 hold
-23 GiB between them. So long walks take turns. The left sweep learns the widest bond on its way, and starts as
+23 GiB between them. So long walks take turns. The left traversal learns the widest bond on its way, and starts as
 many as fit in 1 GiB; each starts another as it ends. At bond 64 that holds none back. At bond 1,024 only eight
 run at once, so a large table there does not use a large cluster well.
 
@@ -86,18 +86,18 @@ Cholesky fails when a truncation elsewhere has emptied some of a bond's states. 
 
 So Z and ZZ every 100 layers add 0.7% to the work, and would add 2% if a gate took 1 ms.
 
-## Sweeps in parallel: not built at first
+## Traversals in parallel: not built at first
 
-The last reading has no gates to hide behind, and its path is one whole sweep: 0.4 s here. That is about
+The last reading has no gates to hide behind, and its path is one whole traversal: 0.4 s here. That is about
 130 gates' time, or 17 layers on 96 cores: 0.4% of a run of 4,000 layers, but 8% of one of 200.
 
-Environments forget. A left sweep that started from Λ² some way off differed from the true one by 2e-1 at
+Environments forget. A left traversal that started from Λ² some way off differed from the true one by 2e-1 at
 once, 7e-4 after 16 sites, 1e-6 after 32, 1e-11 after 64 and 1e-15 after 128. Stretches of 128 sites could
-therefore each be swept twice, all at once, for a path six times shorter. But a cat state never forgets, so
-every boundary would need a check and the serial sweep would have to stay as a fallback, and the work doubles.
+therefore each be traversed twice, all at once, for a path six times shorter. But a cat state never forgets, so
+every boundary would need a check and the serial traversal would have to stay as a fallback, and the work doubles.
 For the long runs that matter most, that is too much machinery for 0.4%. It is the next thing to try for short ones.
 
-That guess was wrong at full size, where the sweep took most of a short run. See [stretches.md](stretches.md).
+That guess was wrong at full size, where the traversal took most of a short run. See [stretches.md](stretches.md).
 
 ## Many strings on one pair
 

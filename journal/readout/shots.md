@@ -51,7 +51,7 @@ outcomes at caps 32, 16 and 8 as at 64. So the docs advise running half the cap 
 
 ## Speed
 
-`python -m benchmarks.shots`, on 100 qubits at bond 64, on two cores of a shared AMD EPYC. Our time includes compiling and starting the workers.
+`python -m benchmarks.lists.shots`, on 100 qubits at bond 64, on two cores of a shared AMD EPYC. Our time includes compiling and starting the workers.
 
 | Circuit | Our shots a second | Aer's | Ratio | Answers apart, in standard errors |
 |---|---|---|---|---|

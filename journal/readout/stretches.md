@@ -5,7 +5,7 @@
 The first [readout](readout.md) carried each environment along the whole chain, one site after another. On 96
 machines of 8 cores, with 1,500 qubits at bond 1,024, that took 190 s of a run of 295 s, and 752 of the 768 cores
 had nothing to do. On one host of 32 cores it was about 30% of a short, wide run. Faster gates make both worse.
-The sweep also expanded every site to a dense array, which for a U(1) state is 4.5 times its size and 20 times its work.
+The traversal also expanded every site to a dense array, which for a U(1) state is 4.5 times its size and 20 times its work.
 
 ## The design
 
@@ -27,8 +27,8 @@ each further pass buys 16 more sites in which to forget.
 ## How wrong it is
 
 256 qubits, every ⟨X⟩, ⟨Y⟩, ⟨Z⟩ and neighbouring ⟨ZZ⟩, one seed, with guessing forced on at all bonds. *Truncation* is the
-largest change from doubling the cap, and *error* the largest difference from the exact sweep. *Passes* is the mean number
-of crossings of a site, and *path* the longest chain of dependent crossings; the exact sweep has 1 and 256.
+largest change from doubling the cap, and *error* the largest difference from the exact traversal. *Passes* is the mean number
+of crossings of a site, and *path* the longest chain of dependent crossings; the exact traversal has 1 and 256.
 `benchmarks/readout.py --boundaries WORKLOAD` makes such a row for any named workload.
 
 | Circuit | Cap | Truncation | Error | Worst mismatch | Passes | Path |
@@ -82,9 +82,9 @@ every site; `lab` needs most of its 16 sites anyway.
 ## Where it does not guess
 
 Guessing adds arithmetic, which a single core pays in full. So a boundary guesses only from bond 48 on, below which the whole
-sweep takes a fraction of a second, and only on chains of 80 sites or more. The points of a series guess only from bond 256
-on: the sweeps of smaller states already follow one another behind the gates, but only two readings of a large state may
-be under way at once, so there the sweep would set the pace.
+traversal takes a fraction of a second, and only on chains of 80 sites or more. The points of a series guess only from bond 256
+on: the traversals of smaller states already follow one another behind the gates, but only two readings of a large state may
+be under way at once, so there the traversal would set the pace.
 
 **Nor under a long-range correlation.** We had judged the error by local observables alone. But a connected correlation is a
 small difference: ⟨ZᵢZⱼ⟩ is carried over the boundaries exactly, while ⟨Zⱼ⟩ starts afresh at each, so the two belong to slightly
@@ -96,7 +96,7 @@ Two other cures were argued and not built. A walk could carry a bare environment
 that doubles a lone string's work and does not cover a string that ends in several letters. Or each boundary could take the
 disconnected part out of an open string and put the new guess in. That removes the floor, but leaves sums over a table wrong by the
 mismatch times the number of boundaries. The price of our choice: a long correlation was already one serial walk, and now waits for a
-sweep as long. Asking for ⟨ZᵢZᵢ₊₂₀⟩ at every i makes the whole sweep serial, with less work but a longer wait on many machines.
+traversal as long. Asking for ⟨ZᵢZᵢ₊₂₀⟩ at every i makes the whole traversal serial, with less work but a longer wait on many machines.
 
 ## What it gains, and what it costs
 

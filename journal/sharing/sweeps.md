@@ -59,7 +59,7 @@ Before, a list of as many circuits of 12 qubits had taken 80 s on two nodes of o
 | Cache the decoding of pages too | 1.47 to 1.89 ms became 1.27 to 1.90 ms for a run | Within the noise, and never committed |
 
 ## Measured
-`python -m benchmarks.sweeps`: 500 points through the Estimator on four cores of a shared Intel host, at commit b3b3946. Seconds for the first sweep in a
+`python -m benchmarks.lists.sweeps`: 500 points through the Estimator on four cores of a shared Intel host, at commit b3b3946. Seconds for the first sweep in a
 process, and then for a second. Those at 12 qubits are medians of three seeds, and the others single tries. Every value agreed with Aer's to 2e-6.
 
 | Ansatz | Qubits | Before | Now | Aer's MPS | Aer's state vector |

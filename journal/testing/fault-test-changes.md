@@ -248,3 +248,4 @@ whose processes were killed, and its series and state were compared. The test no
 | `losses.py`, `test_check.py` | A column for the time until work resumed, and the worst cases. New lies; the two honest forgeries moved into a list | The same | Not yet checked |
 | The profile `sweeps` | A sweep's submission waits for 120 s, where it waited for 20 s, and the time until it is confirmed is not held against the 30 s. Its run is, and so are all other submissions | Seed 82200 failed on that: Qiskit took over 20 s to read the circuit on crowded cores. docs/api.md says that a call has no short timeout for this reason. The seed is kept | Not yet checked |
 | `Makefile` | `make faults` ends with seeds 81002 and 82200 too | [They failed](bugs-found.md#a-leader-that-rested-for-as-long-as-it-had-been-frozen) | Not yet checked |
+| `traps/sitecustomize.py`, `tests/simulation/test_stretches.py` | Only names: `_Worker` is `_WorkerProcess`, and `Sweep` is `Traversal` | [One word, one meaning](../code/folders-and-words.md#after-sweeps-and-shots) | Not yet checked |

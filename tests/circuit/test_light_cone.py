@@ -43,7 +43,7 @@ def random_step(rng: np.random.Generator) -> QuantumCircuit:
 
 
 def kicked_ising(qubit_count: int, step_count: int) -> QuantumCircuit:
-    """The couplings are written as a sweep, along which a cone that knew nothing of commuting would run."""
+    """The couplings are written in a row, along which a cone that knew nothing of commuting would run."""
     circuit = QuantumCircuit(qubit_count)
     for _ in range(step_count):
         circuit.rx(0.7, range(qubit_count))

@@ -8,7 +8,7 @@ from qiskit.circuit import ParameterVector
 from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
 from qiskit.quantum_info import SparsePauliOp, random_unitary
 
-from benchmarks.sweeps import CASES
+from benchmarks.lists.sweeps import CASES
 from bondchain.circuit.compiler import program_of
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.shape import FixedCalls, SweptCalls, decode_shape, with_program

@@ -14,7 +14,7 @@ from qiskit import QuantumCircuit, qasm3, qpy
 from qiskit.quantum_info import Statevector
 
 import bondchain
-from benchmarks.sweeps import CASES
+from benchmarks.lists.sweeps import CASES
 from bondchain.errors import BadInput
 from bondchain.frontend import execution
 from bondchain.frontend.job import compile_job

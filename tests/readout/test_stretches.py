@@ -1,4 +1,4 @@
-"""Stretches that are read at once, against the exact sweep; and blocks, against the same state made dense."""
+"""Stretches read at once, against the exact traversal; and blocks, against the same state made dense."""
 
 import math
 from collections import Counter
@@ -19,7 +19,7 @@ from bondchain.readout import reading as readout
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
 from bondchain.readout.step_queue import read
-from bondchain.readout.steps import Purpose, SweepPass
+from bondchain.readout.steps import Pass, Purpose
 from bondchain.reference.loop import run_reference
 from tests.mps.oracles import PAULIS, brickwork, dense, mean, program_of, random_strings, untimed
 from tests.mps.symmetries import KINDS, evolved, symmetric_brickwork
@@ -61,16 +61,14 @@ def state(family):
 
 
 def reading(program, sites, **wanted):
-    """The point, and how often each site was crossed by each sweep on average."""
+    """The point, and how often each site was crossed by each traversal on average."""
     reader, counts = Reader(program, Request(**wanted)), Counter()
 
     def watch(step):
-        sweep_pass = step.piece.body
-        if isinstance(sweep_pass, SweepPass) and (sweep_pass.environment or not sweep_pass.is_settled):
+        moving = step.piece.body
+        if isinstance(moving, Pass) and (moving.environment or not moving.is_settled):
             is_for_boundary = (
-                reader.readings[Purpose.FINAL]
-                ._sweeps[sweep_pass.side]
-                .is_for_boundary(sweep_pass, step.sites[0])
+                reader.readings[Purpose.FINAL]._traversals[moving.side].is_for_boundary(moving, step.sites[0])
             )
             counts.update(crossings=0 if is_for_boundary else len(step.sites))
 
@@ -151,7 +149,7 @@ def test_a_state_that_has_vanished_far_away_is_seen_to_have():
 
 
 @pytest.mark.parametrize("most_passes", [1, 2, 16])
-def test_with_nothing_allowed_the_passes_end_in_the_exact_sweep(monkeypatch, most_passes):
+def test_with_nothing_allowed_the_passes_end_in_the_exact_traversal(monkeypatch, most_passes):
     monkeypatch.setattr(stretches, "allowance", lambda discarded: 0.0)
     monkeypatch.setattr(stretches, "MOST_PASSES", most_passes)
     point, passes = reading(*state("far too small a cap"))

@@ -112,6 +112,11 @@ def test_the_reference_imports_no_arithmetic_that_is_not_hashed():
     graph = grimp.build_graph("bondchain", cache_dir=None)
     modules = graph.find_upstream_modules("bondchain.reference.loop")
     files = {module.removeprefix("bondchain.").replace(".", "/") + ".py" for module in modules}
-    assert files & NOT_HASHED <= {"mps/cost.py", "results/result.py", "results/tables.py"}
+    assert files & NOT_HASHED <= {
+        "mps/cost.py",
+        "results/assembly.py",
+        "results/result.py",
+        "results/tables.py",
+    }
     outside = {name for name in files if name.removesuffix(".py").split("/")[0] not in HASHED_FOLDERS}
     assert outside <= {"errors.py", "system/files.py", "system/memory.py", "system/parser_race.py"}

@@ -16,7 +16,8 @@ from bondchain.mps.program import Header
 from bondchain.readout.request import Request
 from bondchain.report.figures import plates
 from bondchain.report.page import page
-from bondchain.results.result import Frame, Origin, assemble
+from bondchain.results.assembly import assemble
+from bondchain.results.result import Frame, Origin
 from tests.circuits import brickwork
 from tests.command import BONDCHAIN, bondchain, result_of, workload
 

@@ -5,7 +5,8 @@ from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
-from bondchain.results.result import Result, assemble
+from bondchain.results.assembly import assemble
+from bondchain.results.result import Result
 from tests.mps.oracles import brickwork, program_of
 
 

@@ -7,7 +7,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Correlations, Point
 from bondchain.readout.request import Request
-from bondchain.results.result import assemble
+from bondchain.results.assembly import assemble
 from bondchain.results.tables import describe, value_table
 
 POINT = Point(1, True, gate_index=1, observables={"<m>": 0.123456789012345})

@@ -4,19 +4,19 @@ from collections import Counter
 
 import pytest
 
-from bondchain.readout.stretches import Sweep
+from bondchain.readout.stretches import Traversal
 from tests.simulation.harness.simulation import STRETCHES_FROM, simulate
 
 
 @pytest.mark.parametrize("first_seed", range(STRETCHES_FROM, STRETCHES_FROM + 60, 15))
 def test_faults_change_only_the_speed_of_a_reading_in_stretches(monkeypatch, first_seed):
-    cross, crossings = Sweep.cross, Counter()
+    cross, crossings = Traversal.cross, Counter()
 
-    def counted(sweep, sweep_pass, sites, threads):
-        crossings[sweep_pass.number > 0, sweep_pass.is_settled, sweep_pass.environment is not None] += 1
-        return cross(sweep, sweep_pass, sites, threads)
+    def counted(traversal, moving, sites, threads):
+        crossings[moving.number > 0, moving.is_settled, moving.environment is not None] += 1
+        return cross(traversal, moving, sites, threads)
 
-    monkeypatch.setattr(Sweep, "cross", counted)
+    monkeypatch.setattr(Traversal, "cross", counted)
     for seed in range(first_seed, first_seed + 15):
         simulate(seed)
     assert crossings[True, False, True], "no stretch had a second pass"

@@ -16,7 +16,7 @@ import numpy as np
 from msgspec import Struct
 
 from bondchain.circuit import loops
-from bondchain.circuit.dynamic.events import Events
+from bondchain.circuit.dynamic.events import EventList
 from bondchain.circuit.refusals import check_gate_count
 from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
@@ -41,7 +41,7 @@ class Parsed(NamedTuple):
     batches: list[Operations]
     wiring: Wiring
     standard_names: set[str]  # Of the standard gates that it uses. They tell whether it was transpiled.
-    events: Events | None = None  # If it is dynamic.
+    events: EventList | None = None  # If it is dynamic.
 
 
 class RoutedGates(Struct, frozen=True):

@@ -46,7 +46,7 @@ ACCURACY = [
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below this."
     ),
-    JobOption("exact_readout", bool, False, "Sweep the whole chain in turn, and not its stretches at once."),
+    JobOption("exact_readout", bool, False, "Read the whole chain in turn, and not its stretches at once."),
     JobOption("light_cone", bool, False, "Leave out the gates and qubits that cannot affect what is read."),
     JobOption("keep_order", bool, False, "Keep qubit i on site i. Results use your numbering either way."),
 ]

@@ -6,10 +6,10 @@
 
 One call is one job, with a member for each circuit or set of parameter values. Bits are in Qiskit's order.
 
-    jobs       what all three share: the settings, starting a job, and the handle that Qiskit expects
-    estimator  expectation values
-    sampler    shots, by classical register
-    backend    shots as counts, and what Qiskit's transpiler is told of us
+    jobs.py       what all three share: the settings, starting a job, and the handle that Qiskit expects
+    estimator.py  expectation values
+    sampler.py    shots, by classical register
+    backend.py    shots as counts, and what Qiskit's transpiler is told of us
 
 May import: Qiskit, bondchain.frontend, and all that lies below it.
 """

@@ -1,4 +1,4 @@
-"""The local reading: all that one site, or two neighbours, can tell once both sweeps have settled there.
+"""The local reading: all that one site, or two neighbours, can tell once both traversals have settled there.
 
 Every Pauli string on one qubit follows from that qubit's density matrix, which its two halves give at once.
 For a pair, each site is closed with the *parts* |0><0|, |1><1| and |0><1| on its qubit:

@@ -213,7 +213,7 @@ def _follow(
         half = bare_half if carried is None else work.left_half(carried, tensor)
         if index in closed:
             joins[index] = work.join(half, right_half)
-        if index < last:  # Rescaled as the sweep was here, so that the same norms serve.
+        if index < last:  # Rescaled as the traversal was here, so that the same norms serve.
             letter = string.letters.get(index)
             operator = _stored_pauli(letter, resting.axis) if letter else IDENTITY
             carried = work.close_left(half, tensor, operator, resting.crossed[LEFT].factor)

@@ -43,7 +43,7 @@ class ReadoutPlan:
             )
         self.read_sites = set(self.local.qubits).union(*(walk.sites for walk in self.walks))
         # A connected correlation is a small difference of large numbers. It would drown in the mismatch of a
-        # boundary between its ends, so sweeps must not guess at the left bond of these sites.
+        # boundary between its ends, so traversals must not guess at the left bond of these sites.
         self.correlated_sites = self._paulis.long_range_sites()
 
     def point(self, layer: int, partial_results: list[PartialResult]) -> Point:

@@ -6,7 +6,7 @@ they say how far the state has changed there, whatever the observable happened t
 
 One more probe is the *reweighting* of each such bond. A truncation is a projection, so it takes weight from
 whatever is correlated with the states that it discards, however far away. A bond's stored Schmidt values do
-not learn of that, but the sweep of a reading does, and the reweighting is how far the two disagree.
+not learn of that, but the traversal of a reading does, and the reweighting is how far the two disagree.
 It is small unless the whole chain's losses add up, as they do in one branch of a cat state.
 """
 

@@ -28,13 +28,13 @@ from bondchain.readout.numbering import bits_on_sites
 from bondchain.readout.plan import ReadoutPlan
 from bondchain.readout.point import Point
 from bondchain.readout.request import Quantities, Request, parse_request, reading_layers, series_layers
-from bondchain.readout.steps import LEFT, RIGHT, Piece, Purpose, Resting, Step, StepDone, SweepPass, WalkState
+from bondchain.readout.steps import LEFT, RIGHT, Pass, Piece, Purpose, Resting, Step, StepDone, WalkState
 
 WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
 SHORT_WALK_SITES = 32  # Walks no longer than this cannot pile up, and so need not wait their turn.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
-# Guessing shortens the wait but adds arithmetic. Below these bonds the exact sweep is the better bargain:
-# it takes a fraction of a second, and the sweeps of a series follow one another behind the gates.
+# Guessing shortens the wait but adds arithmetic. Below these bonds the exact traversal is the better bargain:
+# it takes a fraction of a second, and the traversals of a series follow one another behind the gates.
 LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
 
 _NOT_YET_CROSSED, _NEVER_CROSSED = steps.Crossed(), steps.Crossed(is_settled=True)
@@ -104,7 +104,7 @@ class Reading:
         self.purpose, self._program, site_count = purpose, program, program.site_count
         self.plan = plan = ReadoutPlan(program, request, quantities, is_final=purpose == Purpose.FINAL)
         least_guessed_bond = LEAST_GUESSED_BOND.get(purpose, math.inf)
-        self._sweeps = [stretches.Sweep(side, plan, least_guessed_bond) for side in (LEFT, RIGHT)]
+        self._traversals = [stretches.Traversal(side, plan, least_guessed_bond) for side in (LEFT, RIGHT)]
 
         # Short walks begin at once. Long ones take turns, because each may carry much memory a long way.
         self._long_walks: list[int] = []
@@ -118,11 +118,12 @@ class Reading:
         self._turns = {number: turn for turn, number in enumerate(self._long_walks)}
         self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()  # The choice is one more visit.
 
-        # The point can be made once the partial results have so many items. A sweep reports its mismatch.
-        self.item_count = plan.local.item_count + len(plan.walks) + sum(bool(s.sites) for s in self._sweeps)
-        self._site_steps = sum(len(sweep.sites) for sweep in self._sweeps) + sum(self._visits)
-        # The reading's memory, as a multiple of the state's. Each sweep leaves a half at each site, as large
-        # as the site (environment.py). Usually only the first is kept, until the other sweep comes. Both are
+        # The point can be made once the partial results have so many items. A traversal reports its mismatch.
+        mismatch_count = sum(bool(each.sites) for each in self._traversals)
+        self.item_count = plan.local.item_count + len(plan.walks) + mismatch_count
+        self._site_steps = sum(len(traversal.sites) for traversal in self._traversals) + sum(self._visits)
+        # The reading's memory, as a multiple of the state's. Each traversal leaves a half at each site, as
+        # large as the site (environment.py). Usually only the first is kept, until the other comes. Both are
         # kept if a guess may prove wrong, or for a long walk. Schmidt values need an environment kept too.
         may_guess = stretches.may_guess(plan)
         for_schmidt_values = len(plan.local.schmidt_bonds) / site_count / (1 if may_guess else 2)
@@ -131,9 +132,9 @@ class Reading:
     def begin(self, layer: int, site: Site) -> list[Piece]:
         """The site at rest, and the moving pieces that start from it."""
         index, axis = site.index, self._program.axis(site.index, site.clock)
-        crossed = [_NOT_YET_CROSSED if index in sweep.sites else _NEVER_CROSSED for sweep in self._sweeps]
+        crossed = [_NOT_YET_CROSSED if index in each.sites else _NEVER_CROSSED for each in self._traversals]
         bodies: list[steps.PieceBody] = [Resting(site, axis, self._visits[index], crossed, [None, None])]
-        bodies += [first for sweep in self._sweeps if (first := sweep.first_pass(site))]
+        bodies += [first for traversal in self._traversals if (first := traversal.first_pass(site))]
         bodies += map(WalkState, self._short_walks_from.get(index, ()))
         if index % WINDOW_SITES == 0:
             bodies.append(steps.LocalReading())
@@ -141,16 +142,16 @@ class Reading:
 
     def is_ready(self, piece: Piece, resting: Resting) -> bool:
         """Can the moving piece's next step take in this site, which is its own or a later one?"""
-        if isinstance(moving := piece.body, SweepPass):
-            return self._sweeps[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
+        if isinstance(moving := piece.body, Pass):
+            return self._traversals[moving.side].is_ready(moving, resting, resting.site.index == piece.site)
         return resting.is_settled
 
     def reach(self, piece: Piece, resting: Resting) -> range:
         """The most sites that the moving piece could cover in one step, in order."""
         index = piece.site
         match piece.body:
-            case SweepPass(side) as moving if not self._sweeps[side].is_for_boundary(moving, resting):
-                sites = self._sweeps[side].sites
+            case Pass(side) as moving if not self._traversals[side].is_for_boundary(moving, resting):
+                sites = self._traversals[side].sites
                 return range(index, sites.stop, sites.step)[:WINDOW_SITES]
             case WalkState(walk):
                 return range(index, self.plan.walks[walk].sites.stop)[:WINDOW_SITES]
@@ -162,10 +163,10 @@ class Reading:
     def move(self, step: Step, threads: int) -> StepDone:
         """Take the step's piece over its sites."""
         match step.piece.body:
-            case SweepPass(side) as moving if self._sweeps[side].is_for_boundary(moving, step.sites[0]):
-                return self._sweeps[side].join(moving, step.sites[0])
-            case SweepPass() as moving:
-                return self._sweep(moving, step, threads)
+            case Pass(side) as moving if self._traversals[side].is_for_boundary(moving, step.sites[0]):
+                return self._traversals[side].join(moving, step.sites[0])
+            case Pass() as moving:
+                return self._cross(moving, step, threads)
             case WalkState() as state:
                 return self._walk(state, step, threads)
             case steps.OpenPair() as pair:
@@ -173,10 +174,10 @@ class Reading:
             case _:
                 return self.plan.local.read(step.sites, threads)
 
-    def _sweep(self, moving: SweepPass, step: Step, threads: int) -> StepDone:
-        sweep = self._sweeps[moving.side]
-        done, moving = sweep.cross(moving, step.sites, threads)
-        if moving.is_settled and step.sites[-1].site.index == sweep.sites[-1]:
+    def _cross(self, moving: Pass, step: Step, threads: int) -> StepDone:
+        traversal = self._traversals[moving.side]
+        done, moving = traversal.cross(moving, step.sites, threads)
+        if moving.is_settled and step.sites[-1].site.index == traversal.sites[-1]:
             mismatch = msgpack.encode(moving.worst_mismatch)
             done.found.append(steps.PartialResult(steps.Topic.MISMATCH, moving.side, 1, mismatch))
             if moving.side == LEFT:  # Only now is the widest bond known, and so the size of a walk.
@@ -218,7 +219,7 @@ class Reading:
     def workspace_bytes(self, step: Step) -> int:
         """The most memory that the step needs. An environment is as large as its bond squared."""
         match step.piece.body:
-            case SweepPass():  # A half and an environment for each site; the guess, and the kernel's scratch.
+            case Pass():  # A half and an environment for each site; the guess, and the kernel's scratch.
                 return 16 * (3 * step.bond_squares + 7 * step.widest_bond**2)
             case WalkState(walk):
                 return self.plan.walks[walk].workspace_bytes(step)
@@ -233,7 +234,7 @@ class Reading:
         How many passes a site will need is not known. So each does half of what is left, and the settled one
         does all of it.
         """
-        if isinstance(moving := step.piece.body, SweepPass):
+        if isinstance(moving := step.piece.body, Pass):
             halvings = moving.number + (not moving.is_settled)
             return float(len(done.crossed) * 0.5**halvings / self._site_steps)
         return sum(done.visits) / self._site_steps

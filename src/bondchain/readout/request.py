@@ -47,7 +47,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
     at_barriers: bool = False  # Also read at each barrier.
     stop_below_fidelity: float | None = None  # End the run once the pessimistic fidelity is below this.
     start_bits: str = ""  # The state before the first gate. Empty: all zeros.
-    exact_readout: bool = False  # Sweep the whole chain in turn, and not all its stretches at once.
+    exact_readout: bool = False  # Traverse the whole chain in turn, and not all its stretches at once.
     keep_order: bool = False  # Keep qubit i on site i. Otherwise the compiler may choose a better order.
     light_cone: bool = False  # Leave out what cannot affect the observables and the tables.
     probes: bool = False  # Also read what error bars need, as every rung of a ladder does: see point.py.

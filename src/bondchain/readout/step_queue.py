@@ -18,7 +18,7 @@ from bondchain.mps.site import Site
 from bondchain.readout import steps
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, Reading
-from bondchain.readout.steps import PartialResults, Piece, Purpose, Resting, Step, StepDone, SweepPass
+from bondchain.readout.steps import PartialResults, Pass, Piece, Purpose, Resting, Step, StepDone
 
 # The sum of the squares of a step's bonds: 64 sites at bond 64, and one from 512 on. Steps then take a
 # millisecond or more, which hides their overhead, and hold little memory.
@@ -26,7 +26,7 @@ MOST_BOND_SQUARES = 2**18
 
 
 @dataclass(slots=True)
-class _Held:
+class _HeldReading:
     """What this node holds of one reading."""
 
     layer: int
@@ -45,7 +45,7 @@ class _Held:
 class StepQueue:
     def __init__(self, reader: Reader, owned: range) -> None:
         self._reader, self._owned = reader, owned
-        self._held: dict[tuple[int, Purpose], _Held] = {}  # By the reading's layer and purpose.
+        self._held: dict[tuple[int, Purpose], _HeldReading] = {}  # By the reading's layer and purpose.
         self._ready: list[tuple[int, int, int, Piece]] = []  # A heap, by layer, rank and age.
         self._serials = count()
         self.leaving: list[Piece] = []  # The caller takes these, and sends each to the owner of its site.
@@ -127,7 +127,7 @@ class StepQueue:
 
     def finish(self, step: Step, done: StepDone) -> None:
         piece, held = step.piece, self._held_for(step.piece)
-        if isinstance(piece.body, SweepPass):
+        if isinstance(piece.body, Pass):
             if done.boundary:
                 step.sites[0].boundaries[piece.body.side] = done.boundary
             for resting, crossed in zip(step.sites, done.crossed, strict=False):
@@ -147,32 +147,32 @@ class StepQueue:
         held.step_count -= 1
         self._tidy(held)
 
-    def _held_for(self, piece: Piece) -> _Held:
+    def _held_for(self, piece: Piece) -> _HeldReading:
         key = piece.layer, piece.purpose
         if key not in self._held:
-            self._held[key] = _Held(piece.layer, self._reader.readings[piece.purpose])
+            self._held[key] = _HeldReading(piece.layer, self._reader.readings[piece.purpose])
         return self._held[key]
 
-    def _is_ready(self, held: _Held, piece: Piece, index: int) -> bool:
+    def _is_ready(self, held: _HeldReading, piece: Piece, index: int) -> bool:
         """Is this site here, still ours, and ready for the moving piece?"""
         resting = held.resting.get(index)
         return resting is not None and index in self._owned and held.reading.is_ready(piece, resting)
 
-    def _run_or_wait(self, held: _Held, piece: Piece) -> None:
+    def _run_or_wait(self, held: _HeldReading, piece: Piece) -> None:
         if self._is_ready(held, piece, piece.site):
             self._make_ready(held, piece)
         else:
             held.waiting.setdefault(piece.site, []).append(piece)
 
-    def _wake_waiting(self, held: _Held, index: int) -> None:
+    def _wake_waiting(self, held: _HeldReading, index: int) -> None:
         for piece in held.waiting.pop(index, ()):
             self._run_or_wait(held, piece)
 
-    def _make_ready(self, held: _Held, piece: Piece) -> None:
+    def _make_ready(self, held: _HeldReading, piece: Piece) -> None:
         held.step_count += 1
         heapq.heappush(self._ready, (piece.layer, _rank(piece.body), next(self._serials), piece))
 
-    def _release(self, held: _Held, index: int) -> None:
+    def _release(self, held: _HeldReading, index: int) -> None:
         """Drop the site if it has had all its visits, or else send it off if it is no longer ours."""
         resting = held.resting[index]
         if not resting.steps_under_way and (not resting.visits or index not in self._owned):
@@ -180,7 +180,7 @@ class StepQueue:
             if resting.visits:
                 self.leaving.append(Piece(held.layer, held.reading.purpose, index, resting))
 
-    def _collect(self, held: _Held, results: PartialResults) -> None:
+    def _collect(self, held: _HeldReading, results: PartialResults) -> None:
         """The owner of site 0 makes the point once it has every item."""
         held.results.found += results.found
         held.results.cpu_s += results.cpu_s
@@ -188,7 +188,7 @@ class StepQueue:
         if 0 in self._owned and held.item_count == held.reading.item_count:
             self._make_ready(held, held.take_results())
 
-    def _tidy(self, held: _Held) -> None:
+    def _tidy(self, held: _HeldReading) -> None:
         """Partial results leave when the node has no more to do for now, so that few messages carry them."""
         if held.step_count:
             return
@@ -202,7 +202,7 @@ def _rank(body: steps.PieceBody) -> int:
     """Passes go first, as all else waits for them. Walks go in order, so that some soon move on."""
     if isinstance(body, steps.WalkState):
         return 2 + body.walk
-    return 0 if isinstance(body, SweepPass) else 1
+    return 0 if isinstance(body, Pass) else 1
 
 
 def read(

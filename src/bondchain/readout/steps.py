@@ -5,9 +5,9 @@ site to site: environments, Pauli strings, samples. Both are *pieces*, and chang
 *step* takes one moving piece over as many resting sites as are at hand. No bit depends on how many those are.
 
     Piece: a layer, a purpose, a site, and one of these bodies
-      Resting                                     the site itself, with what the sweeps have made of it
-      SweepPass                                   an environment on its way
-      LocalReading, OpenPair, WalkState           what reads the sites, once both sweeps have settled
+      Resting                                     the site itself, with what the traversals have made of it
+      Pass                                        an environment on its way
+      LocalReading, OpenPair, WalkState           what reads the sites, once both traversals have settled
       PartialResults                              what has been read, on its way to site 0
       ReadingChoice                               which reading follows an undecided one
 """
@@ -41,7 +41,7 @@ def _size_bytes(*tensors: BlockTensor | None) -> int:
 
 
 class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
-    """What one of the two sweeps has made of a site so far."""
+    """What one of the two traversals has made of a site so far."""
 
     passes: int = 0
     is_settled: bool = False  # No other pass will follow.
@@ -51,7 +51,7 @@ class Crossed(Struct, frozen=True, eq=False, array_like=True, gc=False):
 
 
 class StretchBoundary(Struct, frozen=True, eq=False, array_like=True, gc=False):
-    """What a sweep remembers at the bond where one stretch ends and the next begins."""
+    """What a traversal remembers at the bond where one stretch ends and the next begins."""
 
     passes_seen: int = 0  # How many have come from the stretch before.
     passes: int = 0  # How many have been started over the next stretch.
@@ -95,7 +95,7 @@ class Resting(_Body):
         return self.site.tensor.nbytes + kept + at_boundaries
 
 
-class SweepPass(_Body):
+class Pass(_Body):
     """One pass of an environment along a stretch, and on to the next boundary. See stretches.py."""
 
     side: int
@@ -179,7 +179,7 @@ class PartialResults(_Body):
         return sum(len(each.data) for each in self.found)
 
 
-PieceBody = Resting | SweepPass | LocalReading | OpenPair | WalkState | ReadingChoice | PartialResults
+PieceBody = Resting | Pass | LocalReading | OpenPair | WalkState | ReadingChoice | PartialResults
 
 
 class Piece(Struct, frozen=True, eq=False, gc=False):

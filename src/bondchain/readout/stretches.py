@@ -1,6 +1,6 @@
-"""Carrying an environment along the chain, on all stretches of it at once.
+"""A *traversal* carries an environment along the chain, on all stretches of it at once.
 
-In canonical form the environments are known without any sweep: Λ² on the left, and 1 on the right. Truncation
+In canonical form the environments are known beforehand: Λ² on the left, and 1 on the right. Truncation
 spoils that guess, but an environment forgets where it started, usually within some dozens of sites. So the
 chain is divided into *stretches*, and a *pass* crosses each of them from the guess. At the *boundary* where
 the pass ends, it is compared with what the next stretch assumed. If their *mismatch* is more than the
@@ -13,7 +13,7 @@ the pass ends, it is compared with what the next stretch assumed. If their *mism
 
 A stretch is *settled* once the one before it is, and their mismatch is within the allowance. Only then may
 its halves be read. The word of that runs from boundary to boundary with no arithmetic. If a state does not
-forget, or if no stretch guesses, the settled pass does all the crossing itself, and that is the exact sweep.
+forget, or if no stretch guesses, the settled pass does all the crossing itself: the *exact traversal*.
 
 Stretches follow from site numbers, and every decision from the sites' values, so no bit depends on a layout.
 The figures behind the constants are in journal/readout/stretches.md.
@@ -30,10 +30,10 @@ from bondchain.mps.site import Site
 from bondchain.readout import environment
 from bondchain.readout.environment import OUTERMOST, Environment
 from bondchain.readout.plan import ReadoutPlan
-from bondchain.readout.steps import LEFT, Crossed, Resting, StepDone, StretchBoundary, SweepPass
+from bondchain.readout.steps import LEFT, Crossed, Pass, Resting, StepDone, StretchBoundary
 
 STRETCH_SITES = 16
-FEWEST_STRETCHES = 5  # On a shorter chain, the passes take as long as one exact sweep.
+FEWEST_STRETCHES = 5  # On a shorter chain, the passes take as long as one exact traversal.
 MOST_PASSES = 16  # Over one stretch, before the settled one. That is 256 sites in which to forget.
 # After the first FREE_PASSES, each pass must shrink the mismatch by this factor, or no more are tried.
 FORGETTING, FREE_PASSES = 0.8, 3
@@ -53,7 +53,7 @@ def may_guess(plan: ReadoutPlan) -> bool:
     return not plan.is_exact and plan.site_count >= FEWEST_STRETCHES * STRETCH_SITES
 
 
-class Sweep:
+class Traversal:
     """The steps that carry one of the two environments, at any layer.
 
     There are two kinds: `cross` takes a pass over some sites, and `join` receives one at a boundary. The
@@ -74,18 +74,18 @@ class Sweep:
         # From either side, `index + side` is the site on the right of the bond by which a pass arrives.
         self._stretch_starts = {index for index in self.sites[1:] if (index + side) % STRETCH_SITES == 0}
 
-    def first_pass(self, site: Site) -> SweepPass | None:
+    def first_pass(self, site: Site) -> Pass | None:
         """The pass that starts at this site without waiting for any other."""
         if site.index in self._stretch_starts:
-            return SweepPass(self._side, None, is_settled=False) if self._guesses(site) else None
+            return Pass(self._side, None, is_settled=False) if self._guesses(site) else None
         is_first = self.sites and site.index == self.sites[0]
-        return SweepPass(self._side, OUTERMOST, is_settled=True) if is_first else None
+        return Pass(self._side, OUTERMOST, is_settled=True) if is_first else None
 
-    def is_for_boundary(self, moving: SweepPass, resting: Resting) -> bool:
+    def is_for_boundary(self, moving: Pass, resting: Resting) -> bool:
         """Is the next step of a pass that has come to this site a `join`?"""
         return moving.is_at_boundary and self._stops_at_boundary(moving, resting.site)
 
-    def is_ready(self, moving: SweepPass, resting: Resting, begins_step: bool) -> bool:
+    def is_ready(self, moving: Pass, resting: Resting, begins_step: bool) -> bool:
         """Can a step take in this site now? Passes may overtake one another, but they act in order."""
         site = resting.site
         if begins_step and self.is_for_boundary(moving, resting):
@@ -95,7 +95,7 @@ class Sweep:
             return False
         return moving.number == resting.crossed[self._side].passes
 
-    def _stops_at_boundary(self, moving: SweepPass, site: Site) -> bool:
+    def _stops_at_boundary(self, moving: Pass, site: Site) -> bool:
         """Where neither of its two stretches guesses, a boundary has nothing to decide."""
         has_guessed = moving.number > 0 or not moving.is_settled
         return has_guessed or self._guesses(site)
@@ -111,7 +111,7 @@ class Sweep:
             return environment.diagonal(site.schmidt**2, pattern.left_sizes)
         return environment.diagonal(np.ones(site.tensor.shape[2]), pattern.right_sizes)
 
-    def cross(self, moving: SweepPass, sites: Sequence[Resting], threads: int) -> tuple[StepDone, SweepPass]:
+    def cross(self, moving: Pass, sites: Sequence[Resting], threads: int) -> tuple[StepDone, Pass]:
         """Take the pass over these sites. Also returns it as it is after the last."""
         discarded, widest_bond = moving.discarded, moving.widest_bond
         for resting in sites:
@@ -132,7 +132,7 @@ class Sweep:
         goes_on = following in self.sites and not (is_only_word and moving.is_at_boundary)
         return StepDone([(following, moving)] if goes_on else [], crossed=crossed), moving
 
-    def _carry(self, moving: SweepPass, sites: list[Site], threads: int) -> tuple[list[Crossed], Environment]:
+    def _carry(self, moving: Pass, sites: list[Site], threads: int) -> tuple[list[Crossed], Environment]:
         work, arrived = Contractions(), moving.environment or self._guess(sites[0])
         carried: Operand = arrived
         products = []
@@ -161,7 +161,7 @@ class Sweep:
         is_allowed = self._allows_single and site.tensor.is_single
         return is_allowed and allowance(site.discarded) >= SINGLE_PRECISION_ALLOWANCE
 
-    def join(self, ended: SweepPass, resting: Resting) -> StepDone:
+    def join(self, ended: Pass, resting: Resting) -> StepDone:
         """The step at a boundary, for each pass that reaches it: must the next stretch be crossed again?"""
         site = resting.site
         boundary = resting.boundaries[self._side] or StretchBoundary(passes=int(self._guesses(site)))
@@ -172,11 +172,11 @@ class Sweep:
         is_forgetting = boundary.mismatch <= boundary.first_mismatch * FORGETTING ** (passes - FREE_PASSES)
         if better is None or not (is_forgetting and 0 < passes < MOST_PASSES):
             return StepDone(boundary=boundary)
-        again = SweepPass(self._side, better, is_settled=False, number=passes)
+        again = Pass(self._side, better, is_settled=False, number=passes)
         boundary = replace(boundary, passes=passes + 1, assumed=better, better=None, mismatch=0.0)
         return StepDone([(site.index, again)], boundary=boundary)
 
-    def _compare(self, boundary: StretchBoundary, site: Site, ended: SweepPass) -> StretchBoundary:
+    def _compare(self, boundary: StretchBoundary, site: Site, ended: Pass) -> StretchBoundary:
         """Measure what a pass has ended with against what the next stretch assumed."""
         if ended.environment is None:  # It is only word that the last pass stands.
             return boundary
@@ -193,10 +193,10 @@ class Sweep:
             widest_bond=ended.widest_bond,
         )
 
-    def _settle(self, index: int, boundary: StretchBoundary, ended: SweepPass) -> StepDone:
+    def _settle(self, index: int, boundary: StretchBoundary, ended: Pass) -> StepDone:
         """The stretch before is settled. So the next one's last pass stands, or it gets a final one."""
         stands = boundary.better is None
-        onward = SweepPass(self._side, boundary.better, is_settled=True, number=boundary.passes)
+        onward = Pass(self._side, boundary.better, is_settled=True, number=boundary.passes)
         onward.widest_bond = max(ended.widest_bond, boundary.widest_bond)
         onward.worst_mismatch = max(ended.worst_mismatch, boundary.mismatch if stands else 0.0)
         done = StepDone([(index, onward)], boundary=StretchBoundary(boundary.passes_seen))

@@ -103,7 +103,7 @@ class AmplitudeWalk(VectorWalk):
             rows, places = _in_blocks(vectors, site.pattern.left_sizes)
             branches = work.rows_through(rows, site, _to_users_basis(resting.axis))
             vectors = _taken(work.run(threads).tensor(branches), places, self._bits[:, resting.site.index])
-            # The factors by which the sweep rescaled its environment multiply up to 1 / <psi|psi>.
+            # The factors by which the traversal rescaled its environment multiply up to 1 / <psi|psi>.
             lengths = _normalise_rows(vectors) * math.sqrt(resting.crossed[LEFT].factor)
             logs = logs + np.array([math.log(length) if length else -math.inf for length in lengths.tolist()])
         return replace(state, arrays=(logs, vectors))

@@ -30,6 +30,7 @@ HASHED_FOLDERS = "mps", "readout", "results", "reference"
 NOT_HASHED = {
     "mps/cost.py",
     "mps/update.py",
+    "results/assembly.py",
     "results/result.py",
     "results/tables.py",
     "reference/export.py",

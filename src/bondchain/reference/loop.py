@@ -23,8 +23,9 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, check_truncation
 from bondchain.readout.step_queue import read
 from bondchain.reference.fingerprint import fingerprint
+from bondchain.results.assembly import assemble
 from bondchain.results.policies import Decision, Policy
-from bondchain.results.result import Result, Timing, assemble
+from bondchain.results.result import Result, Timing
 from bondchain.system.memory import ensure_room
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.

@@ -21,10 +21,11 @@ from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request, one_shot, single_shots
 from bondchain.readout.step_queue import read
 from bondchain.reference.loop import own_arithmetic, run_job, run_reference
+from bondchain.results.assembly import assemble
 from bondchain.results.members import ListedCircuit
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
-from bondchain.results.result import Result, assemble
+from bondchain.results.result import Result
 
 PACE = TilePace(1.0, 1.0, 1.0, 1.0, 0)  # No other thread waits for a member's sites.
 

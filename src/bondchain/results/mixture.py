@@ -19,7 +19,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.readout.point import Correlations
-from bondchain.results.result import Floats, Result, Series, totals_of, truncation_warning
+from bondchain.results.assembly import totals_of, truncation_warning
+from bondchain.results.result import Floats, Result, Series
 
 Part = TypeVar("Part", Result, Series)
 

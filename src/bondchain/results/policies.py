@@ -23,11 +23,12 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
+from bondchain.results.assembly import result_of_list
 from bondchain.results.error_bars import ladder_with_error_bars, with_error_bars
 from bondchain.results.ladder import Climb, Ladder
 from bondchain.results.members import SMALL_MEMBERS, ListOutline
 from bondchain.results.mixture import average, by_circuit
-from bondchain.results.result import Result, Rung, result_of_list
+from bondchain.results.result import Result, Rung
 from bondchain.results.tolerance import CapSearch, why_not_met
 
 LARGE_MEMBERS_AT_ONCE = 32  # Of a list. More would only wait in the queue.

@@ -1,4 +1,4 @@
-"""The result of a run. The cluster and the reference both make it with `assemble`, from the run's points.
+"""The result of a run. It is made in assembly.py.
 
 One type serves the HTTP API, `--out` and Python. Its fields are plain data, and are the keys of its JSON
 (docs/formats.md). Where an array is handier, the field is called `plain_NAME`, its key is NAME, and the
@@ -11,27 +11,21 @@ which hold qubits i and i+1 unless `qubit_order` says otherwise. With entropies 
 import math
 import os
 from collections.abc import Callable, Mapping, Sequence
-from functools import cache, cached_property
+from functools import cached_property
 from itertools import zip_longest
-from operator import attrgetter
 from pathlib import Path
 from typing import Any, Self, TypeVar
 
 import msgspec
 import numpy as np
-from blake3 import blake3
 from msgspec import UNSET, Struct, UnsetType
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from bondchain.mps.basis import Axis
-from bondchain.mps.charges import Symmetry, symmetry_warnings
-from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
-from bondchain.mps.gate import Truncation
-from bondchain.mps.program import Header
-from bondchain.mps.travel import travelled
-from bondchain.mps.wiring import classical_bits, count_outcomes, sample_bits, wiring_warnings
-from bondchain.readout.point import Amplitude, Correlations, Point, Probes, pack, unpack
+from bondchain.mps.charges import Symmetry
+from bondchain.mps.wiring import classical_bits, sample_bits
+from bondchain.readout.point import Amplitude, Correlations, Probes
 from bondchain.readout.request import Request, observable_name
 
 SHOWN_ROWS = 12  # Of each table, when Python prints a result.
@@ -40,15 +34,12 @@ Bar = float | None  # An error bar. None means not converged: no honest one can 
 Floats = NDArray[np.float64]
 T = TypeVar("T")
 
-_GATE_COUNTS = "block_gates", "single_precision_gates", "warm_gates"
-_NOTHING_READ = Point(layer=0, final=False, log_fidelity_pessimistic=0.0)
-
 
 def _read_as(convert: Callable[[Any], T], field: str) -> "cached_property[T]":
     return cached_property(lambda self: convert(getattr(self, field)))
 
 
-def _json_key(field: str) -> str:
+def json_key(field: str) -> str:
     return field.removeprefix("plain_")
 
 
@@ -134,7 +125,7 @@ class Frame(Struct, frozen=True):
     log_fidelity_pessimistic: float | None = None  # None in a frame of release 0.1.
 
 
-class Series(Struct, frozen=True, dict=True, rename=_json_key):
+class Series(Struct, frozen=True, dict=True, rename=json_key):
     """What was read along the way. The first axis of every list and array is time."""
 
     plain_layers: list[int]
@@ -207,7 +198,7 @@ class Series(Struct, frozen=True, dict=True, rename=_json_key):
         return np.exp(_floats(self.log_fidelity_pessimistic or [None] * len(self)))
 
 
-class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
+class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     """What a run has found. With several bond caps it is the largest cap's, and `ladder` has them all.
 
     That of a list of circuits has one result for each in `members`, and itself only totals and worst cases.
@@ -228,7 +219,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
     wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
-    # The worst at any boundary of any reading. 0 for an exact sweep: see stretches.py.
+    # The worst at any boundary of any reading. 0 for an exact readout: see stretches.py.
     readout_mismatch: float = 0.0
     warnings: list[str]
     qubit_count: int
@@ -386,187 +377,3 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=_json_key):
     def _in_order_given(self, by_name: Mapping[str, Bar]) -> Floats:
         names = _observable_names(self.settings.request, self.observables)
         return _floats([by_name.get(name) for name in names])
-
-
-def assemble(
-    header: Header,
-    truncation: Truncation,
-    request: Request,
-    points: Sequence[Point],
-    arithmetic: str,
-    timing: Timing | None = None,
-    counts: Counts | None = None,
-) -> Result:
-    """The result as of the first final point, or else of the newest point that has observables.
-
-    Points may come in any order. A field of `Result` or `Series` that has a namesake in `Point` or in the
-    program's header is copied from there, so a new kind of reading needs nothing here.
-    """
-    points = sorted(points, key=lambda point: (point.layer, point.gate_index, not point.final))
-    first_final = next((at for at, point in enumerate(points) if point.final), len(points))
-    with_values = [point for point in points[: first_final + 1] if point.observables or point.final]
-    last = with_values[-1] if with_values else _NOTHING_READ
-    up_to_last = [point for point in points if point.layer <= last.layer]
-    timing = timing or Timing()
-
-    copied = {field: getattr(last, name) for field, name in _namesakes(Result, Point)}
-    copied |= {field: getattr(header, name) for field, name in _namesakes(Result, Header)}
-    copied["readout_mismatch"] = max((point.readout_mismatch for point in with_values), default=0.0)
-    bits = classical_bits(last.samples, header.qubit_count, header.wiring.measured_qubits, last.bits)
-    return Result(
-        **copied,
-        warnings=_warnings(header, request, last),
-        trajectory_count=int(header.dynamic_from is not None),
-        outcomes=count_outcomes(bits, header.wiring),
-        plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
-        measured_qubits=header.wiring.measured_qubits,
-        plain_series=_series(with_values) if request.wants_series else None,
-        probes=[_probes(header, truncation, point) for point in up_to_last] if request.probes else [],
-        arithmetic=arithmetic,
-        program_digest=header.digest,
-        settings=Settings(request=request, **asdict(truncation)),
-        timing=replace(
-            timing,
-            kernel_cpu_s=last.kernel_cpu_s,
-            critical_path_s=last.critical_path_s,
-            # A cluster's reports may come too seldom to time a very short run at all.
-            gates_s=timing.gates_s or last.critical_path_s,
-            reading_cpu_s=sum(point.reading_cpu_s for point in up_to_last),
-        ),
-        counts=replace(
-            counts or Counts(),
-            block_gates=sum(last.block_gates),
-            single_precision_gates=last.single_precision_gates,
-            warm_gates=last.warm_gates,
-        ),
-    )
-
-
-def result_of_list(members: Sequence[Result]) -> Result:
-    """It has the least fidelity of any member, and the warnings of that one."""
-    worst = min(members, key=lambda each: (not each.wiped_out, not each.warnings, each.fidelity_pessimistic))
-    warned_count = sum(bool(member.warnings) for member in members)
-    of_others = f" ({warned_count:,} members have warnings.)" if warned_count > 1 else ""
-    least_faithful = min(members, key=lambda each: each.fidelity_pessimistic)
-    nothing_read = {field: getattr(_NOTHING_READ, name) for field, name in _namesakes(Result, Point)}
-
-    def total(name: str) -> Any:
-        return sum(map(attrgetter(name), members))
-
-    timing, counts = totals_of(members)
-
-    def digest(name: str) -> str:
-        return blake3(" ".join(map(attrgetter(name), members)).encode()).hexdigest()
-
-    empty = Result(
-        **nothing_read,
-        warnings=[f"Member {members.index(worst)}: {text}{of_others}" for text in worst.warnings],
-        qubit_count=max(member.qubit_count for member in members),
-        gate_count=total("gate_count"),
-        swap_count=total("swap_count"),
-        depth=max(member.depth for member in members),
-        plain_series=None,
-        arithmetic=worst.arithmetic,
-        program_digest=digest("program_digest"),
-        settings=replace(max(members, key=attrgetter("max_bond")).settings, request=Request()),
-        timing=timing,
-        counts=counts,
-        members=tuple(members),
-    )
-    return replace(
-        empty,
-        truncation_error=max(member.truncation_error for member in members),
-        log_fidelity_estimate=min(member.log_fidelity_estimate for member in members),
-        log_fidelity_pessimistic=least_faithful.log_fidelity_pessimistic,
-        wiped_out=worst.wiped_out,
-        gate_index=total("gate_index"),
-        state_digest=digest("state_digest"),
-    )
-
-
-def totals_of(members: Sequence[Result]) -> tuple[Timing, Counts]:
-    timing = Timing(
-        kernel_cpu_s=sum(member.timing.kernel_cpu_s for member in members),
-        critical_path_s=max(member.timing.critical_path_s for member in members),
-        reading_cpu_s=sum(member.timing.reading_cpu_s for member in members),
-    )
-    counts = {name: sum(getattr(member.counts, name) for member in members) for name in _GATE_COUNTS}
-    return timing, Counts(**counts)
-
-
-def truncation_warning(found: Point | Result) -> str | None:
-    estimate, pessimistic = found.log_fidelity_estimate, found.log_fidelity_pessimistic
-    pessimistic = estimate if pessimistic is None else pessimistic  # Release 0.1 had only the estimate.
-    return WIPED_OUT_WARNING if found.wiped_out else fidelity_warning(estimate, pessimistic)
-
-
-@cache
-def _namesakes(kind: type[Struct], source: type[Struct]) -> list[tuple[str, str]]:
-    """Each field that the source has too, with its name there."""
-    names = ((field, _json_key(field)) for field in kind.__struct_fields__)
-    return [(field, name) for field, name in names if name in source.__struct_fields__]
-
-
-def _warnings(header: Header, request: Request, last: Point) -> list[str]:
-    warnings = [truncation_warning(last)]
-    pessimistic = last.log_fidelity_pessimistic or last.log_fidelity_estimate
-    bond = max(last.bond_dimensions, default=1)
-    warnings += symmetry_warnings(header.symmetry, sum(last.block_gates), last.gate_index, bond)
-    threshold = request.stop_below_fidelity
-    ended_early = last.final and last.gate_index < header.gate_count
-    if threshold and ended_early and pessimistic < math.log(threshold):
-        # With barriers of the circuit's and of our own, the layer has no name that the user would know.
-        has_both_kinds = request.at_barriers and header.every_layers
-        where = "after the last point of its series" if has_both_kinds else header.name_of_layer(last.layer)
-        warnings.append(
-            f"The run stopped {where}, because the pessimistic fidelity had fallen below {threshold:g}. "
-            "Everything was read there."
-        )
-    if ended_early and not last.observables:
-        warnings.append(
-            f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
-            "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
-        )
-    is_dynamic = header.dynamic_from is not None
-    if is_dynamic and not request.shots:
-        warnings.append(
-            "The circuit measures, resets or has noise before its end, and these are the values of one "
-            "trajectory. For the means over many, ask for shots."
-        )
-    warnings += wiring_warnings(header.wiring, 0 if is_dynamic else request.shots)
-    return [warning for warning in warnings if warning]
-
-
-def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
-    least_weights = unpack(point.least_weights)
-    # Only a bond that is at the cap has had to discard states as heavy as those that it keeps.
-    least_weights[[bond < truncation.max_bond for bond in point.bond_dimensions[: len(least_weights)]]] = 0
-    return Probes(
-        point.layer,
-        point.gate_index,
-        has_values=bool(point.observables),
-        wiped_out=point.wiped_out,
-        has_warm_gates=point.warm_gates > 0,
-        travelled=travelled(header.speeds, header.depth, point.layer),
-        probed=point.probed,
-        least_weights=pack(least_weights.tolist()),
-        discarded_weights=pack(point.discarded_weights),
-        discarded_amplitudes=pack(point.discarded_amplitudes),
-    )
-
-
-def _series(points: Sequence[Point]) -> Series:
-    points = [point for point in points if point.observables]
-
-    def over_time(name: str) -> Any:
-        """A list with an entry for each point. If each point has a dictionary, a dictionary of such lists."""
-        entries = [getattr(point, name) for point in points]
-        if not isinstance(getattr(_NOTHING_READ, name), dict):
-            return entries
-        return {key: [entry[key] for entry in entries] for key in (entries[-1] if entries else ())}
-
-    columns = {field: over_time(name) for field, name in _namesakes(Series, Point)}
-    columns["plain_correlations"] = {
-        key: [table.values for table in tables] for key, tables in over_time("correlations").items()
-    }
-    return Series(plain_layers=over_time("layer"), gate_indices=over_time("gate_index"), **columns)

@@ -18,9 +18,10 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
+from bondchain.results.assembly import assemble
 from bondchain.results.error_bars import FAR_ENOUGH, Exposure, with_error_bars
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
-from bondchain.results.result import Bar, Result, Rung, assemble
+from bondchain.results.result import Bar, Result, Rung
 
 NEAR_ENOUGH = 3 / 8  # A cap that is below this share of a larger one is not trusted to give its bars.
 WEIGHT_EXPONENT = 0.8  # A bar shrinks about as this power of the discarded weight.

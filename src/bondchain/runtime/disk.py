@@ -114,7 +114,7 @@ class FileSystem:
         try:
             shutil.rmtree(self.root / folder)
         except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # A late write: the next sweep gets it.
+            if error.errno not in (errno.ENOENT, errno.ENOTEMPTY):  # A late write: a later deletion gets it.
                 raise
 
     def walk(self) -> Iterator[str]:

@@ -43,7 +43,7 @@ class WorkerDied(Exception):
         self.exit_code = exit_code
 
 
-class _Worker:
+class _WorkerProcess:
     def __init__(self) -> None:
         self.child = children.start(children.MEMBER_WORKER)
         ours, theirs = socket.socketpair()
@@ -88,7 +88,7 @@ class MemberPool:
 
     def disown(self) -> None:
         """In a fork of this process, the workers are somebody else's."""
-        self._lock, self._all, self._idle = threading.Lock(), set[_Worker](), list[_Worker]()
+        self._lock, self._all, self._idle = threading.Lock(), set[_WorkerProcess](), list[_WorkerProcess]()
         self._turn, self._ended_cpu_s = threading.Lock(), 0.0
 
     def run(self, circuit: ListedCircuit, truncation: Truncation) -> bytes:
@@ -131,7 +131,7 @@ class MemberPool:
     ) -> Generator[dict[int, bytes], None, None]:
         # Sending waits for a worker that is still starting, so all are started first.
         free = [self._take() for _ in range(worker_count)]
-        busy, tries, chunk_size = dict[object, tuple[_Worker, list[int], float]](), dict[int, int](), 1
+        busy, tries, chunk_size = dict[object, tuple[_WorkerProcess, list[int], float]](), dict[int, int](), 1
         ended: dict[int, bytes] = {}
         try:
             while waiting or busy:
@@ -200,7 +200,7 @@ class MemberPool:
         for worker in idle:
             self._end(worker)
 
-    def _take(self) -> _Worker:
+    def _take(self) -> _WorkerProcess:
         while True:
             with self._lock:
                 if not self._idle:
@@ -209,16 +209,16 @@ class MemberPool:
             if worker.child.process.poll() is None:
                 return worker
             self._end(worker)
-        worker = _Worker()
+        worker = _WorkerProcess()
         with self._lock:
             self._all.add(worker)
         return worker
 
-    def _put_back(self, worker: _Worker) -> None:
+    def _put_back(self, worker: _WorkerProcess) -> None:
         with self._lock:
             self._idle.append(worker)
 
-    def _end(self, worker: _Worker) -> None:
+    def _end(self, worker: _WorkerProcess) -> None:
         with self._lock:
             if worker in self._all:
                 self._ended_cpu_s += worker.cpu_s()

@@ -26,9 +26,10 @@ from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
+from bondchain.results.assembly import assemble
 from bondchain.results.members import MemberList
 from bondchain.results.policies import Decision
-from bondchain.results.result import Counts, Frame, Origin, Result, Timing, assemble
+from bondchain.results.result import Counts, Frame, Origin, Result, Timing
 from bondchain.runtime.coordinator import CoordinatorProcess
 from bondchain.runtime.store.store import (
     StoreError,

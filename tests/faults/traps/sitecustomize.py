@@ -200,7 +200,7 @@ def member(perform, task, disk):
     return perform(task, disk)
 
 
-@wrap("bondchain.runtime.members", "_Worker.send")
+@wrap("bondchain.runtime.members", "_WorkerProcess.send")
 def worker(send, own_worker, *args):
     """A worker process crashes as it is given a member. It is confined, and so cannot read traps itself."""
     reach("worker", before_acting=partial(own_worker.child.process.send_signal, signal.SIGSEGV))

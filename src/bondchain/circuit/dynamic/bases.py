@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from bondchain.circuit.dynamic.events import IDENTITY, Matrices, is_fixed
-from bondchain.circuit.dynamic.sweeps import Step
+from bondchain.circuit.dynamic.staircases import BondStep
 from bondchain.circuit.operations import NONE, RoutedGates, adjoint, multiply
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.symmetry.charges import conserves_parity, patterns_of
@@ -23,13 +23,13 @@ _ONES = np.array([0, 1, 1, 2])  # In |00>, |01>, |10> and |11>.
 
 
 def with_symmetry(
-    steps: list[Step],
+    steps: list[BondStep],
     layers: Array,
     matrices: Matrices,
     site_count: int,
     is_transpiled: bool,
     options: CompileOptions,
-) -> tuple[list[Step], SiteBases | None, Symmetry]:
+) -> tuple[list[BondStep], SiteBases | None, Symmetry]:
     """As `expose_symmetry`. `layers` has those of the steps that are no barriers."""
     plain = [
         (at, step.bond, action.matrices[0])
@@ -77,7 +77,7 @@ class _Turner:
         self._gates = zip(numbers.tolist(), after_gates.tolist(), strict=True)
         self._matrices, self._known = matrices, dict[tuple[object, ...], tuple[int, ...]]()
 
-    def turn(self, step: Step) -> Step:
+    def turn(self, step: BondStep) -> BondStep:
         actions, pair = [], slice(step.bond, step.bond + 2)
         for action in step.actions:
             if is_fixed(action):

@@ -1,7 +1,7 @@
 """Carry each classical bit from the step that writes it to the steps that read it, and drop it afterwards.
 
-A bit is handed on by steps that are there anyway, such as those of the sweep that measured it. Where there is
-none, a step is added that does nothing else. The sites that have had a bit are always neighbours.
+A bit is handed on by steps that are there anyway, such as those of the staircase that measured it. Where
+there is none, a step is added that does nothing else. The sites that have had a bit are always neighbours.
 """
 
 from bisect import bisect_right
@@ -9,7 +9,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from bondchain.circuit.dynamic.events import bits_in
-from bondchain.circuit.dynamic.sweeps import Step
+from bondchain.circuit.dynamic.staircases import BondStep
 
 FOREVER = 2**62
 # By step: the bits that go to its left site, those that go to its right site, and those that are dropped.
@@ -29,12 +29,12 @@ class Carrier:
 
     def __init__(self, users_bit_count: int) -> None:
         """The circuit's own bits have the lowest numbers, and stay until the end where they were written."""
-        self.steps: list[Step] = []
+        self.steps: list[BondStep] = []
         self._users_bit_count = users_bit_count
         self._steps_on: dict[int, list[int]] = defaultdict(list)  # By bond.
         self._stays: dict[int, dict[int, _Stay]] = {}  # By bit, and then by site.
 
-    def add(self, step: Step) -> None:
+    def add(self, step: BondStep) -> None:
         written = [bit for action in step.actions for bit in action.bits]
         read = {bit for action in step.actions if action.condition != 1 for bit in bits_in(action.condition)}
         used = [self._bring(bit, step.bond) for bit in sorted(read.difference(written))]
@@ -69,13 +69,13 @@ class Carrier:
         while site != goal:
             on_the_way = self._steps_on[between := min(site, site + direction)]
             place = bisect_right(on_the_way, stays[site].arrival)
-            now = on_the_way[place] if place < len(on_the_way) else self._append(Step(between))
+            now = on_the_way[place] if place < len(on_the_way) else self._append(BondStep(between))
             stays[site].last_use = max(stays[site].last_use, now)
             site += direction
             stays[site] = _Stay(now, now)
         return stays[goal]
 
-    def _append(self, step: Step) -> int:
+    def _append(self, step: BondStep) -> int:
         self._steps_on[step.bond].append(len(self.steps))
         self.steps.append(step)
         return len(self.steps) - 1

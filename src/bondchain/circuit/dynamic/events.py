@@ -61,7 +61,7 @@ class Matrices:
         return replace(action, matrices=self._mirrored[own])
 
 
-class Events(NamedTuple):
+class EventList(NamedTuple):
     actions: list[Action]
     matrices: Matrices
 

@@ -2,7 +2,7 @@
 
 fuse     gates, as far as the next event
 route    in the cheapest order of qubits that is found           chain/
-sweeps   gates and events become steps on neighbouring sites     sweeps.py
+steps    gates and events become steps on neighbouring sites     staircases.py
 carry    bits reach the steps that read them                     carrying.py
 bases    a conserved charge shows as zeros                       bases.py
 """
@@ -16,8 +16,8 @@ from bondchain.circuit.chain.arranging import in_one_order
 from bondchain.circuit.chain.routing import route
 from bondchain.circuit.dynamic.bases import with_symmetry
 from bondchain.circuit.dynamic.carrying import Carrier, Moves
-from bondchain.circuit.dynamic.events import IDENTITY, Events, is_event, is_fixed, on_left
-from bondchain.circuit.dynamic.sweeps import Step, StepScheduler
+from bondchain.circuit.dynamic.events import IDENTITY, EventList, is_event, is_fixed, on_left
+from bondchain.circuit.dynamic.staircases import BondStep, StepScheduler
 from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.refusals import Refusal
@@ -30,7 +30,7 @@ def write_dynamic(
     file: IO[bytes],
     qubit_count: int,
     operations: Operations,
-    events: Events,
+    events: EventList,
     is_transpiled: bool,
     options: CompileOptions,
     facts: dict[str, Any],
@@ -64,7 +64,7 @@ def write_dynamic(
     )
 
 
-def _fuse_between(operations: Operations, events: Events) -> Operations:
+def _fuse_between(operations: Operations, events: EventList) -> Operations:
     """As `fuse`, but no gate passes an event. An event that is the wrong way round is mirrored in place."""
     rows, is_blank = operations.rows.copy(), is_event(operations.rows, operations.matrices)
     is_backward = (rows[:, 0] > rows[:, 1]) & (rows[:, 1] != NONE)
@@ -86,7 +86,9 @@ def _fuse_between(operations: Operations, events: Events) -> Operations:
     return fused
 
 
-def _schedule(operations: Operations, events: Events, site_count: int, options: CompileOptions) -> list[Step]:
+def _schedule(
+    operations: Operations, events: EventList, site_count: int, options: CompileOptions
+) -> list[BondStep]:
     scheduler = StepScheduler(site_count, events.matrices, starts_as_product=options.starts_from_zero)
     rows, actions = operations.rows, iter(events.actions)
     gates: dict[tuple[int, bool], Action] = {}
@@ -109,7 +111,7 @@ def _schedule(operations: Operations, events: Events, site_count: int, options: 
     return scheduler.steps
 
 
-def _recipes(steps: list[Step], moves: Moves) -> tuple[Array, Array, list[Recipe]]:
+def _recipes(steps: list[BondStep], moves: Moves) -> tuple[Array, Array, list[Recipe]]:
     """The numbers of each gate's first matrix and of its recipe, and the recipes."""
     recipes, rows = {Recipe(): NO_RECIPE}, []
     for at, (bond, actions, staircase) in enumerate(steps):

@@ -1,7 +1,7 @@
 """Noise models, in the JSON of Aer's `NoiseModel.to_dict(serializable=True)`. Aer itself is not needed.
 
 An error there is a list of small circuits, each with a probability. Here it becomes a *channel*. If it can
-be, that is a mixture of unitaries, whose outcome does not depend on the state and so needs no sweep.
+be, that is a mixture of unitaries, whose outcome does not depend on the state and so needs no staircase.
 """
 
 import json

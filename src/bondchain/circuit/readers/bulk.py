@@ -49,7 +49,7 @@ class NotPlain(Exception):
         self.excerpt, self.line = excerpt, line
 
 
-class _Register(NamedTuple):
+class _DeclaredRegister(NamedTuple):
     is_quantum: bool
     first: int
     size: int
@@ -81,7 +81,7 @@ class _BulkReader:
         self._text, self._version, self._options = text, version, options
         self._gates: dict[str, Gate] = {}  # Those defined, and the standard ones that were used.
         self._delays: set[str] = set()  # The names that have been taken for delays.
-        self._registers: dict[str, _Register] = {}
+        self._registers: dict[str, _DeclaredRegister] = {}
         self._bit_count = 0
         self._bit_register_sizes: list[int] = []
         self._qubit_of_bit: dict[int, int] = {}
@@ -184,7 +184,7 @@ class _BulkReader:
         first = self.qubit_count if is_quantum else self._bit_count
         if first + size > refusals.MAX_QUBITS or (is_quantum and self._is_physical):
             raise Unusual
-        self._registers[name] = _Register(is_quantum, first, int(size))
+        self._registers[name] = _DeclaredRegister(is_quantum, first, int(size))
         if is_quantum:
             self.qubit_count += int(size)
         else:
@@ -295,9 +295,9 @@ class _BulkReader:
             operands.append(indices.astype(np.int32)[:, None] + register.first)
         return operands
 
-    def _physical_qubits(self) -> _Register | None:
+    def _physical_qubits(self) -> _DeclaredRegister | None:
         self._is_physical |= self._version == 3 and self.qubit_count == 0
-        return _Register(True, 0, refusals.MAX_QUBITS) if self._is_physical else None
+        return _DeclaredRegister(True, 0, refusals.MAX_QUBITS) if self._is_physical else None
 
 
 def _broadcast(gate: Gate, angles: Array, operands: list[Array]) -> Operations:

@@ -24,7 +24,7 @@ from bondchain.circuit.dynamic import noise
 from bondchain.circuit.dynamic.events import (
     MEASURE,
     RESET,
-    Events,
+    EventList,
     Matrices,
     bits_in,
     is_event,
@@ -59,7 +59,7 @@ def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
     wiring = wiring_of(circuit, collector, converter.options)
     if not events.actions:
         return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names)
-    # Sweeps stop at the bonds that are closed from the start.
+    # Staircases stop at the bonds that are closed from the start.
     wiring = replace(wiring, needs_zero_start=converter.options.starts_from_zero)
     return Parsed(circuit.num_qubits, [joined], wiring, converter.standard_names, events)
 
@@ -83,7 +83,7 @@ class _EventCollector(CallCollector):
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
         self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
 
-    def finish(self) -> tuple[Operations, Events]:
+    def finish(self) -> tuple[Operations, EventList]:
         """Leave out the final measurements, and give the last values of the circuit's bits their numbers."""
         names = {self._memory.bits[bit]: bit for bit in range(self._bit_count) if bit in self._memory.bits}
         is_kept = np.ones(len(self._actions), bool)
@@ -102,7 +102,7 @@ class _EventCollector(CallCollector):
         rows = np.delete(
             joined.rows, np.flatnonzero(is_event(joined.rows, joined.matrices))[~is_kept], axis=0
         )
-        return Operations(rows, joined.matrices), Events(actions, self._matrices)
+        return Operations(rows, joined.matrices), EventList(actions, self._matrices)
 
     def _add_item(
         self, item: qk.CircuitInstruction, qubits: list[int], bit_of: Mapping[qk.Clbit, int], repeats: int

@@ -38,7 +38,7 @@ def conserves_count(patterns: Array) -> Array:
     return np.asarray(conserves_parity(patterns) & (np.bitwise_count(patterns) <= 6))
 
 
-class _Action(NamedTuple):
+class _GateEffect(NamedTuple):
     """What a gate does to the charges on its two wires."""
 
     kind: Literal["stay", "swap", "merge counts", "merge parities"]
@@ -52,24 +52,24 @@ class _Action(NamedTuple):
 
 
 @cache
-def _action(pattern: int) -> _Action:
+def _effect(pattern: int) -> _GateEffect:
     rows, columns = np.nonzero(np.unpackbits(np.array([pattern], ">u2").view(np.uint8)).reshape(4, 4))
     after, before = _SPINS[rows], _SPINS[columns]
     for left, right in product((1, -1), repeat=2):
         if np.array_equal(after * (left, right), before):
-            return _Action("stay", 1, left, right)
+            return _GateEffect("stay", 1, left, right)
         if np.array_equal(after * (left, right), before[:, ::-1]):
-            return _Action("swap", 1, left, right)
+            return _GateEffect("swap", 1, left, right)
     for sign, left, right in product((1, -1), repeat=3):
         if np.array_equal(after @ (left, right), before @ (1, sign)):
-            return _Action("merge counts", sign, left, right)
-    return _Action("merge parities")
+            return _GateEffect("merge counts", sign, left, right)
+    return _GateEffect("merge parities")
 
 
 def find_charges(bonds: Array, patterns: Array, site_count: int) -> tuple[Charge, ...]:
     """Of these gates, in circuit order. A qubit that never shares its charge is left out."""
     distinct = np.flatnonzero(np.bincount(patterns, minlength=1))
-    actions = {pattern: _action(pattern) for pattern in distinct.tolist()}
+    actions = {pattern: _effect(pattern) for pattern in distinct.tolist()}
     if all(action.moves_nothing for action in actions.values()):  # Order and repeats then do not matter.
         keys = bonds * len(distinct) + np.searchsorted(distinct, patterns)
         bonds, places = np.divmod(np.flatnonzero(np.bincount(keys, minlength=1)), len(distinct))

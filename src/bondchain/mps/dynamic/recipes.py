@@ -17,7 +17,7 @@ seed, the trajectory's number, the layer and the bond. So it is still a pure fun
 where a bit goes afterwards, so a bit reaches a distant gate by being handed from site to site. The circuit's
 own bits have the lowest numbers, and a reading takes one as 1 if any site has it as 1.
 
-**Drawing from the state needs sweeps.** Two sites give the right probabilities only while the chain is
+**Drawing from the state needs staircases.** Two sites give the right probabilities only while the chain is
 canonical around them, and a matrix that is not unitary spoils that everywhere. Two staircases restore it:
 
     sites   0   1   2   3   4   5        K draws from the state, and is also a step to the right.

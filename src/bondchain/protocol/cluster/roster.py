@@ -61,7 +61,7 @@ class KnownMachine(Struct):
     is_listed: bool = False  # Its file keeper answers, and vouches for `files`.
     is_complete: bool = False  # Otherwise `files` has only the first pages, which are of the newest runs.
     listed_s: float = 0.0  # When it last was listed.
-    unswept_runs: dict[str, None] = {}  # Their folders here may have died.
+    runs_to_tidy: dict[str, None] = {}  # Their folders here may have died.
     dead_folders: dict[str, tuple[str, ...]] = {}  # By run.
     backlog_s: float = 0.0  # How long it may take over all the copies that it has been asked for.
     guest: bool = False
@@ -320,15 +320,15 @@ class Roster:
             return
         for name in inventory.added:
             machine.files.add(name)
-            machine.unswept_runs[run_of(name)] = None
+            machine.runs_to_tidy[run_of(name)] = None
         for name in inventory.removed:
             machine.files.discard(name)
-            machine.unswept_runs[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
+            machine.runs_to_tidy[run_of(name)] = self.runs_that_lost_files[run_of(name)] = None
         machine.inventory_serial = inventory.serial
         machine.is_listed, machine.is_complete = inventory.is_readable, inventory.is_complete
         self.files_version += 1
 
     def _dismiss_keeper(self, machine: KnownMachine) -> None:
         machine.keeper, machine.is_listed, machine.is_complete = None, False, False
-        machine.files, machine.unswept_runs, machine.dead_folders = Listing(), {}, {}
+        machine.files, machine.runs_to_tidy, machine.dead_folders = Listing(), {}, {}
         self.files_version += 1

@@ -105,8 +105,8 @@ class Dispatcher:
 
     def _find_dead_folders(self, machine: KnownMachine) -> None:
         """A folder can die only when its run changes in the ledger, or its run's files on the machine do."""
-        while machine.unswept_runs:
-            run, _ = machine.unswept_runs.popitem()
+        while machine.runs_to_tidy:
+            run, _ = machine.runs_to_tidy.popitem()
             if dead := dead_folders(self._ledger, machine.files.of_run(run)):
                 machine.dead_folders[run] = dead
             else:

@@ -94,7 +94,7 @@ class Term:
         changed = runs_changed_by(self.committing)
         self._note_changes(changed)
         for machine in self._roster.machines.values():
-            machine.unswept_runs |= {name: None for name in changed if machine.files.of_run(name)}
+            machine.runs_to_tidy |= {name: None for name in changed if machine.files.of_run(name)}
         answers, self._answers, self.committing = self._answers, [], None
         for ask, value in answers:
             ask.answer(value)

@@ -197,7 +197,7 @@ class Peers:
         self._trust, self._is_due, self._writer = trust, is_due, FrameWriter()
         self._peers: dict[str, Peer] = {}
         self._used: set[str] = set()
-        self._swept_s = time.monotonic()
+        self._tidied_s = time.monotonic()
 
     def post(self, address: str, message: Message) -> Peer | None:
         """Queue a message, and return the peer to flush. Messages leave in the order of these calls."""
@@ -212,7 +212,7 @@ class Peers:
         return peer
 
     def close_idle(self) -> None:
-        if time.monotonic() - self._swept_s > CLOSE_IDLE_AFTER_S:
+        if time.monotonic() - self._tidied_s > CLOSE_IDLE_AFTER_S:
             for address in self._peers.keys() - self._used:
                 self._peers.pop(address).close()
-            self._used, self._swept_s = set(), time.monotonic()
+            self._used, self._tidied_s = set(), time.monotonic()

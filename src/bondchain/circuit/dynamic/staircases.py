@@ -1,13 +1,14 @@
 """Put a routed circuit's gates and events into as few steps as we can.
 
-An event that draws from the state needs two staircases of steps, a *sweep* (mps/dynamic/recipes.py). So the
-scheduler works in rounds. It follows the circuit up to a gate that comes after such draws, and then one sweep
-serves them all. Each of its steps also takes in whatever has become ready on its two sites, so the staircases
-do the next gates on their way. Gates get no further ahead, since measuring first keeps the bonds small.
+A *step* becomes one gate of the program. An event that draws from the state needs two *staircases* of steps
+(mps/dynamic/recipes.py). So the scheduler follows the circuit up to a gate that comes after such draws, and
+then one pair of staircases serves them all. Each of their steps also takes in whatever has become ready on
+its two sites, so they do the next gates on their way. Gates get no further ahead, since measuring first keeps
+the bonds small.
 
-A sweep stops at a *closed* bond, which nothing is entangled across. In a product state all bonds are closed.
-A gate opens its bond, and measuring the qubit at the end of an open stretch closes one again. A qubit that
-has been measured, and has met no other since, is *lone*. A draw on it needs no sweep.
+A staircase stops at a *closed* bond, which nothing is entangled across. In a product state all bonds are
+closed. A gate opens its bond, and measuring the qubit at the end of a row of open bonds closes one again. A
+qubit that has been measured, and has met no other since, is *lone*. A draw on it needs no staircase.
 See journal/compiler/dynamic-circuits.md.
 """
 
@@ -21,7 +22,7 @@ from bondchain.circuit.operations import NONE, multiply
 from bondchain.mps.dynamic.recipes import MAX_ACTIONS, Action, Staircase
 
 
-class Step(NamedTuple):
+class BondStep(NamedTuple):
     bond: int  # NONE for a barrier.
     actions: tuple[Action, ...] = ()
     staircase: Staircase = Staircase.NONE
@@ -46,7 +47,7 @@ class StepScheduler:
     """Give it the operations in the circuit's order. After `finish`, `steps` has them all."""
 
     def __init__(self, site_count: int, matrices: Matrices, starts_as_product: bool) -> None:
-        self.steps: list[Step] = []
+        self.steps: list[BondStep] = []
         self._matrices, self._last_bond = matrices, site_count - 2
         self._projections = {matrices.numbers(on_left(operators)) for operators in (MEASURE, RESET)}
         self._products: dict[tuple[int, int], Action] = {}
@@ -72,14 +73,14 @@ class StepScheduler:
 
     def add_barrier(self) -> None:
         self.finish()
-        self.steps.append(Step(NONE))
+        self.steps.append(BondStep(NONE))
 
     def finish(self) -> None:
         while self._woken:
             for site, operation in sorted(self._run_until_draws().items()):
-                if self._ready(site) is operation:  # Otherwise an earlier sweep has served it.
+                if self._ready(site) is operation:  # Otherwise an earlier staircase has served it.
                     is_at_an_end = len(operation.sites) == 1 and not self._is_open[site]
-                    self._sweep(site - 1 if is_at_an_end else operation.sites[0])
+                    self._add_staircases(site - 1 if is_at_an_end else operation.sites[0])
         for site in sorted(self._held):
             if site in self._held:
                 self._step(min(site, self._last_bond))
@@ -91,7 +92,7 @@ class StepScheduler:
             position, site = heappop(self._woken)
             if (operation := self._ready(site)) is None or operation.position != position:
                 continue
-            if self._needs_sweep(operation):
+            if self._needs_staircases(operation):
                 waiting[site] = operation
             elif operation.can_be_held:
                 self._hold(site)
@@ -118,8 +119,8 @@ class StepScheduler:
         if self._queues[site]:
             heappush(self._woken, (self._queues[site][0].position, site))
 
-    def _sweep(self, drawing_bond: int) -> None:
-        """Sweep the open stretch around a bond on which a draw is ready."""
+    def _add_staircases(self, drawing_bond: int) -> None:
+        """They span the open bonds around one on which a draw is ready."""
         bond = last_draw = drawing_bond
         while self._will_be_open(bond - 1):  # Warm gates leave the Schmidt values rough, so begin at its end.
             bond -= 1
@@ -140,17 +141,17 @@ class StepScheduler:
         self._is_lone[first_site] |= first_site == last_site
 
     def _step(self, bond: int, staircase: Staircase = Staircase.NONE) -> bool:
-        """Take in all that is ready on the bond's sites. Returns whether any of it needed a sweep."""
+        """Take in all that is ready on the bond's sites. Returns whether any of it needed staircases."""
         actions = self._held.pop(bond, [])
         actions += map(self._matrices.mirror, self._held.pop(bond + 1, []))
         has_drawn = False
         while operation := self._next_on(bond, may_draw=staircase == Staircase.RIGHTWARD):
-            has_drawn |= self._needs_sweep(operation)
+            has_drawn |= self._needs_staircases(operation)
             action = self._take(operation)
             actions.append(action if operation.sites[0] == bond else self._matrices.mirror(action))
         actions = self._with_gates_fused(actions)
         for first in range(0, len(actions) or 1, MAX_ACTIONS):
-            self.steps.append(Step(bond, tuple(actions[first : first + MAX_ACTIONS]), staircase))
+            self.steps.append(BondStep(bond, tuple(actions[first : first + MAX_ACTIONS]), staircase))
         return has_drawn
 
     def _next_on(self, bond: int, may_draw: bool) -> _Operation | None:
@@ -159,7 +160,9 @@ class StepScheduler:
             is_here = operation and operation.sites in ((site,), (bond, bond + 1))
             if not (operation and is_here):
                 continue
-            if not self._needs_sweep(operation) or (may_draw and not self._is_better_drawn_next(site, bond)):
+            if not self._needs_staircases(operation) or (
+                may_draw and not self._is_better_drawn_next(site, bond)
+            ):
                 return operation
         return None
 
@@ -181,7 +184,7 @@ class StepScheduler:
         is_first = self._queues[operation.sites[0]][0] is self._queues[operation.sites[-1]][0]
         return operation if is_first and not operation.missing_bits else None
 
-    def _needs_sweep(self, operation: _Operation) -> bool:
+    def _needs_staircases(self, operation: _Operation) -> bool:
         is_lone = len(operation.sites) == 1 and self._is_lone[operation.sites[0]]
         return operation.action.draws_from_state and not is_lone
 

@@ -1,7 +1,7 @@
 """Sweeps through the Estimator, against Aer's at its best, on the cores that this process may use.
 
-    python -m benchmarks.sweeps                       every case, 500 points
-    python -m benchmarks.sweeps su2 --qubits 12 --points 10000 --server URL
+    python -m benchmarks.lists.sweeps                       every case, 500 points
+    python -m benchmarks.lists.sweeps su2 --qubits 12 --points 10000 --server URL
 
 Each is timed *cold*, in a fresh process that has imported both simulators, and then *warm*, on other values.
 Every value is checked against Aer's. The seed is fresh unless one is given.

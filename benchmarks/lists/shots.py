@@ -1,6 +1,6 @@
 """Shots a second of dynamic and noisy circuits, beside Aer's MPS method on the same cores.
 
-    python -m benchmarks.shots [monitored noisy damped] [--shots-per-core 16]
+    python -m benchmarks.lists.shots [monitored noisy damped] [--shots-per-core 16]
 
 Our time is the whole call, with compiling and starting a cluster. Aer runs in one process for each core, and
 measures a layer's qubits in one instruction. It is timed by its own clock, and draws no final sample. Of its

@@ -26,7 +26,7 @@ def assert_teleported(circuit):
     return program
 
 
-def test_teleportation_hop_by_hop_sweeps_only_each_hop():
+def test_teleportation_hop_by_hop_needs_staircases_only_on_each_hop():
     circuit = QuantumCircuit(301, 2)
     circuit.u(0.7, 0.4, 0, 0)
     for qubit in range(0, 300, 2):
@@ -42,7 +42,7 @@ def test_teleportation_hop_by_hop_sweeps_only_each_hop():
     assert assert_teleported(circuit).header.gate_count <= 3 * 300
 
 
-def test_teleportation_at_once_needs_one_sweep_and_carries_all_bits_to_the_far_end():
+def test_teleportation_at_once_needs_one_pair_of_staircases_and_carries_all_bits_to_the_far_end():
     circuit = QuantumCircuit(301, 300)
     circuit.u(0.7, 0.4, 0, 0)
     circuit.h(range(1, 300, 2))
@@ -107,7 +107,7 @@ def test_a_monitored_clifford_chain_of_1000_qubits_against_stim():
     )
 
 
-def test_sweeps_do_the_gates_of_a_monitored_chain_on_their_way():
+def test_staircases_do_the_gates_of_a_monitored_chain_on_their_way():
     circuit = QuantumCircuit(40, 40)
     for layer in range(20):
         circuit.cx(range(layer % 2, 39, 2), range(layer % 2 + 1, 40, 2))
