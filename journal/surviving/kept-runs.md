@@ -63,6 +63,10 @@ the table does not say how much is owed to the mending alone.
 Go lets etcd's heap double between collections. The second trial allowed 40% (`GOGC`), and the third 30%. In the third, a coordinator
 also had one heap for all its threads. Interning the names of files should save more, but Python 3.12 never frees an interned string.
 
+We measured again at bc2d6ef, with `--watch 20`, three cores for the three coordinators with etcd, and one for the three nodes. In that one trial,
+submissions were confirmed again after 2.5, 2.7 and 2.8 s, with no resignation and no repair. A coordinator peaked at 520 MiB, an etcd member at
+408 MiB, and the file keeper or compiler beside them at 96 MiB. From a cold start to a confirmed submission took 18 s.
+
 ## What still grows
 The ledger and the listings stay in memory, at a few kilobytes for each kept run. A follower's question makes etcd go through the
 ledger's keys every 5 s. A coordinator that starts reads the whole ledger, and its etcd member checks the whole store before it serves.
