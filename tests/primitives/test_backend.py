@@ -106,3 +106,9 @@ def test_a_list_is_one_submission_to_a_cluster_and_has_the_same_counts(tmp_path,
         there = Backend(8, **where).run(circuits, seed_simulator=2).result()
     assert len(submitted) == 1
     assert there.get_counts() == Backend(8).run(circuits, seed_simulator=2).result().get_counts()
+
+
+def test_a_bit_that_is_only_assigned_is_counted():
+    circuit = QuantumCircuit(1, 2)
+    circuit.store(circuit.clbits[1], True)
+    assert Backend(2).run(circuit, shots=3).result().get_counts() == {"10": 3}

@@ -96,7 +96,8 @@ def work_for_shots(
         return shot_format(pub, bits.reshape(*pub.shape, *bits.shape[1:]), metadata)
 
     def work_for(pub: SamplerPub) -> PubWork:
-        shots = int(pub.shots) if any(item.clbits for item in pub.circuit.data) else 0
+        writes_bits = any(item.clbits or item.name == "store" for item in pub.circuit.data)
+        shots = int(pub.shots) if writes_bits else 0
         # The identity is the cheapest observable. With none, Z would be read on every qubit.
         jobs = [
             launcher.job(each, observables=("I",), shots=shots, seed=int(rng.integers(2**63)))
