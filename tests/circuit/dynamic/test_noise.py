@@ -3,7 +3,9 @@ import json
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit, qasm2, qasm3
-from qiskit.quantum_info import Kraus, SuperOp, random_quantum_channel, random_unitary
+from qiskit.circuit import Measure, Reset
+from qiskit.circuit.library import PauliEvolutionGate, XXPlusYYGate
+from qiskit.quantum_info import Kraus, Pauli, SuperOp, random_quantum_channel, random_unitary
 from qiskit_aer import AerSimulator
 from qiskit_aer import noise as aer
 
@@ -101,6 +103,19 @@ def test_a_label_names_a_gate_and_a_users_block_is_opened():
     circuit.z(2, label="loud")
     (rho,) = of_program(compiled(circuit, noise=as_json(model_with(flip, "x", "loud")))).values()
     assert rho[0b011, 0b011] == pytest.approx(0.8**2)
+
+
+@pytest.mark.parametrize(
+    "operation",
+    [XXPlusYYGate(0.3), PauliEvolutionGate(Pauli("ZZ"), 0.3), Reset(label="mine"), Measure(label="mine")],
+    ids=lambda operation: operation.name,
+)
+def test_only_the_users_label_on_a_gate_hides_it_from_the_model(operation):
+    circuit = QuantumCircuit(operation.num_qubits, operation.num_clbits)
+    circuit.append(operation, circuit.qubits, circuit.clbits)
+    flip = aer.pauli_error([("X" * operation.num_qubits, 1)])
+    (rho,) = of_program(compiled(circuit, noise=as_json(model_with(flip, operation.name)))).values()
+    assert rho[0, 0] == pytest.approx(0)
 
 
 def test_mixtures_of_unitaries_cost_no_gates():

@@ -3,7 +3,7 @@
 Blocks under `if` and `switch` are flattened: each operation in them gets the conditions of all blocks around
 it. A measurement stays a sample of the final state if nothing later acts on its qubit or reads its bit.
 
-Noise is placed as Aer places it: after each operation that the model names, by its label if it has one, and
+Noise is placed as Aer places it: after each operation that the model names, a labelled gate by its label, and
 before a measurement. A block of the user's that the model does not name is opened, and its parts get noise.
 """
 
@@ -48,6 +48,14 @@ from bondchain.mps.dynamic.recipes import Action
 
 _BLANK_GATES = {size: operations.matrix_gate(0, size, lambda: np.zeros(())) for size in (1, 2)}
 _SURELY_ONE = 0.0, 1.0  # The chances of a bit that is set.
+# Qiskit gives these gates a label of its own, for drawing.
+_SELF_LABELLED = {
+    "xx_plus_yy",
+    "xx_minus_yy",
+    "PauliEvolution",
+    "pauli_product_rotation",
+    "state_preparation",
+}
 
 
 def read_dynamic(circuit: QuantumCircuit, converter: GateConverter) -> Parsed:
@@ -152,7 +160,7 @@ class _EventCollector(CallCollector):
         bit_of: Mapping[qk.Clbit, int],
         repeats: int,
     ) -> None:
-        name = item.label or item.name.removesuffix(AS_DEFINED)
+        name = self._name_in_model(item, operation)
         if isinstance(operation, qk.Delay) and self._noise.has_noise_passes:
             raise Refusal(
                 "the noise model relaxes qubits during a `delay`, by a pass that only Aer can run.",
@@ -168,6 +176,13 @@ class _EventCollector(CallCollector):
         self._adds_noise = True
         if is_named and not is_measurement:
             self._add_noise(name, qubits)
+
+    def _name_in_model(self, item: qk.CircuitInstruction, operation: Any) -> str:
+        """A label hides a gate's name from the model, which is how Aer's users keep one gate ideal."""
+        name: str = item.name.removesuffix(AS_DEFINED)
+        if not item.label or isinstance(operation, qk.Measure | qk.Reset):
+            return name
+        return name if name in _SELF_LABELLED and item.label not in self._noise.names else str(item.label)
 
     def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
         return None if self._adds_noise else super()._as_gate(convert, *arguments)
