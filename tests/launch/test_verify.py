@@ -13,12 +13,14 @@ from bondchain.launch import one_host as local
 from bondchain.launch.verify import check_history, verify
 from bondchain.mps.site import read_sites, write_sites
 from bondchain.protocol.files import folder_of
+from bondchain.readout.request import Request
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.submission import Tuning
 from tests.command import workload
 from tests.etcd_cluster import eventually
+from tests.mps.dynamic.chains import random_chain
 from tests.service.clusters import one_host, submission
 
 
@@ -94,6 +96,20 @@ def stopped(tmp_path_factory):
         run = cluster.operator.submit(workload("lab", folder, 30, 8000), settings)
         eventually(lambda: cluster.operator.status(run).checkpoint_count > 2)
     return cluster.folder
+
+
+def test_shots_that_went_on_from_their_saved_batches_are_no_breach(tmp_path):
+    (program := tmp_path / "program").write_bytes(random_chain(0, 10, 30).to_bytes())
+    with one_host(tmp_path / "cluster") as cluster:
+        operator = cluster.operator
+        run = operator.submit(program, submission(16, request=Request(shots=20_000)))
+        eventually(lambda: operator.status(run).members_done)
+        operator.change(run, suspended=True)
+        eventually(lambda: b'"suspended"' in operator.history(run))
+        operator.change(run, suspended=False)
+        eventually(lambda: b'"restart"' in operator.history(run))
+    read = partial(local.read_store, cluster.folder)
+    assert [each.breaches for each in verify(local.load_config(cluster.folder), read)] == [[]]
 
 
 class Copy:

@@ -52,8 +52,8 @@ def verify(config: Config, read: Read, is_spread: bool = False) -> list[CheckRes
             check_result.breaches.append(f"the history lacks {missing_count} events")
         sound: dict[str, Path] = {}  # A copy of each file. The first run finds the program for the others.
         for run in ledger.runs_in(job.id):
-            own = _events_of(run, job, events)
-            check_result.breaches += check_history(own, run.spec.site_count, run.spec.keep_state)
+            own, spec = _events_of(run, job, events), run.spec
+            check_result.breaches += check_history(own, spec.site_count, spec.keep_state, bool(spec.outline))
             sound |= _check_copies(config, read, job, run, ledger.saved[run.id], check_result, is_spread)
             _check_files(run, ledger.saved[run.id], sound, check_result)
         check_results.append(check_result)
@@ -86,8 +86,13 @@ def _events_of(run: Run, job: Job | Run, events: list[HistoryEntry]) -> list[His
     return [{"event": "submitted"}, *own] if is_whole else own
 
 
-def check_history(events: Sequence[HistoryEntry], site_count: int, keep_state: bool = False) -> Iterator[str]:
-    """A long history has lost its beginning, so each rule holds from the first event that it can know of."""
+def check_history(
+    events: Sequence[HistoryEntry], site_count: int, keep_state: bool = False, is_in_batches: bool = False
+) -> Iterator[str]:
+    """A long history has lost its beginning, so each rule holds from the first event that it can know of.
+
+    A run in batches has no checkpoints. Its restarts count the gates of the members that are saved.
+    """
     is_whole = bool(events) and events[0]["event"] == "submitted"
     epoch, attempt = (0, 1) if is_whole else (None, None)
     standing: list[int | None] = [0 if is_whole else None]  # What a restart could load, newest last.
@@ -117,7 +122,7 @@ def check_history(events: Sequence[HistoryEntry], site_count: int, keep_state: b
             case "retired" if event["gate_index"] in standing[1:]:
                 del standing[standing.index(event["gate_index"], 1)]
             case "restart":
-                if standing[-1] not in (None, event["gate_index"]):
+                if not is_in_batches and standing[-1] not in (None, event["gate_index"]):
                     yield (
                         f"attempt {event['attempt']} began at gate {event['gate_index']}, "
                         f"but the newest checkpoint was at gate {standing[-1]}"
