@@ -35,9 +35,8 @@ def light_cone(operations: Operations, letters_read: bytes) -> tuple[Operations,
     is_barrier, is_kept = rows[:, 0] == NONE, _is_kept(operations, letters_read)
     wires = rows[is_kept, :2]
     qubits = np.union1d(wires[wires != NONE], np.flatnonzero(is_read))
-    qubits = (
-        qubits if len(qubits) else np.zeros(1, int)
-    )  # Only the identity is read, but a chain needs a site.
+    if len(qubits) == 0:  # Only the identity is read, but a chain needs a site.
+        qubits = np.zeros(1, int)
 
     # Two barriers with no gate between them would be one point of a series. So an identity stands in.
     steps = np.cumsum(is_barrier)

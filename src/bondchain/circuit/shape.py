@@ -26,6 +26,7 @@ MAGIC = b"bondchain shape 1\n"
 # These bound what one point can cost to compile, whatever its angles: its gates, and the swaps to route them.
 MOST_ROWS, MOST_SWAPS = 2**16, 2**21
 MOST_BYTES = 2**25
+_ROW_BYTES = 12
 PHASE = "global phase"
 GATES = {**library.GATES, PHASE: library.GLOBAL_PHASE}
 
@@ -42,7 +43,7 @@ class SweptCalls(Struct, frozen=True, tag="swept"):
     positions: bytes
     gate: str  # Its key in GATES.
     qubits: bytes  # int32[call, qubit]
-    angles: bytes  # int32[call, angle]: places among the point's angles, which the shape's constants follow.
+    angles: bytes  # int32[call, angle]: places in a row of the point's angles and then the constants.
 
 
 class Shape(Struct, frozen=True, dict=True):
@@ -84,10 +85,8 @@ class Shape(Struct, frozen=True, dict=True):
         """Is it a circuit of unitary gates, and within the limits? It may have come from anybody."""
         try:
             positions = np.sort(np.concatenate([_integers(group.positions) for group in self.groups]))
-            if (
-                sum(len(group.rows) for group in self.groups if isinstance(group, FixedCalls))
-                > 12 * MOST_ROWS
-            ):
+            fixed_bytes = sum(len(group.rows) for group in self.groups if isinstance(group, FixedCalls))
+            if fixed_bytes > _ROW_BYTES * MOST_ROWS:
                 return False
             pairs = np.concatenate([_checked_qubits(group) for group in self.groups])
             constants = np.frombuffer(self.constants, "<f8")

@@ -75,8 +75,8 @@ class Display:
             news.add(f"{status.state}: {status.reason}")
         self.tell_of_climb(status.run, status.ladder, status.climb)
         if status.restart_count:
-            saved = f"gate {status.saved_gate_index or 0:,}"
-            line = f"resumed from {f'{status.members_done:,} members' if status.member_count else saved}"
+            members, gate = f"{status.members_done:,} members", f"gate {status.saved_gate_index or 0:,}"
+            line = f"resumed from {members if status.member_count else gate}"
             self._say_once((status.run, status.restart_count), line, "yellow")
         for line in sorted(news - self._news):
             self.say(line, "yellow")

@@ -129,9 +129,9 @@ def compile_job(job: JobDescription, path: Path) -> Compiled:
 
 
 def is_dynamic(job: JobDescription) -> bool:
-    """Only the compiler can tell: it needs no draw for a last measurement, or a first reset."""
+    """Only the compiler can tell, since a final measurement or a leading reset needs no draw."""
     with tempfile.TemporaryDirectory(prefix="bondchain-") as scratch:
-        return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).dynamic_from is not None
+        return _compile_circuit(replace(job, ladder=None), Path(scratch, "program")).is_dynamic
 
 
 def _options_for(job: JobDescription) -> CompileOptions:

@@ -76,7 +76,10 @@ def run(
     job = make_job(next(iter(sources), Path()), max_bond, texts, **options)
     if is_list and parameters is not None:
         raise BadInput("a sweep has one circuit.", "run one for each, or give the Estimator several pubs.")
-    job = job.for_each(sources) if is_list else job if parameters is None else job.for_points(parameters)
+    if is_list:
+        job = job.for_each(sources)
+    elif parameters is not None:
+        job = job.for_points(parameters)
     job = dataclasses.replace(job, save_state=_optional_path(save_state))
     if on_series and not job.request.wants_series:
         raise BadInput(

@@ -1,21 +1,21 @@
 """The matrix product state, and the gate that changes it. There is no cluster code here, and no Qiskit.
 
-    site.py      one qubit's share of the state
-    tensor.py    a site's tensor, stored in blocks
-    gate.py      the gate, a pure function of two sites
-    update.py    the same rule in plain NumPy, to read and to test against
+    site.py         one qubit's share of the state
+    tensor.py       a site's tensor, stored in blocks
+    gate.py         the gate, a pure function of two sites
+    update.py       the same rule in plain NumPy, to read and to test against
     contraction.py  other products of tensors, for readings and measurements
-    basis.py     the basis in which a site is stored
-    charges.py   which charges the gates conserve
-    program.py   the compiled circuit, as layers of two-site gates
-    pages.py     the part of a program that one site needs next
-    wiring.py    how the program's qubits relate to the user's
-    cost.py      what a gate costs in time and memory
-    fidelity.py  how much truncation has taken
-    travel.py    how far an error can travel along the chain
-    dynamic/     gates whose matrix is chosen at run time: measurement, feed-forward and noise
-    tiles.py     the loop that runs a node's small gates
-    native.py    loading the compiled kernel, whose C is in kernel/
+    basis.py        the basis in which a site is stored
+    charges.py      which charges the gates conserve
+    program.py      the compiled circuit, as layers of two-site gates
+    pages.py        the part of a program that one site needs next
+    wiring.py       how the program's qubits relate to the user's
+    cost.py         what a gate costs in time and memory
+    fidelity.py     how much truncation has taken
+    travel.py       how far an error can travel along the chain
+    dynamic/        gates whose matrix is chosen at run time: measurement, feed-forward and noise
+    tiles.py        the loop that runs a node's small gates
+    native.py       loading the compiled kernel, whose C is in kernel/
 
 It may import only system/.
 """

@@ -79,6 +79,10 @@ class Header(Struct, frozen=True, omit_defaults=True):
     cone_letters: bytes = b""
 
     @property
+    def is_dynamic(self) -> bool:
+        return self.dynamic_from is not None
+
+    @property
     def held_count(self) -> int:
         """How many of the qubits are on the chain."""
         return len(self.qubit_order) or self.qubit_count
@@ -173,7 +177,7 @@ class Program:
 
     @property
     def is_dynamic(self) -> bool:
-        return self.header.dynamic_from is not None
+        return self.header.is_dynamic
 
     def for_trajectory(self, seed: int | None, number: int) -> "Program":
         """The same program with other random numbers. It shares the file, and the pages as they were read."""
@@ -425,7 +429,7 @@ def write_program(
 
 
 class _WrittenPages(Struct, frozen=True):
-    """Those of the last small program. The next point of a sweep mostly differs in its matrices alone."""
+    """The pages of the last small program. The next point of a sweep mostly differs in its matrices alone."""
 
     numbers: Array  # Of the matrices, in the order of the file.
     page_steps: int

@@ -239,7 +239,7 @@ class Saved(Struct, frozen=True):
 
     @property
     def point_files(self) -> list[str]:
-        """Those of batches count as such."""
+        """The files of its points, or else of its batches."""
         return [point.file for point in self.points] + [each.file for each in self.batches]
 
     @property

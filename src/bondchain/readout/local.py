@@ -59,7 +59,7 @@ class LocalReader:
         self._spectrum_bonds = set(request.spectra)
         self.schmidt_bonds = self._spectrum_bonds.union(self._entropy_bonds)
         self._has_bases, self._takes_digests = bool(header.final_axes), takes_digests
-        self._takes_bits = header.dynamic_from is not None
+        self._takes_bits = header.is_dynamic
         self._bit_count = len(header.wiring.measured_qubits) * self._takes_bits
         # Z on both qubits needs only the diagonal of a pair's density matrix. X and Y flip their qubit.
         pair_letters = {letter for string in strings if len(string) == 2 for _, letter in string}

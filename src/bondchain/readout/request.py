@@ -79,7 +79,7 @@ class Request(Struct, frozen=True, forbid_unknown_fields=True):
 
 def is_averaged(request: Request, header: Header) -> bool:
     """Then each shot is a trajectory of its own, and the values are means: see results/mixture.py."""
-    return header.dynamic_from is not None and request.shots > 1
+    return header.is_dynamic and request.shots > 1
 
 
 def check_has_one_state(request: Request, header: Header) -> None:
@@ -121,7 +121,7 @@ def parse_request(request: Request, header: Header) -> Quantities:
         raise BadInput(f"the request is longer than {MAX_TEXT:,} characters.", "ask for fewer quantities.")
     _check_shots(request, _bits_per_shot(header))
     _check_settings(request, qubit_count)
-    if header.dynamic_from is not None:
+    if header.is_dynamic:
         _check_suits_trajectories(request)
     orders = header.start_order, header.qubit_order
     if request.needs_given_order and any(list(order) != sorted(order) for order in orders):

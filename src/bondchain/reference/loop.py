@@ -30,11 +30,11 @@ from bondchain.system.memory import ensure_room
 
 UNCHECKED_BYTES = 32 * 2**20  # The need may grow by this much between two looks at the free memory.
 TINY_BYTES = 4 * 2**20  # A run that needs no more never looks: a look takes a tenth of such a run's time.
+
 OnGate = Callable[[int, Sequence[Site]], None]
 OnReading = Callable[[float], None]
-RunLayers = Callable[
-    [Program, Sequence[Site], Truncation, int], list[Site]
-]  # Applies all gates below a layer.
+# It applies all gates below a layer.
+RunLayers = Callable[[Program, Sequence[Site], Truncation, int], list[Site]]
 
 own_arithmetic = cache(fingerprint)  # The self-test takes longer than a tiny run.
 

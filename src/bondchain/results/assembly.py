@@ -55,7 +55,7 @@ def assemble(
     return Result(
         **copied,
         warnings=_warnings(header, request, last),
-        trajectory_count=int(header.dynamic_from is not None),
+        trajectory_count=int(header.is_dynamic),
         outcomes=count_outcomes(bits, header.wiring),
         plain_classical_bits=[(shot + ord("0")).tobytes().decode() for shot in bits] if last.bits else [],
         measured_qubits=header.wiring.measured_qubits,
@@ -82,7 +82,7 @@ def assemble(
 
 
 def result_of_list(members: Sequence[Result]) -> Result:
-    """It has the least fidelity of any member, and the warnings of that one."""
+    """It has the least fidelity of any member, and the warnings of the worst member that has any."""
     worst = min(members, key=lambda each: (not each.wiped_out, not each.warnings, each.fidelity_pessimistic))
     warned_count = sum(bool(member.warnings) for member in members)
     of_others = f" ({warned_count:,} members have warnings.)" if warned_count > 1 else ""
@@ -92,11 +92,10 @@ def result_of_list(members: Sequence[Result]) -> Result:
     def total(name: str) -> Any:
         return sum(map(attrgetter(name), members))
 
-    timing, counts = totals_of(members)
-
     def digest(name: str) -> str:
         return blake3(" ".join(map(attrgetter(name), members)).encode()).hexdigest()
 
+    timing, counts = totals_of(members)
     empty = Result(
         **nothing_read,
         warnings=[f"Member {members.index(worst)}: {text}{of_others}" for text in worst.warnings],
@@ -166,13 +165,12 @@ def _warnings(header: Header, request: Request, last: Point) -> list[str]:
             f"No values were read at gate index {last.gate_index:,}. The compiler fuses and moves gates, so "
             "your circuit never has that state. To read a state, end the circuit there, or use --at-barriers."
         )
-    is_dynamic = header.dynamic_from is not None
-    if is_dynamic and not request.shots:
+    if header.is_dynamic and not request.shots:
         warnings.append(
             "The circuit measures, resets or has noise before its end, and these are the values of one "
             "trajectory. For the means over many, ask for shots."
         )
-    warnings += wiring_warnings(header.wiring, 0 if is_dynamic else request.shots)
+    warnings += wiring_warnings(header.wiring, 0 if header.is_dynamic else request.shots)
     return [warning for warning in warnings if warning]
 
 

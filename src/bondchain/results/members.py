@@ -44,11 +44,12 @@ MOST_MEMBERS = 2**16
 MOST_LARGE_MEMBERS = 2**10  # Each has an entry in the ledger, and the leader goes through them at every tick.
 # These times are the cost model's, for bonds that are as large as the cap and the gates allow.
 LARGE_FROM_S = 30.0  # A node that dies takes the members under way with it.
-WORTH_A_RUN_FROM_S = 1.0  # Such a member is also large if it is over this share of the whole list's work,
-WORTH_A_RUN_FROM_SHARE = 1 / 32  # since one core for each member would then leave most of a machine idle.
-LARGE_SHOT_FROM_S = 300.0  # The same for a shot, whose staircases keep only one core busy.
-OVERHEAD_S = 2e-3  # Of any member or shot,
-DYNAMIC_GATE_S = 2e-5  # and of a dynamic program's average gate.
+LARGE_SHOT_FROM_S = 300.0  # The same limit for a shot, whose staircases keep only one core busy.
+# A member is also large if it takes so long and has such a share of the whole list's work, since one core for
+# each member would then leave most of a machine idle.
+WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE = 1.0, 1 / 32
+OVERHEAD_S = 2e-3  # Of any member or shot.
+DYNAMIC_GATE_S = 2e-5  # The overhead of a dynamic program's average gate.
 COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
 GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
@@ -88,9 +89,8 @@ class ListedCircuit(NamedTuple):
     ladder: Ladder | None
     data: bytes  # Its program, or else its source.
     is_of_shots: bool = False  # It is dynamic, and the request names some of its shots.
-    shape: bytes = (
-        b""  # Or else the source of a parametrised circuit. The data are then its values, as float64.
-    )
+    # For a point of a sweep: its shape, or the parametrised source. `data` then has its values, as float64.
+    shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
 
 
@@ -116,11 +116,8 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         """As they were given to `write_list`."""
         has_requests = all(member.request < len(self.requests) for member in self.members)
         has_shapes = all(each.shape is None or each.shape < len(self.shapes) for each in self.members)
-        if (
-            not (has_requests and has_shapes)
-            or self.members[0].first_shot
-            or self._ends[-1] != file.seek(0, io.SEEK_END)
-        ):
+        fills_file = not self.members[0].first_shot and self._ends[-1] == file.seek(0, io.SEEK_END)
+        if not (has_requests and has_shapes and fills_file):
             raise BadInput("the list of members does not match the circuits that were sent with it.")
         return (self._whole_circuit(at, file) for at, each in enumerate(self.members) if not each.first_shot)
 

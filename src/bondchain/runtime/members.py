@@ -83,7 +83,9 @@ class MemberPool:
     """Threads may share it. Results are encoded, as they are in a batch's file."""
 
     def __init__(self) -> None:
-        self.is_wanted = False  # By a node with several threads, even for members that need no compiling.
+        self.is_wanted = (
+            False  # A node with several threads also wants it for members that need no compiling.
+        )
         self.disown()
 
     def disown(self) -> None:
@@ -146,9 +148,8 @@ class MemberPool:
                     worker, chunk, sent_s = busy[connection]
                     try:
                         ended.update(zip(chunk, worker.receive(), strict=True))
-                        chunk_size = (
-                            2 * len(chunk) if time.monotonic() - sent_s < CHUNK_S else len(chunk) // 2
-                        )
+                        was_quick = time.monotonic() - sent_s < CHUNK_S
+                        chunk_size = 2 * len(chunk) if was_quick else len(chunk) // 2
                     except WorkerDied as death:
                         tries[chunk[0]] = tries.get(chunk[0], 0) + 1
                         if tries[chunk[0]] == MOST_TRIES:
@@ -166,7 +167,7 @@ class MemberPool:
                 self._end(worker)
 
     def start_ahead(self) -> None:
-        """One for each core, unless they are there."""
+        """Start a worker for each core, unless there is one."""
         if self._turn.acquire(blocking=False):
             try:
                 for worker in [self._take() for _ in range(_most_workers(0))]:
@@ -175,7 +176,7 @@ class MemberPool:
                 self._turn.release()
 
     def has_idle_workers(self) -> bool:
-        """It also buries those that have ended."""
+        """Workers that have ended meanwhile are cleared away first."""
         with self._lock:
             dead = [worker for worker in self._idle if worker.child.process.poll() is not None]
             self._idle = [worker for worker in self._idle if worker not in dead]

@@ -29,9 +29,8 @@ from bondchain.mps.tensor import Array
 from bondchain.mps.travel import gate_speeds
 
 TRIAL_ROWS = 2**15  # The ways to route are compared on so many of the circuit's first rows.
-MOST_SWAP_FACTOR = (
-    3  # A way is out if it takes so many times the swaps of another: at small bonds, they are all.
-)
+# A way is ruled out if it takes so many times the swaps of another. At small bonds, only their number counts.
+MOST_SWAP_FACTOR = 3
 # Elastic tethers are tried on chains that are long enough to be truncated, and only where that is quick.
 LEAST_ELASTIC_SITES = 13
 MOST_ELASTIC_SWAPS = 2**13  # Trying them on so many takes a tenth of a second or two.
@@ -57,7 +56,7 @@ class _Placed(NamedTuple):
 
 
 def arrange(operations: Operations, site_count: int, options: CompileOptions) -> Arranged:
-    """From a fused circuit. If it may be read before its end, it has one order wherever it is read."""
+    """The circuit must be fused. If it may be read before its end, it has one order wherever it is read."""
     # A saved state that does not suit the circuit is refused when it is loaded.
     saved_order = options.start.order if options.start and len(options.start.order) == site_count else ()
     if not (saved_order or is_distant(operations.rows).any()):
@@ -69,7 +68,8 @@ def arrange(operations: Operations, site_count: int, options: CompileOptions) ->
     else:
         placed = _in_best_order(operations, np.arange(site_count))
         if not ends_at_home and (wired := without_swaps(operations, site_count)):
-            renamed = _in_best_order(fuse(wired[0], site_count), wired[1])
+            on_wires, ending_qubits = wired
+            renamed = _in_best_order(fuse(on_wires, site_count), ending_qubits)
             placed = min(placed, renamed, key=lambda each: each.cost)
 
     operations, router = _routed(fuse(placed.operations, site_count), site_count, ends_at_home)
@@ -81,7 +81,7 @@ def arrange(operations: Operations, site_count: int, options: CompileOptions) ->
 def in_one_order(
     operations: Operations, site_count: int, options: CompileOptions
 ) -> tuple[Operations, tuple[int, ...]]:
-    """Only the second decision, for a circuit whose rows must stay. The order is as in a header."""
+    """Only choose an order, for a circuit whose rows must stay as they are. An empty one is that given."""
     order = np.arange(site_count)
     if options.start and len(options.start.order) == site_count:
         order = np.array(options.start.order)
@@ -96,7 +96,7 @@ def in_one_order(
 
 
 def _in_best_order(operations: Operations, ending_qubits: Array) -> _Placed:
-    """`ending_qubits` has the user's qubit that each of this circuit's becomes."""
+    """`ending_qubits` says, for each of this circuit's wires, which of the user's qubits ends on it."""
     best, cost = choose_order(operations.rows, len(ending_qubits))
     order, (pairs, strengths) = np.array(best), _sample(operations)
     if strengths @ _distances(np.argsort(order)[pairs]) > MOST_STRETCH * (strengths @ _distances(pairs)):
@@ -121,7 +121,7 @@ class _Way(NamedTuple):
 
 _CAREFUL_WAYS = _Way(), _Way(is_sorted=True)  # They keep the order of the qubits.
 _BOLD_WAYS = _Way(is_tethered=False), _Way(), _Way(is_sorted=True, has_networks=True)
-_ELASTIC_WAYS = _Way(swap_price=1.0), _Way(True, swap_price=0.4), _Way(True, swap_price=100.0)
+_ELASTIC_WAYS = _Way(swap_price=1.0), *(_Way(is_sorted=True, swap_price=price) for price in (0.4, 100.0))
 
 
 class _Routes:
@@ -183,7 +183,7 @@ def _routed(operations: Operations, site_count: int, ends_at_home: bool) -> tupl
 
 
 def _sample(operations: Operations) -> tuple[Array, Array]:
-    """The qubits of some two-qubit gates, and their strengths as whole numbers."""
+    """The qubits of some two-qubit gates, and their strengths as whole numbers, whose sums do not round."""
     rows = operations.rows[operations.rows[:, 1] != NONE]
     if len(rows) > SAMPLED_GATES:
         rows = rows[np.random.PCG64(0).random_raw(SAMPLED_GATES) % len(rows)]

@@ -8,10 +8,9 @@ last gates of a cost layer have taken in the one-qubit gates around it. So those
 import numpy as np
 
 from bondchain.circuit.chain.swaps import ROUNDING
+from bondchain.circuit.dynamic.events import mirrored
 from bondchain.circuit.operations import NONE, Operations, adjoint, multiply
 from bondchain.mps.tensor import Array
-
-_MIRROR = [0, 2, 1, 3]
 
 
 def in_rounds(operations: Operations, qubit_count: int) -> tuple[Operations, Array]:
@@ -26,27 +25,31 @@ def in_rounds(operations: Operations, qubit_count: int) -> tuple[Operations, Arr
 
 
 def _rounds(rows: Array, keeps: Array, qubit_count: int) -> Array:
-    """The earliest for each row. Two-qubit gates get the odd rounds, and all other rows the even ones."""
+    """The earliest round for each row. Two-qubit gates get odd rounds, and all other rows even ones."""
     latest = [0] * qubit_count  # The last round in which each qubit has a gate,
     changed = [0] * qubit_count  # and the last in which a gate does not keep it.
     rounds = []
     for first, second, keeps_first, keeps_second in np.column_stack([rows[:, :2], keeps]).tolist():
         if first == NONE:  # A barrier.
-            number = max(latest) + 1 & ~1
+            number = _even_from(max(latest))
             latest, changed = [number] * qubit_count, [number] * qubit_count
         elif second == NONE:
-            number = latest[first] = changed[first] = latest[first] + 1 & ~1
+            number = latest[first] = changed[first] = _even_from(latest[first])
         else:
             waits_for = (
                 (changed if keeps_first else latest)[first],
                 (changed if keeps_second else latest)[second],
             )
-            number = max(waits_for) + 1 | 1
+            number = _even_from(max(waits_for)) + 1  # The next odd number.
             for qubit, is_kept in (first, keeps_first), (second, keeps_second):
                 latest[qubit] = max(latest[qubit], number)
                 changed[qubit] = changed[qubit] if is_kept else number
         rounds.append(number)
     return np.array(rounds)
+
+
+def _even_from(number: int) -> int:
+    return number + number % 2
 
 
 def _peeled(operations: Operations) -> tuple[Operations, Array]:
@@ -66,7 +69,7 @@ def _peeled(operations: Operations) -> tuple[Operations, Array]:
             parts[is_pair, slot, 0], parts[is_pair, slot, 2] = rows[is_pair, side], numbers[which]
             cores, count = adjoint(cores), count + len(gates)
         keeps[is_pair, 2, side] = _keeps_first(cores)[which]
-        cores = cores[:, _MIRROR][:, :, _MIRROR]
+        cores = mirrored(cores)
     parts[is_pair, 2, 2] = count + which
     is_there = parts[:, :, 2] != NONE
     return Operations(parts[is_there], np.concatenate([operations.matrices, *freed, cores])), keeps[is_there]

@@ -46,7 +46,8 @@ def strain(routed: Array, qubit_count: int) -> int:
         else:
             loads.add_gate(left, right)
             loads.left_of[bond + 1] += 1
-        if not last_gate[bond] == last_gate[bond + 1] != NONE:
+        is_fused = last_gate[bond] != NONE and last_gate[bond] == last_gate[bond + 1]
+        if not is_fused:
             last_gate[bond] = last_gate[bond + 1] = len(cubes)
             cubes.append(0)
         cubes[last_gate[bond]] = loads.left_of[bond + 1] ** 3

@@ -42,7 +42,7 @@ class Ordering(NamedTuple):
 
 
 def choose_order(rows: Array, qubit_count: int) -> Ordering:
-    """It depends only on how many gates each pair of qubits has, so a sweep anneals once."""
+    """The order depends only on how many gates each pair of qubits has, so a sweep anneals once."""
     pairs = np.sort(rows[rows[:, 1] != NONE, :2], axis=1).astype(np.int64)
     keys, counts = np.unique(pairs[:, 0] * qubit_count + pairs[:, 1], return_counts=True)
     return _choose(keys.tobytes(), counts.astype(np.int64).tobytes(), qubit_count)
@@ -101,8 +101,10 @@ class _Graph:
 
     def greedy_orders(self) -> Iterator[Array]:
         """Each order grows from where the one before it ended, which is at the rim of the graph."""
+        if len(self._weights) > MOST_GREEDY_PAIRS:
+            return
         order = np.arange(self._size)
-        for rule in _GREEDY_RULES * 2 * (len(self._weights) <= MOST_GREEDY_PAIRS):
+        for rule in _GREEDY_RULES * 2:
             order = self._grown(order[::-1].tolist(), rule)
             yield order
 
@@ -147,8 +149,9 @@ class _Graph:
             if_left += bare
             costs = _running_costs(if_right) + _running_costs(if_left[::-1])[::-1]
 
-            left = 1 - step / step_count
-            goal = int((costs + heat * left * left * left * noise.random(size)).argmin())
+            share_left = 1 - step / step_count
+            step_heat = heat * share_left * share_left * share_left
+            goal = int((costs + step_heat * noise.random(size)).argmin())
             if goal != start:
                 low, high = min(start, goal), max(start, goal) + 1
                 passed = order[low:high][order[low:high] != qubit]

@@ -21,10 +21,8 @@ from bondchain.circuit import library, refusals
 from bondchain.circuit.operations import NONE, Operations
 from bondchain.mps.tensor import Array
 
-PARTNERS_AHEAD, GATES_AHEAD = (
-    5,
-    24,
-)  # An untethered qubit looks at so many of its next partners, in so many gates.
+# An untethered qubit looks at so many of its next partners, in so many gates.
+PARTNERS_AHEAD, GATES_AHEAD = 5, 24
 LEAST_NETWORK_GATES = 6
 
 

@@ -18,7 +18,7 @@ ROUNDING = 1e-14  # Of an entry of a fused gate.
 
 
 def without_swaps(operations: Operations, qubit_count: int) -> tuple[Operations, Array] | None:
-    """A circuit with no barriers on wires, and the qubit that ends on each wire. None if it has no swap."""
+    """The circuit on wires, and the qubit that ends on each. None if it has no swap. It has no barriers."""
     rows, matrices = operations.rows, operations.matrices
     numbers, factors = _swaps_among(matrices)
     which = np.full(len(matrices), NONE)
@@ -42,7 +42,7 @@ def without_swaps(operations: Operations, qubit_count: int) -> tuple[Operations,
 
 
 def _swaps_among(matrices: Array) -> tuple[Array, Array]:
-    """The numbers of those that are A on the first qubit, B on the second and a swap; and each A and B."""
+    """Which matrices are A on the first qubit, B on the second and then a swap; and each one's A and B."""
     # Such a gate takes |00> and |10> to states that share the first qubit's factor. That rules out most.
     minors = matrices[:, 0, 0] * matrices[:, 2, 2] - matrices[:, 2, 0] * matrices[:, 0, 2]
     (numbers,) = np.nonzero(abs(minors) < 1e-9)

@@ -14,6 +14,7 @@ from bondchain.circuit.dynamic.staircases import BondStep
 FOREVER = 2**62
 # By step: the bits that go to its left site, those that go to its right site, and those that are dropped.
 Moves = dict[int, tuple[list[int], list[int], list[int]]]
+_DROPPED = 2  # Their place in that tuple.
 
 
 @dataclass(slots=True)
@@ -22,6 +23,9 @@ class _Stay:
 
     arrival: int
     last_use: int
+
+    def goes_on_after(self, step: int) -> bool:
+        return self.arrival <= step < self.last_use
 
 
 class Carrier:
@@ -50,15 +54,13 @@ class Carrier:
         for bit, stays in self._stays.items():
             for now in {end for stay in stays.values() for end in (stay.arrival, stay.last_use)} - {FOREVER}:
                 pair = (stays.get(self.steps[now].bond + side) for side in (0, 1))
-                sides = [
-                    side for side, stay in enumerate(pair) if stay and stay.arrival <= now < stay.last_use
-                ]
-                for side in sides or [2]:
+                sides = [side for side, stay in enumerate(pair) if stay and stay.goes_on_after(now)]
+                for side in sides or [_DROPPED]:
                     moves[now][side].append(bit)
         return moves
 
     def _bring(self, bit: int, bond: int) -> _Stay:
-        """To either site of the bond."""
+        """Bring the bit to either site of the bond, and return its stay there."""
         stays = self._stays[bit]
         if stay := stays.get(bond) or stays.get(bond + 1):
             return stay

@@ -67,7 +67,7 @@ class EventList(NamedTuple):
 
 
 def is_event(rows: Array, matrices: Array) -> Array:
-    """For each row. A barrier has no qubit, so it is none."""
+    """For each row. A barrier is no event."""
     return np.asarray(np.logical_not(matrices.any(axis=(1, 2)))[rows[:, 2]] & (rows[:, 0] >= 0))
 
 
@@ -77,7 +77,7 @@ def is_fixed(action: Action) -> bool:
 
 
 def bits_in(expression: Expression) -> set[int]:
-    """Those that may be 1."""
+    """The bits that it reads, other than the one that is always 0."""
     match expression:
         case Register(bits):
             return set(bits) - {NEVER_WRITTEN}

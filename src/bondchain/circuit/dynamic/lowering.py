@@ -20,7 +20,6 @@ from bondchain.circuit.dynamic.events import IDENTITY, EventList, is_event, is_f
 from bondchain.circuit.dynamic.staircases import BondStep, StepScheduler
 from bondchain.circuit.operations import NO_MATRICES, NONE, Operations, RoutedGates, fuse
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Action, Recipe
 from bondchain.mps.program import Header, write_program
 from bondchain.mps.tensor import Array
@@ -36,11 +35,6 @@ def write_dynamic(
     facts: dict[str, Any],
 ) -> Header:
     """`facts` are the fields of the header that are known already."""
-    if options.cone_of:
-        raise Refusal(
-            "a light cone is not found for a circuit that measures, resets or has noise.",
-            "drop --light-cone.",
-        )
     site_count = max(2, qubit_count)
     operations, order = in_one_order(_fuse_between(operations, events), site_count, options)
     operations, swap_count = route(_fuse_between(operations, events), site_count)
@@ -103,9 +97,8 @@ def _schedule(
         else:
             if (key := (number, second == NONE)) not in gates:
                 size = 2 ** len(sites)
-                gates[key] = Action(
-                    (events.matrices.number(on_left(operations.matrices[number, :size, :size])),)
-                )
+                matrix = on_left(operations.matrices[number, :size, :size])
+                gates[key] = Action(events.matrices.numbers([matrix]))
             scheduler.add(sites, gates[key])
     scheduler.finish()
     return scheduler.steps

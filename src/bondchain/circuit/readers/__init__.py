@@ -2,10 +2,10 @@
 
     qasm.py         chooses the reader for an OpenQASM file
     qiskit.py       reads anything that Qiskit can. New syntax goes here alone
-    qasm3.py        for it, the classical part of OpenQASM 3, which Qiskit lacks
-    dynamic.py      for it, measurement, reset, conditions and noise
-    classical.py    for that, classical bits and expressions on them
-    sweep.py        with it, a parametrised circuit for all its points at once
+    qasm3.py        adds the classical part of OpenQASM 3, which Qiskit lacks
+    dynamic.py      adds measurement, reset, conditions and noise
+    classical.py    classical bits and expressions on them, for dynamic.py
+    sweep.py        reads a parametrised circuit for all its points at once
     bulk.py         a shortcut for large files with plain syntax
     expressions.py  the angles of many gate calls at once
 

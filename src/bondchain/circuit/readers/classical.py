@@ -12,17 +12,11 @@ from bondchain.circuit.refusals import Refusal
 from bondchain.mps.dynamic.expressions import MAX_WIDTH, Expression, Formula, Register, evaluate, is_sound
 
 _OPERATORS = {
-    **{"BIT_AND": "&", "BIT_OR": "|", "BIT_XOR": "^", "LOGIC_AND": "&", "LOGIC_OR": "|"},
-    **{
-        "EQUAL": "==",
-        "NOT_EQUAL": "!=",
-        "LESS": "<",
-        "LESS_EQUAL": "<=",
-        "GREATER": "<",
-        "GREATER_EQUAL": "<=",
-    },
-    **{"SHIFT_LEFT": "<<", "SHIFT_RIGHT": ">>", "ADD": "+", "SUB": "-", "MUL": "*", "DIV": "/"},
-}
+    "BIT_AND": "&", "BIT_OR": "|", "BIT_XOR": "^", "LOGIC_AND": "&", "LOGIC_OR": "|",
+    "EQUAL": "==", "NOT_EQUAL": "!=", "LESS": "<", "LESS_EQUAL": "<=",
+    "GREATER": "<", "GREATER_EQUAL": "<=",  # Their operands are exchanged.
+    "SHIFT_LEFT": "<<", "SHIFT_RIGHT": ">>", "ADD": "+", "SUB": "-", "MUL": "*", "DIV": "/",
+}  # fmt: skip
 _TOO_LARGE = Refusal("a classical expression is too wide or too deep.", "store its parts in bits first.")
 
 # A *cell* is one bit of a circuit's memory: the number of a classical bit, or a variable and a digit.
@@ -30,7 +24,7 @@ Cell = Hashable
 
 
 def formula(name: str, *operands: Expression, width: int = 1) -> Expression:
-    """It is worked out at once if it can be. A chain such as a ^ b ^ c stays flat."""
+    """A formula of constants is worked out at once. A chain such as a ^ b ^ c stays flat."""
     first = operands[0]
     if isinstance(first, Formula) and (first.operator, first.width) == (name, width):
         operands = *first.operands, *operands[1:]
@@ -39,9 +33,11 @@ def formula(name: str, *operands: Expression, width: int = 1) -> Expression:
 
 
 def both(outer: Expression, inner: Expression) -> Expression:
-    """Of two conditions, each of which is 0 or 1."""
+    """The condition that both of these hold. Each must have the value 0 or 1."""
+    if 0 in (outer, inner):
+        return 0
     if isinstance(outer, int) or isinstance(inner, int):
-        return 0 if 0 in (outer, inner) else inner if outer == 1 else outer
+        return inner if outer == 1 else outer
     return formula("&", outer, inner)
 
 
@@ -123,9 +119,9 @@ class Memory:
             raise Refusal(f"the classical expression {node} is not supported.", "write it in another way.")
         if _width(node.operand) <= width:
             return operand
-        return (
-            formula("!=", operand, 0) if node.type == Bool() else formula("&", operand, all_ones, width=width)
-        )
+        if node.type == Bool():
+            return formula("!=", operand, 0)
+        return formula("&", operand, all_ones, width=width)
 
 
 def _width(node: Any) -> int:

@@ -78,9 +78,8 @@ class _EventCollector(CallCollector):
         self._keeps_steps = True
         self._actions: list[Action] = []
         self._matrices = Matrices()
-        self._measuring, self._resetting = (
-            self._matrices.numbers(on_left(each)) for each in (MEASURE, RESET)
-        )
+        self._measuring = self._matrices.numbers(on_left(MEASURE))
+        self._resetting = self._matrices.numbers(on_left(RESET))
         self._noise = noise.read_model(converter.options.noise)
         self._adds_noise = bool(self._noise.names or self._noise.has_noise_passes)
         self._guard: Expression = 1  # The condition on all that is added now.
@@ -107,9 +106,8 @@ class _EventCollector(CallCollector):
             bits = tuple(names.get(bit, bit) for bit in action.bits if bit in names or bit in self._read_bits)
             actions.append(replace(action, bits=bits, condition=renamed(action.condition, names)))
         joined = operations.join(self.flush())
-        rows = np.delete(
-            joined.rows, np.flatnonzero(is_event(joined.rows, joined.matrices))[~is_kept], axis=0
-        )
+        event_rows = np.flatnonzero(is_event(joined.rows, joined.matrices))
+        rows = np.delete(joined.rows, event_rows[~is_kept], axis=0)
         return Operations(rows, joined.matrices), EventList(actions, self._matrices)
 
     def _add_item(
@@ -222,9 +220,8 @@ class _EventCollector(CallCollector):
             for first, second, number in placed.rows[0].tolist():
                 if wires := [qubit for qubit in (first, second) if qubit != NONE]:
                     matrix = placed.matrices[number, : 2 ** len(wires), : 2 ** len(wires)]
-                    self._add_event(
-                        Action((self._matrices.number(on_left(matrix)),), (), (), self._guard), wires
-                    )
+                    numbers = self._matrices.numbers([on_left(matrix)])
+                    self._add_event(Action(numbers, condition=self._guard), wires)
                 else:
                     super()._call(BARRIER, [], [])
 
@@ -244,7 +241,7 @@ class _EventCollector(CallCollector):
         self._qubit_near[outcome] = qubit
         if self._guard == 1:
             self._last_measurements[qubit].append(len(self._actions))
-        self._append(Action(self._measuring, (), (outcome,), self._guard), [qubit])
+        self._append(Action(self._measuring, bits=(outcome,), condition=self._guard), [qubit])
         value: Expression = Register((outcome,))
         if readout := self._noise.readout(qubit):
             value = self._misread(value, readout)
@@ -254,12 +251,12 @@ class _EventCollector(CallCollector):
             self._write(bit, value)
 
     def _misread(self, value: Expression, readout: noise.Readout) -> Expression:
-        """What is recorded for a bit with this value. It is 0 where the guard is."""
+        """What is recorded for a bit with this value. It is 0 if the guard is false."""
         cases = zip(readout, (negated(value), value), strict=True)
         return formula("|", *(self._toss(chances, both(self._guard, case), value) for chances, case in cases))
 
     def _write(self, cell: classical.Cell, value: Expression) -> None:
-        """The value must be 0 where the guard is. There, the cell keeps what it holds."""
+        """If the guard is false, the cell keeps what it holds, and the value must then be 0."""
         if (kept := both(negated(self._guard), self._memory.value_of([cell]))) != 0:
             value = formula("|", value, kept)
         self._memory.bits.pop(cell, None)

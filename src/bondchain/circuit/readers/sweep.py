@@ -79,7 +79,7 @@ class _ShapeCollector(CallCollector):
         raise Refusal("the circuit is too large for a shape.", "")
 
     def groups(self) -> tuple[tuple[FixedCalls | SweptCalls, ...], bytes]:
-        """And the constants."""
+        """The calls of each gate; and the constant angles of the swept ones, as float64."""
         swept = {gate: angles for gate, (_, angles, _) in self._calls.items() if any(map(_is_free, angles))}
         free = {self._key(gate, each): each for gate in swept for each in swept[gate] if _is_free(each)}
         self._places, self.expressions = {key: at for at, key in enumerate(free)}, list(free.values())
@@ -102,7 +102,7 @@ class _ShapeCollector(CallCollector):
         return tuple(groups), np.array(constants, "<f8").tobytes()
 
     def phase_place(self) -> int | None:
-        """Of the circuit's global phase among the expressions. Qiskit binds that modulo 2π."""
+        """The place of the circuit's global phase among the expressions. Qiskit binds it modulo 2π."""
         _, phases, _ = self._calls.get(shape.GATES[shape.PHASE], ((), (), ()))
         if any(map(_is_free, phases)) and len(phases) > 1:
             raise Refusal("a block has a global phase too.", "")

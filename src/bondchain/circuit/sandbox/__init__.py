@@ -1,8 +1,8 @@
 """Compiling in a child process, so that a hostile file harms nobody.
 
-    parent.py       the caller's side, which sets limits on time and memory
-    worker.py       the child's side
-    confinement.py  shutting the child off from other files
+    parent.py         the caller's side, which sets limits on time and memory
+    worker.py         the child's side
+    confinement.py    shutting the child off from other files
     member_worker.py  a confined process that compiles and runs small members
 
 It may import the rest of circuit/, and whatever that folder may.

@@ -9,7 +9,7 @@ import signal
 import socket
 import traceback
 from collections.abc import Callable, Iterable, Iterator
-from itertools import groupby, starmap
+from itertools import groupby
 from pathlib import Path
 
 import msgspec
@@ -45,7 +45,7 @@ def _compile_list(
 ) -> ListOutline:
     source, program = out.with_suffix(".source"), out.with_suffix(".member")
 
-    def settled(number: int, circuit: ListedCircuit) -> ListedCircuit:
+    def seeded(number: int, circuit: ListedCircuit) -> ListedCircuit:
         request = circuit.request.seeded(f"{key} {number}")
         if circuit.ladder:
             circuit.ladder.check(truncation, request)
@@ -61,7 +61,8 @@ def _compile_list(
         return circuit.shape, options
 
     def compiled(circuits: Iterable[ListedCircuit]) -> Iterator[ListedCircuit]:
-        for (shape, options), alike in groupby(enumerate(starmap(settled, enumerate(circuits))), kind_of):
+        numbered = ((number, seeded(number, circuit)) for number, circuit in enumerate(circuits))
+        for (shape, options), alike in groupby(numbered, kind_of):
             if shape:
                 yield from compile_points(shape, [point for _, point in alike], options, truncation)
                 continue

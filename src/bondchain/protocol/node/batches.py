@@ -80,10 +80,9 @@ class BatchShare(RunShare):
         if self._list and not self.failure:
             report.loaded, report.finished_tasks = True, self._finished_count
             report.busy = bool(self._running or self.ready_count)
-            report.batches = tuple(
-                SavedBatch(each, held.file) for each, held in self._held.items() if held.file
-            )
-            report.is_writing_point = any(not (e.unfinished_count or e.file) for e in self._held.values())
+            finished = {batch: held.file for batch, held in self._held.items() if not held.unfinished_count}
+            report.batches = tuple(SavedBatch(batch, file) for batch, file in finished.items() if file)
+            report.is_writing_point = not all(finished.values())
         return report
 
     def _adopt_plan(self) -> None:

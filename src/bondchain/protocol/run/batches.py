@@ -141,9 +141,8 @@ class BatchController(Controller):
                 batch, file, own = written.batch, written.file, participants[name]
                 if batch not in own.batches:
                     continue
-                if machines := self.replicator.secure(
-                    file, batch.first, FileCopy(roster.machine_of(name), file)
-                ):
+                first_copy = FileCopy(roster.machine_of(name), file)
+                if machines := self.replicator.secure(file, batch.first, first_copy):
                     participants[name] = replace(own, batches=tuple(b for b in own.batches if b != batch))
                     draft.save({file: machines}, batches=tuple(sorted([*draft.saved.batches, written])))
                     draft.record(
@@ -186,7 +185,7 @@ class BatchController(Controller):
         }
 
     def _cut_batch(self, gaps: list[Batch], threads: int, all_threads: int) -> Batch:
-        """Take it off the first gap. It leaves enough for the others, so that all end at about one time."""
+        """Take a batch off the first gap, and leave enough for other nodes that all end at about one time."""
         (first, stop), costs_s = gaps[0], self._costs_s
         fair_s = _total(costs_s, gaps) / all_threads / BATCHES_PER_NODE
         work_s = threads * min(max(fair_s, SHORTEST_BATCH_S), LONGEST_BATCH_S)
