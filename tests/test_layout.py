@@ -39,3 +39,9 @@ def test_each_folder_lists_its_modules():
 
     modules = (path for path in PACKAGE.glob("*/**/*.py") if not path.name.startswith("__"))
     assert [path for path in modules if not is_listed(path)] == []
+
+
+def test_the_architecture_names_only_files_that_exist():
+    named = re.findall(r"`([\w/]+(?:\.py|\.c|/))`", (ROOT / "docs" / "architecture.md").read_text())
+    assert len(named) > 50
+    assert [name for name in named if not ((PACKAGE / name).exists() or (ROOT / name).exists())] == []

@@ -66,6 +66,28 @@ Python only. A line of code is one that is not blank, a comment or a docstring.
 | Jobs with members | +444 |
 | Merging after that | −262 |
 
+## After sweeps and shots
+The table above leaves out batches of members, which were part of the same plan. With them **the aim of 21,299 lines is missed by 1,411,** after four passes to shorten the code.
+
+| Lines of code in `src/` | Commit | Lines | Against 22,099 |
+|---|---|---|---|
+| Before batches of members | 0103c32 | 21,857 | −242 |
+| With them | 49116e9 | 22,710 | **+611** |
+| With the features that followed | 66cacf7 | 26,956 | +4,857 |
+
+The last step is nearly all new features, which the aim did not cover. By the commits that brought them, dynamic circuits and their shots took about 2,000 lines,
+sweeps 740, the order of the qubits 650, more of OpenQASM 3 270, the backend 190 and the light cone 130. Fixes and smaller commits are the rest.
+`benchmarks/` has grown again too, to 3,639 lines, which is 17% fewer than at the start.
+
+Those features were written side by side, and the rules had slipped. Six names each stood for two classes, one module had 572 lines, and `benchmarks/` had 17 files.
+`tests/test_layout.py` now holds those rules, and checks that each folder lists its modules and that the architecture names only files that exist.
+
+*Sweep* had come to mean three things. Users type it for parameters, so that meaning stays. A reading's is now a *traversal*, and a measurement's are its *staircases*.
+Only the eigensolvers keep the word as their field has it, as in a sweep of Jacobi's method. Twenty-four small jobs of the new kinds had equal digests and values before and after.
+
+Some words still have two meanings, told apart by their folder: a *point* of a reading or of a sweep, a *step* of a reading or of a program, a *batch* of members or of a reader's gate calls,
+and a *worker*, which is a process for small members, and to the scheduler a node.
+
 ## What it did to behaviour and speed
 Across the move and the renaming, 10,000 seeds of the simulator told the same stories, event for event. Whole jobs were then timed in turn at 2e432d9
 and 0103c32, three times each, on 32 cores of an AMD EPYC. State digests were equal in every plain run, among them dense, blocked, warm and single-precision ones.
@@ -111,4 +133,4 @@ These were mended, with no further line of code. No second newcomer has read the
   what replaced them needed types, signatures and imports. We had also expected jobs with members to be shorter than the ladder that they replaced.
 - **Renaming is not free.** It added no statement, yet 286 lines: plain names are longer, so lines wrap.
 - **Lines and statements went opposite ways.** There are 238 fewer lines but 798 more statements. Giving conditions a name adds statements, but we did not count how many.
-- **The docs fell behind within the same work.** No test holds the names in the architecture to the code.
+- **The docs fell behind within the same work.** No test held the names in the architecture to the code. Now one checks its files, but not its classes.
