@@ -112,3 +112,11 @@ def test_a_cluster_believes_nothing_that_a_user_says_of_a_list(server, tmp_path)
     assert (status.members_done, status.member_count, status.gates_done) == (2, 2, 4)
     assert b"member_started" not in client.history(run)
     client.delete(run)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_the_table_of_a_list_shows_how_far_each_value_can_be_trusted():
+    measured = ghz(3)
+    measured.reset(0)
+    assert "±" in repr(bondchain.run([measured, ghz(3)], 4, "Z1", shots=20, seed=1))
+    assert "not converged" in repr(bondchain.run([brickwork(12, 30, 0)] * 2, 2, "Z5", error_bars=True))

@@ -85,12 +85,15 @@ def _tables(result: Result, most_rows: int | None) -> list[TextTable]:
 
 def _member_table(members: Sequence[Result], most_rows: int | None) -> TextTable:
     """A row for each member of a list, with the first few observables of the first member."""
-    names = list(members[0].observables)[:SERIES_COLUMNS]
+    has_bars = any(member.standard_errors or member.error_bars for member in members)
+    names = list(members[0].observables)[: SERIES_COLUMNS_WITH_BARS if has_bars else SERIES_COLUMNS]
+
+    def cell(member: Result, name: str) -> str:
+        value, bars = member.observables[name], member.standard_errors or member.error_bars
+        return _with_bar(value, bars[name]) if name in bars else _number(value, 10)
 
     def row(number: int, member: Result) -> list[str]:
-        values = [
-            _number(member.observables[name], 10) if name in member.observables else "" for name in names
-        ]
+        values = [cell(member, name) if name in member.observables else "" for name in names]
         bond = max(member.plain_bond_dimensions, default=1)
         return [str(number), member.origin.circuit, *values, str(bond), f"{member.truncation_error:.2e}"]
 
