@@ -24,6 +24,8 @@ layout of the program's pages. It does not hold for fusing, routing and the sear
 - **Qiskit works out the expressions,** by binding a circuit that has nothing else. An evaluator of our own would have had to round as Qiskit does.
 - **A shape from a client is checked in the sandbox** and compiled at typical angles, and its size is bounded so that no angles can make it dear.
   The typical program gives the cost, since a sweep often begins with all angles 0, where a light cone is at its narrowest.
+- **The worker measures each point again.** The typical angles are public, and two gates that cancel just there made a point of 4 ms and 66 KiB out of
+  one that the model gives 13 hours and 43 GiB. A point is now refused if it is far beyond what was set aside. That takes 40 µs, under 1% of a small point.
 - **A node now compiles,** though only in a confined worker. The arithmetic fingerprint leaves out the compiler, or any change to that would strand all runs.
   So a shape has a digest of the compiler, and a node with another refuses it.
 - **A parameter inside a definition leaves no shape,** since the definition may depend on it in any way. Such a sweep is compiled point by point, as before.

@@ -15,14 +15,16 @@ from qiskit.quantum_info import Statevector
 
 import bondchain
 from benchmarks.lists.sweeps import CASES
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend import execution
 from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
 from bondchain.primitives import Estimator
+from bondchain.reference.fingerprint import noise
 from bondchain.runtime.members import pool
 from bondchain.system.children import MEMBER_WORKER, usable_cores
 from tests.circuit.test_sweep import ANGLES, points_for
+from tests.circuits import brickwork
 from tests.command import bondchain as command
 from tests.command import shared_cluster
 from tests.frontend.test_lists import bits
@@ -163,3 +165,13 @@ def test_the_command_line_sweeps_a_file(server, tmp_path):
 def test_bad_values_are_refused(values):
     with pytest.raises(BadInput):
         bondchain.run(hopping(), 4, parameters=values)
+
+
+def test_a_point_that_is_far_larger_than_the_typical_one_is_not_run_as_a_small_member(server):
+    """Two gates cancel at the typical angle, so the light cone there has only the last qubit."""
+    circuit = QuantumCircuit(27).compose(brickwork(26, 30, 0), range(26))
+    circuit.rxx(ANGLES[0], 26, 13)
+    circuit.id(26)
+    circuit.rxx(-6 * noise(1).real[0], 26, 13)
+    with pytest.raises(RunFailed, match="far more time or memory"):
+        bondchain.run(circuit, 4096, "Z26", light_cone=True, parameters=[[1.0], [2.0]], **server)

@@ -51,6 +51,8 @@ WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE = 1.0, 1 / 32
 OVERHEAD_S = 2e-3  # Of any member or shot.
 DYNAMIC_GATE_S = 2e-5  # The overhead of a dynamic program's average gate.
 COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
+POINT_SLACK = 4  # A point's own angles may change its route, and so its cost. This much is let pass,
+NEGLIGIBLE_BYTES = 2**26  # and less memory than this is counted as this.
 GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
 # Measurements often keep bonds far below the cap. A trial of one shot, within these limits, finds that out.
@@ -92,6 +94,7 @@ class ListedCircuit(NamedTuple):
     # For a point of a sweep: its shape, or the parametrised source. `data` then has its values, as float64.
     shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
+    memory_bytes: int = 0  # What a node sets aside for it, once it is in a list.
 
 
 class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
@@ -126,7 +129,8 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         file.seek(self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
         shape = b"" if member.shape is None else self.shapes[member.shape]
-        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes), shape=shape)
+        listed = ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes))
+        return listed._replace(shape=shape, memory_bytes=member.memory_bytes)
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -145,7 +149,7 @@ def write_list(
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
-    for name, request, ladder, data, _, shape, typical_program in circuits:
+    for name, request, ladder, data, _, shape, typical_program, _ in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
@@ -171,6 +175,17 @@ def are_all_small(kinds: Iterable[ListedCircuit], count: int, truncation: Trunca
         _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation) for each in kinds
     )
     return all(member.cost_s <= limit_s for member in members)
+
+
+def check_still_small(point: ListedCircuit, truncation: Truncation) -> None:
+    """Of a point that has been compiled. Gates can be made to cancel at just the typical angles."""
+    found = _as_point(Member("", 0, 0, None, point.ladder), point.data, point.request, truncation)
+    most_bytes = POINT_SLACK * max(point.memory_bytes, NEGLIGIBLE_BYTES)
+    if found.cost_s > POINT_SLACK * LARGE_FROM_S or found.memory_bytes > most_bytes:
+        raise BadInput(
+            f"{point.name}: one point needs far more time or memory than the sweep does at typical angles.",
+            "bind the parameters, and give the circuits as a list.",
+        )
 
 
 def _as_point(member: Member, program: bytes, request: Request, truncation: Truncation) -> Member:

@@ -19,7 +19,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.members import MemberRunner, WorkerReply
-from bondchain.results.members import ListedCircuit
+from bondchain.results.members import ListedCircuit, check_still_small
 from bondchain.system.children import die_when_closed
 
 IDLE_S = 60.0  # Then it ends, and gives its memory back.
@@ -45,8 +45,15 @@ def main() -> None:
 
 def _run(circuits: list[ListedCircuit], truncation: Truncation) -> WorkerReply:
     runner = _runner_for(truncation)
+
+    def result_of(circuit: ListedCircuit) -> bytes:
+        compiled = with_program(circuit)
+        if circuit.shape:
+            check_still_small(compiled, truncation)
+        return msgpack.encode(runner.run(compiled))
+
     try:
-        return WorkerReply([msgpack.encode(runner.run(with_program(circuit))) for circuit in circuits])
+        return WorkerReply(list(map(result_of, circuits)))
     except BadInput as error:
         return WorkerReply(failure=("refusal", str(error)))
     except MemoryError as error:
