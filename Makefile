@@ -94,6 +94,7 @@ ifndef FAULTS  # The whole campaign ends with the seeds that once failed.
 	$(BIN)/python -m tests.faults.campaign --seed 72001 --clusters 1 --faults 28
 	$(BIN)/python -m tests.faults.campaign --seed 81002 --clusters 1 --faults 30
 	$(BIN)/python -m tests.faults.campaign --seed 82200 --clusters 1 --faults 6 --profile sweeps
+	$(BIN)/python -m tests.faults.campaign --seed 82000 --clusters 1 --faults 14 --profile old
 endif
 
 # A copy of the package with its own native modules, so that the ordinary build stays as it is.

@@ -178,9 +178,12 @@ class Cluster:
             files.setdefault(job_of(key.removeprefix(prefix)), []).extend([*inputs, *saved.point_files])
         return files
 
-    def intact_files(self, without: Collection[str] = ()) -> dict[str, list[str]]:
+    def intact_files(
+        self, without: Collection[str] = (), skipped_runs: Collection[str] = ()
+    ) -> dict[str, list[str]]:
         """The inputs and readings on each machine's disk."""
-        return {name: irreplaceable_files(self.files(name)) for name in self.hosts if name not in without}
+        machines = (name for name in self.hosts if name not in without)
+        return {name: irreplaceable_files(self.files(name), skipped_runs) for name in machines}
 
     def wait_for_copies(
         self, copies: int, without: str = "", within_s: float = 240.0, in_racks: bool = False
@@ -191,11 +194,25 @@ class Cluster:
         pending = {run["run"] for run in listing["body"]}.union(self.kept_runs)
         left_s = countdown(within_s)
 
+        # A look at an old cluster takes long, so it leaves out what earlier looks have settled.
+        final_counts = dict.fromkeys(self.kept_runs, 1)
+
         def are_there() -> bool:
-            calls = self.call_for_each(sorted(pending.difference(self.kept_runs)), Caller.status)
-            point_counts = {call["run"]: call["body"]["point_count"] for call in calls if call["code"] == 200}
-            point_counts |= dict.fromkeys(pending.intersection(self.kept_runs), 1)
-            saved, files = self.saved_files(left_s()), self.intact_files([without])
+            calls = self.call_for_each(sorted(pending - final_counts.keys()), Caller.status)
+            statuses = {call["run"]: call["body"] for call in calls if call["code"] == 200}
+            point_counts = {run: status["point_count"] for run, status in statuses.items()}
+            if self.kept_runs:
+                final_counts.update(
+                    {run: point_counts[run] for run in statuses if statuses[run]["state"] == "done"}
+                )
+            point_counts |= {run: final_counts[run] for run in pending & final_counts.keys()}
+            saved, files = (
+                self.saved_files(left_s()),
+                self.intact_files([without], set(self.kept_runs) - pending),
+            )
+            pending.difference_update(
+                final_counts.keys() - saved.keys() - set(self.kept_runs)
+            )  # Deleted since.
             disks = by_rack(files, self.config.racks) if in_racks else files.values()
             short = short_of_copies(point_counts, saved, disks, copies)
             pending.difference_update(point_counts.keys() - set(short))

@@ -29,9 +29,9 @@ class Profile(NamedTuple):
 PROFILES = {
     "plain": Profile(calm_s=0.0),
     "old": Profile(kept_run_count=3000, must_see=("results of old runs",)),
-    # States of 240 MB in few sites, and of 310 MB in many.
+    # States of 250 MB in few sites, and of 310 MB in many. They are in single precision.
     "large": Profile(
-        {"lars": Habits((Job("lab", 128, 36, 256), Job("lab", 600, 36, 128)), 0.0, 0.0)},
+        {"lars": Habits((Job("lab", 256, 22, 256), Job("lab", 1200, 24, 128)), 0.0, 0.0)},
         cores=4,
         must_see=("large checkpoints loaded whole",),
     ),

@@ -32,10 +32,10 @@ def is_intact(name: str, data: bytes) -> bool:
     return name.rpartition("/")[2].startswith(f"{blake3(data).hexdigest()}-{len(data)}.")
 
 
-def irreplaceable_files(root: Path) -> list[str]:
+def irreplaceable_files(root: Path, skipped_runs: Container[str] = ()) -> list[str]:
     """The circuits, requests and readings that are intact in a machine's folder."""
     found = []
-    for name in [*_files(root, "input"), *_files(root, "points")]:
+    for name in [*_files(root, "input", skipped_runs), *_files(root, "points", skipped_runs)]:
         with suppress(OSError):
             if is_intact(name, (root / name).read_bytes()):
                 found.append(name)
