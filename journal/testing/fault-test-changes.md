@@ -246,7 +246,7 @@ whose processes were killed, and its series and state were compared. The test no
 | `promises/status.py`, `promises/strain.py` | Seven new checks. They read the record afterwards, so the old seeds are held to more and run as before | [Profiles](fault-campaign.md#profiles) | Not yet checked |
 | `campaign.py`, `load.py`, `nemesis.py`, `kept_runs.py`, `cluster.py`, `witness.py`, `jobs.py` | `--profile`. With the default, `plain`, the researchers, draws, waits and limits are the same. The clients' network has a second address | The same | Not yet checked |
 | `losses.py`, `test_check.py` | A column for the time until work resumed, and the worst cases. New lies; the two honest forgeries moved into a list | The same | Not yet checked |
-| The profile `sweeps` | A sweep's submission waits for 120 s, where it waited for 20 s, and the time until it is confirmed is not held against the 30 s. Its run is, and so are all other submissions | Seed 82200 failed on that: Qiskit took over 20 s to read the circuit on crowded cores. docs/api.md says that a call has no short timeout for this reason. The seed is kept | Not yet checked |
+| The profile `sweeps` | A sweep's submission waits for 120 s, where it waited for 20 s, and the time until it is confirmed, for the last time if it is sent twice, is not held against the 30 s. Its run is, and so are all other submissions | Seed 82200 failed on that: Qiskit took over 20 s to read the circuit on crowded cores. docs/api.md says that a call has no short timeout for this reason. The seed is kept | Not yet checked |
 | `traps/sitecustomize.py`, `tests/simulation/test_stretches.py` | Only names: `_Worker` is `_WorkerProcess`, and `Sweep` is `Traversal` | [One word, one meaning](../code/folders-and-words.md#after-sweeps-and-shots) | Not yet checked |
 | The profile `large` | Chains of 256 and 1,200 sites, where they had 128 and 600, and fewer layers | The states are saved in single precision, so they had 120 MB and 155 MB. The profile's own demand for a checkpoint above 200 MB could never be met. Its seeds had passed | Not yet checked |
 | `wait_for_copies`, in the profile `old` only | It remembers how many points a finished run has, and does not read again the files of kept runs that it has found on enough machines. The limit stays at 120 s | Seed 82000 failed on it. The copies were made after 70 s, by the logs and the disks. But each look took 16 to 38 s, and in the last two the leader did not answer for eight runs within the caller's 1 s. The seed is kept | Not yet checked |
