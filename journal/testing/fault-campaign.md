@@ -107,3 +107,33 @@ shared 32 cores with other work (load 40 to 110). The targets were 5 s, 15 s, an
 | a node dies | 0.9 s | 1.4 s | 4.9 s | 3 in 3 |
 | a node goes silent | 10.6 s | 10.6 s | 14.8 s | 3 in 3 |
 | the leader's machine dies | 2.4 s | 2.5 s | 2.4 s | 0 in 3 |
+
+## Profiles
+
+Release 0.1 passed 500 faults, and an hour of use then found a leader that resigned every 31 s. The campaign's clusters were young, its states tiny and its users polite.
+Its load had since gained blocks, single precision, tolerances, trajectories and shots. It lacked sweeps, large states, a hostile user, and a cluster that stays old.
+Its only limit on recovery was 120 s, and of status it checked only the reasons for pauses.
+
+- **Profiles, and no new faults in the deck.** A kind that joined the deck would change what every old seed deals. Age and hostility are also states, which should meet every fault.
+- **The time limits are checked on the record,** and not by a wait in the nemesis. So old seeds run as before, and a test can forge a breach.
+- **Resuming is limited, and time lost only reported.** Time lost takes in the work that is done again, which depends on the interval that a user chose for checkpoints.
+  The limits, 30 s and 15 s, were set before any record was held against them.
+- **The hostile user has an address of their own.** The API sheds idle connections by address, so with a shared one the test would only have shown that.
+
+These ran on two cores for a cluster (four for `large`), often shared with another, on a host whose load was 35 to 110 on 32 cores.
+
+| Profile | Seeds | Faults | Time lost, worst | Resumed, worst | Called running while idle, worst | Failures |
+|---|---|---|---|---|---|---|
+| `plain` | 81000 to 81002 | 93 | 31.4 s | 17.7 s | 12.1 s | [Two bugs](bugs-found.md#a-leader-that-rested-for-as-long-as-it-had-been-frozen), since fixed |
+| `hostile` | 82101 | 15 | 14.6 s | 7.7 s | 7.7 s | 0 |
+| `large`, with 120 and 155 MB | 82300, 82301 | 25 | 26.5 s | 10.9 s | | 0 |
+| `large` | 82302 | 6 | 15.0 s | 7.6 s | | 0 |
+| `sweeps` | 82200, twice | 14 | 28.8 s | | 11.1 s | 1, [the test's own](fault-test-changes.md#profiles-of-the-campaign); then 0 |
+| `old` | 82000 | 15 | | 25.3 s | 7.1 s | 1, the test's own |
+
+**Wrong guesses.** The large states were sized for double precision, and were half as large on disk. Only a missing count showed that. A sweep was thought to compile at once, like the rest of the load.
+
+**Close to a limit.** In the old cluster, a member of the store takes 25 to 43 s to catch up. Meanwhile the status of a finished run, which reads the store, often took more than the caller's 1 s. That
+was the wait of 25.3 s, while other runs computed. Making good the copies of one of its four workers takes 70 to 80 s, of the 120 s allowed. A job of shots shows gates only as batches are saved, which was the 11.1 s.
+
+**Seen and left.** Revoking a machine can make the leader hand over for nothing, since the other coordinators still count the revoked nodes for a moment.
