@@ -1,21 +1,27 @@
 """What can be read from a run, and done to it."""
 
 import shutil
+from functools import partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.parent import compile_file
 from bondchain.errors import BadInput, RunFailed
+from bondchain.launch.one_host import read_store
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state
+from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.submission import Tuning
+from bondchain.service.queries import Queries
 from tests.command import workload
 from tests.etcd_cluster import eventually
+from tests.mps.dynamic.chains import random_chain
 from tests.service.clusters import bell, one_host, submission
 
 
@@ -85,6 +91,28 @@ def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_rig
     assert 1 < len(so_far) < 61 and so_far == expected.series.plain_observables["Z3"][: len(so_far)]
     assert frames[0] == client.timeline(run)[0] and client.timeline(run)[-1].gates_done == held.gate_count
     assert client.status(run).truncation_error == pytest.approx(expected.truncation_error)
+
+
+def test_large_shots_have_a_start_and_a_result_after_the_first_of_them(cluster, tmp_path, monkeypatch):
+    (program := tmp_path / "program").write_bytes(random_chain(0, 18, 40).to_bytes())
+    client = cluster.user().client
+    run = client.submit(program, submission(128, request=Request(shots=2, seed=1)))
+    whole, status = client.wait(run), client.status(run)
+    assert status.submitted_at <= status.started_at <= status.ended_at
+
+    # No real cluster can be held at this moment, so the ledger is put back to it.
+    ledger = read_ledger(partial(read_store, cluster.folder))
+    second = ledger.runs[ledger.job(run).runs[1]]
+    ledger.runs[second.id] = replace(second, phase="active")
+    monkeypatch.setattr(Queries, "_ledger_of", lambda *_: ledger)
+    monkeypatch.setattr(
+        Queries, "_open", lambda _, name: next(cluster.folder.glob(f"machines/*/{name}")).open("rb")
+    )
+    monkeypatch.setattr(
+        Queries, "_load", lambda _, name: next(cluster.folder.glob(f"machines/*/{name}")).read_bytes()
+    )
+    so_far = Queries(None).result(None, run, so_far=True)
+    assert so_far.trajectory_count == 1 and so_far.plain_samples == whole.plain_samples[:1]
 
 
 def test_a_cancelled_run_stays_cancelled_and_can_be_deleted(cluster, tmp_path):

@@ -14,13 +14,19 @@ from itertools import islice
 from typing import IO
 
 import msgspec
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import Transfer, job_of, run_of, size_of
 from bondchain.protocol.leader.commands import Cancel, Declare, Delete, Retune
-from bondchain.protocol.leader.status import job_status, machine_statuses, on_one_file_system, with_duties
+from bondchain.protocol.leader.status import (
+    first_start,
+    job_status,
+    machine_statuses,
+    on_one_file_system,
+    with_duties,
+)
 from bondchain.protocol.ledger import Batch, Job, Ledger, Run, Saved, timeline_key
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.timeline import decode_frames
@@ -228,10 +234,10 @@ class Queries:
 
         if job.spec.outline:
             whole = self._result_of_list(ledger, job, result_of)
-            gates_s = (job.ended_at or now) - (runs[0].started_at or job.submitted_at)
-            of_members = {name: value for name, value in asdict(whole.timing).items() if value}
+            gates_s = (job.ended_at or now) - (first_start(runs) or job.submitted_at)
+            timing = replace(whole.timing, wall_s=timing.wall_s, compile_s=compile_s, gates_s=gates_s)
             counts = replace(whole.counts, checkpoints=counts.checkpoints, restarts=counts.restarts)
-            return replace(whole, timing=replace(timing, gates_s=gates_s, **of_members), counts=counts)
+            return replace(whole, timing=timing, counts=counts)
         with self._open(program_name) as file:
             header = Program(file).header
         request = msgspec.msgpack.decode(self._load(request_name), type=Request)

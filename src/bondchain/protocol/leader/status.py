@@ -81,11 +81,16 @@ def job_status(
         nodes=_union(each.nodes for each in (main, *unfinished)),
         checkpoint_count=sum(run.checkpoint_count for run in runs),
         restart_count=sum(run.restart_count for run in runs),
-        started_at=statuses[name].started_at,
+        started_at=first_start(runs),
         ended_at=job.ended_at,
         ladder=ladder,
         climb=job.decision.climb,
     )
+
+
+def first_start(runs: Iterable[Run]) -> float | None:
+    """When a job began. If all members of a list are large, its first run has nothing to begin."""
+    return min((run.started_at for run in runs if run.started_at is not None), default=None)
 
 
 def _job_state(job: Job, unfinished: Sequence[Status], stale: str) -> tuple[State, str]:
