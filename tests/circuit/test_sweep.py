@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from qiskit import QuantumCircuit
-from qiskit.circuit import ParameterVector
+from qiskit import QuantumCircuit, qasm3
+from qiskit.circuit import Parameter, ParameterVector
 from qiskit.circuit.library import PauliEvolutionGate, efficient_su2
 from qiskit.quantum_info import SparsePauliOp, random_unitary
 
@@ -135,3 +135,12 @@ def test_the_quick_look_for_an_axis_changes_no_program(case, monkeypatch):
     programs = [program_of(each, CompileOptions()) for each in bound]
     monkeypatch.setattr("bondchain.circuit.symmetry.search.may_carry_an_axis", lambda *_: True)
     assert programs == [program_of(each, CompileOptions()) for each in bound]
+
+
+def test_an_exported_circuit_takes_its_values_in_the_order_of_the_original():
+    circuit = QuantumCircuit(13)
+    for qubit, parameter in enumerate([*ParameterVector("θ", 12), Parameter("b")]):
+        circuit.ry(parameter, qubit)
+    values = points_for(circuit)
+    original, exported = (compiled(source, values) for source in (circuit, qasm3.dumps(circuit).encode()))
+    assert [with_program(each).data for each in exported] == [with_program(each).data for each in original]

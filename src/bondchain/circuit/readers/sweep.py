@@ -1,12 +1,13 @@
 """Read a parametrised circuit once, as a shape (shape.py), and find the angles of its points."""
 
 import math
+import re
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 from qiskit import QuantumCircuit
-from qiskit.circuit import Parameter, ParameterExpression
+from qiskit.circuit import Parameter, ParameterExpression, ParameterVector, ParameterVectorElement
 
 from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
@@ -18,10 +19,21 @@ from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
 from bondchain.mps.tensor import Array
 
 _NAMES = {gate: name for name, gate in shape.GATES.items()}
+_EXPORTED_ELEMENT = re.compile(r"_(?P<vector>\w+)_(?P<index>0|[1-9][0-9]{0,8})_")
 
 
 def load(data: bytes) -> QuantumCircuit:
-    return load_qpy(data) if data.startswith(b"QISKIT") else load_with_inputs(data)
+    return load_qpy(data) if data.startswith(b"QISKIT") else _with_vectors(load_with_inputs(data))
+
+
+def _with_vectors(circuit: QuantumCircuit) -> QuantumCircuit:
+    """Qiskit exports `v[10]` as `_v_10_`, which by its name would come before `_v_2_`, and before `a`."""
+    matches = (_EXPORTED_ELEMENT.fullmatch(parameter.name) for parameter in circuit.parameters)
+    vectors, elements = dict[str, ParameterVector](), {}
+    for exported in filter(None, matches):
+        vector = vectors.setdefault(exported["vector"], ParameterVector(exported["vector"]))
+        elements[exported[0]] = ParameterVectorElement(vector, int(exported["index"]))
+    return circuit.assign_parameters(elements) if elements else circuit
 
 
 def bound(circuit: QuantumCircuit, values: Array) -> QuantumCircuit:
