@@ -23,8 +23,9 @@ from bondchain.mps.site import zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
+from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
-from tests.fuzz import circuits, texts
+from tests.fuzz import circuits, features, texts
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -95,6 +96,21 @@ def damaged_programs(seed: int) -> str:
         assert compiled_bytes(texts.mutate(rng, program)) == program
     except BadInput:
         return REFUSED
+    return COMPARED
+
+
+def readings(seed: int) -> str:
+    """A sweep of a circuit with distant gates, read in many ways at once."""
+    features.check_unitary(Random(seed))
+    return COMPARED
+
+
+def trajectories(seed: int) -> str:
+    """Every trajectory of a dynamic circuit with noise, against density matrices."""
+    try:
+        features.check_dynamic(Random(seed))
+    except TooManyTrajectoriesError:
+        return NO_ANSWER
     return COMPARED
 
 
@@ -172,7 +188,8 @@ def products(seed: int) -> str:
 
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs
-TARGETS = {target.__name__: target for target in (*FRONT_END, gates, blocks, tiles, staircases, products)}
+KERNEL = gates, blocks, tiles, staircases, products
+TARGETS = {target.__name__: target for target in (*FRONT_END, readings, trajectories, *KERNEL)}
 
 
 def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
