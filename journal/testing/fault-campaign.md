@@ -125,11 +125,12 @@ These ran on two cores for a cluster (four for `large`), often shared with anoth
 | Profile | Seeds | Faults | Time lost, worst | Resumed, worst | Called running while idle, worst | Failures |
 |---|---|---|---|---|---|---|
 | `plain` | 81000 to 81002 | 93 | 31.4 s | 17.7 s | 12.1 s | [Two bugs](bugs-found.md#a-leader-that-rested-for-as-long-as-it-had-been-frozen), since fixed |
-| `hostile` | 82101 | 15 | 14.6 s | 7.7 s | 7.7 s | 0 |
+| `hostile` | 82101, 82102 | 21 | 16.4 s | 9.7 s | | 0 |
 | `large`, with 120 and 155 MB | 82300, 82301 | 25 | 26.5 s | 10.9 s | | 0 |
 | `large` | 82302 | 6 | 15.0 s | 7.6 s | | 0 |
 | `sweeps` | 82200, twice | 14 | 28.8 s | | 11.1 s | 1, [the test's own](fault-test-changes.md#profiles-of-the-campaign); then 0 |
-| `old` | 82000 | 15 | | 25.3 s | 7.1 s | 1, the test's own |
+| `old` | 82000 | 15 | 14.9 s | 25.3 s | 7.1 s | 1, the test's own, which cut the load short. Not yet run again |
+| `old` | 82002 | 2 | 24.2 s | 7.6 s | | 0 |
 
 **Wrong guesses.** The large states were sized for double precision, and were half as large on disk. Only a missing count showed that. A sweep was thought to compile at once, like the rest of the load.
 
