@@ -16,7 +16,6 @@ from tests.faults.record import Line, Record
 
 NO_ANSWER = 0  # In place of an HTTP status: the request may or may not have taken effect.
 UNSETTLED = (NO_ANSWER, 429, 503, 507)  # All of these mean: ask again.
-SWEEP_WAIT_S = 120  # Qiskit reads its circuit, which takes long on crowded cores, and again at every try.
 STATUS_FIELDS = (
     *("state", "reason", "gates_done", "gate_count", "saved_gate_index", "unreachable", "stale"),
     *("warnings", "unsaved_s", "member_count", "max_bond", "nodes", "phase", "phase_done"),
@@ -54,9 +53,7 @@ class Caller:
             files["members"] = "members", job.member_list()
             del submission["request"]
         about = {"key": key, "job": job, "tuning": tuning}
-        return self._call(
-            "submit", "POST", "/runs", about, wait_s=SWEEP_WAIT_S if job.points else 20, files=files
-        )
+        return self._call("submit", "POST", "/runs", about, wait_s=20, files=files)
 
     def status(self, run: str, stale: bool = False) -> Line:
         return self._call(

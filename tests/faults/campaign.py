@@ -151,7 +151,8 @@ def main() -> None:
         found += [f"{folder.name}: {breach}" for breach in check_result["breaches"]]
         counts.update(check_result["counts"])
     if arguments.faults >= FAULTS_TO_SEE_EVERY_ROUTE:
-        found += [f"no result was {route}" for route in ROUTES if not counts[f"results {route}"]]
+        routes = [route for route in ROUTES if route not in PROFILES[arguments.profile].routes_not_taken]
+        found += [f"no result was {route}" for route in routes if not counts[f"results {route}"]]
         found += [
             f"there were no {name}" for name in PROFILES[arguments.profile].must_see if not counts[name]
         ]

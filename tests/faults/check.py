@@ -20,6 +20,7 @@ CHECKS = (
     saving.saved_files_exist,
     saving.saved_tensors_are_the_references,
     saving.restarts_use_the_newest_manifest,
+    saving.restarts_keep_the_saved_batches,
     saving.each_batch_is_saved_once,
     saving.nothing_saved_is_lost,
     saving.copies_are_in_two_racks,

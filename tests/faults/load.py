@@ -58,6 +58,11 @@ WITH_MEMBERS = {who for who, habits in EVERYBODY.items() if any(job.has_members 
 SEEDS_APART = 10**9  # For the runs that one researcher has under way at once.
 
 
+def cast_of(profile_name: str) -> dict[str, Habits]:
+    profile = PROFILES[profile_name]
+    return {who: RESEARCHERS[who] for who in RESEARCHERS if who not in profile.absent} | profile.newcomers
+
+
 class Researcher:
     """Has one run under way at a time. `everyones` is a list of all researchers' runs, which they share."""
 
@@ -162,7 +167,8 @@ def main() -> None:
             record.add("trouble", what=f"{who} gave up: {error!r}")
             raise
 
-    cast = RESEARCHERS | PROFILES[arguments.profile].newcomers
+    cast = cast_of(arguments.profile)
+    record.add("cast", researchers=list(cast))
     parts = [(who, arguments.seed + k * SEEDS_APART) for who in cast for k in range(cast[who].at_once)]
     with ThreadPoolExecutor(len(parts)) as pool:
         list(pool.map(lambda part: play_researcher(*part), parts))

@@ -1,4 +1,4 @@
-"""What a cluster of the campaign must bear besides its faults. Each profile adds to the plain load."""
+"""What a cluster of the campaign must bear besides its faults. Most profiles add to the plain load."""
 
 from typing import NamedTuple
 
@@ -16,6 +16,8 @@ class Habits(NamedTuple):
 
 class Profile(NamedTuple):
     newcomers: dict[str, Habits] = {}  # noqa: RUF012 - Further researchers.
+    absent: tuple[str, ...] = ()  # Researchers of the plain load who take no part.
+    routes_not_taken: tuple[str, ...] = ()  # Those of promises/runs.py that only the absent take.
     kept_run_count: int = 0  # Finished runs that the cluster has before the first fault.
     has_attacker: bool = False
     calm_s: float = 40.0  # For so long after the last fault, the load goes on and the leader must stay.
@@ -28,6 +30,8 @@ class Profile(NamedTuple):
 
 PROFILES = {
     "plain": Profile(calm_s=0.0),
+    # The load with which seed 72001 failed. It has no dynamic circuits.
+    "unitary": Profile(absent=("gus", "hal"), routes_not_taken=("averaged over shots",), calm_s=0.0),
     "old": Profile(kept_run_count=3000, must_see=("results of old runs",)),
     # States of 250 MB in few sites, and of 310 MB in many. They are in single precision.
     "large": Profile(

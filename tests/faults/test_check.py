@@ -377,6 +377,18 @@ def test_a_member_is_saved_exactly_once(events: list[tuple[str, int, int]], brea
     assert len(list(saving.each_batch_is_saved_once(Trial(lines)))) == breach_count
 
 
+@pytest.mark.parametrize(("gate_index", "breach_count"), [(20, 0), (0, 1), (30, 1)])
+def test_shots_go_on_from_their_saved_batches(gate_index: int, breach_count: int) -> None:
+    history = [{"event": "batch", "first": 1, "stop": 3}, {"event": "restart", "gate_index": gate_index}]
+    call = {"kind": "call", "who": "hal", "code": 200, "run": "r1"}
+    lines = [
+        call | {"op": "submit", "run": "", "job": Job("trajectory", 4, 4, 4, shots=3), "body": {"run": "r1"}},
+        call | {"op": "status", "body": {"stale": "", "member_count": 3, "gate_count": 30}},
+        call | {"op": "history", "body": {"same": 0, "new": history}},
+    ]
+    assert len(list(saving.restarts_keep_the_saved_batches(Trial(lines)))) == breach_count
+
+
 def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     program = "import sys, tests.faults.check, tests.faults.load; print(*sys.modules)"
     top = Path(__file__).parents[2]

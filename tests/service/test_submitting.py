@@ -11,6 +11,7 @@ from typing import get_type_hints
 
 import msgspec
 import numpy as np
+import psutil
 import pytest
 from hypothesis import Phase, given, settings
 from hypothesis import strategies as st
@@ -24,6 +25,7 @@ from bondchain.mps.program import write_program
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from bondchain.service.submitting import UNDER_WAY_PER_USER, CompileSlots
+from bondchain.system import children
 from tests.command import bondchain
 from tests.etcd_cluster import eventually
 from tests.service.clusters import BELL, bell, one_host, submission
@@ -157,6 +159,25 @@ def test_one_key_is_one_run_for_each_owner(cluster, tmp_path):
     with pytest.raises(BadInput, match="same key"):
         first.submit(circuit, submission(max_bond=9, key="k"))
     assert len(first.runs()) == 1
+
+
+def test_a_repeated_upload_is_not_compiled_again(cluster):
+    user = cluster.user()
+    files = {"submission": msgspec.json.encode(submission()), "circuit": BELL}
+    receipt = user.http.post("/runs", files=files).json()
+    [coordinator] = (each for each in local.processes(cluster.folder) if each.role == "coordinator")
+    helpers = psutil.Process(coordinator.pid).children()
+    [compiler] = (each for each in helpers if children.COMPILER in each.cmdline())
+    compiler.suspend()
+    try:
+        assert user.http.post("/runs", files=files, timeout=60).json() == receipt
+    finally:
+        compiler.resume()
+
+    user.client.wait(receipt["run"])
+    user.client.delete(receipt["run"])
+    assert user.client.wait(run := user.http.post("/runs", files=files).json()["run"]).gate_count == 1
+    assert run != receipt["run"]
 
 
 def test_a_full_quota_refuses_new_runs_and_loses_no_old_one(cluster, tmp_path):

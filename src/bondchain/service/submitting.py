@@ -8,9 +8,9 @@ import shutil
 import threading
 import time
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -49,6 +49,9 @@ FORM = {"submission": Submission, "circuit": bytes, "state": list[bytes], "membe
 UNDER_WAY_PER_USER = 16
 MOST_LIST_BYTES = 2**26  # Of the description of its members, which the leader holds in memory.
 CONFIRM_WITHIN_S = 30.0  # And the time to copy the inputs.
+REMEMBERED_UPLOADS = 256
+
+Sent = tuple[str, bytes]  # A user, and the digest of what they uploaded.
 
 
 class CompileSlots:
@@ -82,10 +85,51 @@ class CompileSlots:
         return ticket if self._running.total() < slot_count else None
 
 
+class Repeats:
+    """A client that got no answer sends the same upload again.
+
+    If each try were compiled, a client that is less patient than the compiler would never hear of its run.
+    """
+
+    def __init__(self, process: CoordinatorProcess) -> None:
+        self._process = process
+        self._ended: dict[Sent, asyncio.Event] = {}  # For each upload that is being worked on.
+        self._specs: dict[Sent, Spec] = {}  # What each was compiled to, the oldest first.
+
+    @asynccontextmanager
+    async def after_earlier_try(self, sent: Sent) -> AsyncIterator[None]:
+        """It waits for one try at most, so that those which fail do not queue up behind each other."""
+        if earlier := self._ended.get(sent):
+            await earlier.wait()
+        ended = self._ended[sent] = asyncio.Event()
+        try:
+            yield
+        finally:
+            ended.set()
+            if self._ended.get(sent) is ended:
+                del self._ended[sent]
+
+    def remember(self, sent: Sent, spec: Spec) -> None:
+        self._specs[sent] = spec
+        if len(self._specs) > REMEMBERED_UPLOADS:
+            del self._specs[next(iter(self._specs))]
+
+    def confirmed_job(self, sent: Sent) -> str | None:
+        """The job of this upload, unless submitting it again could revive, retune or otherwise change it."""
+        ledger, spec = self._process.term().ledger, self._specs.get(sent)
+        with suppress(KeyError):  # The job may be deleted at any moment.
+            if spec and (name := ledger.find(spec.owner, spec.key)):
+                job = ledger.job(name)
+                is_the_same = replace(job.spec, compile_s=spec.compile_s) == spec
+                return name if is_the_same and job.phase in ("active", "done") else None
+        return None
+
+
 class Submissions:
     def __init__(self, process: CoordinatorProcess, phases: Phases) -> None:
         self._process, self._phases, self._limits = process, phases, process.config.limits
         self._slots = CompileSlots(self._limits.compile_count)
+        self._repeats = Repeats(process)
         # Submissions have threads of their own, so that no other call waits for one.
         self._threads = ThreadPoolExecutor(1024, "submissions")
         self._under_way: Counter[str] = Counter()
@@ -110,10 +154,15 @@ class Submissions:
         try:
             await on_thread(self._make_room, share, size)
             upload = await receive(request, share, most_bytes)
-            spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
-            job = await on_thread(self._process.ask, Submit(spec, folder))
-            within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
-            phase = await self._phases.outlast(job, ["staging"], within_s)
+            sent = caller.user, await on_thread(upload.digest)
+            async with self._repeats.after_earlier_try(sent):
+                if job := self._repeats.confirmed_job(sent):
+                    return job
+                spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
+                self._repeats.remember(sent, spec)
+                job = await on_thread(self._process.ask, Submit(spec, folder))
+                within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
+                phase = await self._phases.outlast(job, ["staging"], within_s)
             if phase in ("staging", None):
                 raise NotLeader(
                     "the circuit could not be saved on enough machines, so the run is not confirmed"

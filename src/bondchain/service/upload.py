@@ -5,6 +5,7 @@ import shutil
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from blake3 import blake3
 from multipart import MultipartError, MultipartSegment, PushMultipartParser, parse_options_header
 from starlette.requests import Request
 
@@ -27,6 +28,15 @@ class Upload:
         if len(paths := self.parts.get(name, [])) != 1:
             raise BadInput(f"the form needs one part named {name}, and has {len(paths)}.")
         return paths[0]
+
+    def digest(self) -> bytes:
+        """Two uploads have the same one only if they have the same parts."""
+        hasher = blake3()
+        for name, paths in self.parts.items():
+            for path in paths:
+                hasher.update(repr((name, path.stat().st_size)).encode())
+                hasher.update_mmap(path)
+        return hasher.digest()
 
 
 def check_size(size: int, most_bytes: float) -> None:

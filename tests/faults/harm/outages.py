@@ -38,14 +38,15 @@ def _all_wait_for_stranded_results(cluster: Cluster, absent: Collection[str], wi
     """Is every researcher asking again for a result that has a file only on the absent machines?"""
     saved = cluster.saved_files(within_s)
     stranded = _files_in_reach(cluster, ()) - _files_in_reach(cluster, absent)
-    calls = (line for line in record.read(cluster.folder / "record") if line["kind"] == "call")
-    latest = {call["who"]: call for call in calls}
+    lines = record.read(cluster.folder / "record")
+    latest = {line["who"]: line for line in lines if line["kind"] == "call"}
+    cast = next((line["researchers"] for line in lines if line["kind"] == "cast"), RESEARCHERS)
     return all(
         (call := latest.get(who))
         and call["op"] == "result"
         and call["code"] in UNSETTLED
         and not stranded.isdisjoint(saved.get(call["run"], ()))
-        for who in RESEARCHERS
+        for who in cast
     )
 
 

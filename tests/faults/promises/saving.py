@@ -86,8 +86,8 @@ def _size_bytes(shard: Line) -> int:
 
 def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
     for run, history in trial.histories_of_members():
-        if trial.jobs[run].is_in_batches:
-            continue  # It has batches in place of manifests: see `each_batch_is_saved_once`.
+        if trial.jobs[run].is_in_batches and not any(event["event"] == "checkpoint" for event in history):
+            continue  # It has batches in place of manifests: see `restarts_keep_the_saved_batches`.
         saved: list[Line] = []
         for event in history:
             newest = saved[-1]["gate_index"] if saved else 0
@@ -107,6 +107,23 @@ def restarts_use_the_newest_manifest(trial: Trial) -> Iterator[str]:
         named = {None} | {event["gate_index"] for event in history if event["event"] == "checkpoint"}
         for index in {call["body"]["saved_gate_index"] for call in trial.answers["status", run]} - named:
             yield f"{run}: status called gate {index} saved, and no manifest names it"
+
+
+def restarts_keep_the_saved_batches(trial: Trial) -> Iterator[str]:
+    """It goes on from all that is saved, and no more. The members of one such job have equally many gates."""
+    for run in (run for run, job in trial.jobs.items() if job.is_in_batches and trial.statuses(run)):
+        status, saved_count = trial.statuses(run)[-1]["body"], 0
+        if not status["member_count"]:
+            yield f"{run}: its status counts no members"
+            continue
+        for event in trial.histories[run]:
+            count = event.get("stop", 0) - event.get("first", 0)
+            saved_count += {"batch": count, "lost": -count}.get(event["event"], 0)
+            if event["event"] == "restart":
+                trial.counts["restarts of jobs in batches"] += 1
+                saved_gates = saved_count * status["gate_count"] // status["member_count"]
+                if event["gate_index"] != saved_gates:
+                    yield f"{run}: restarted from gate {event['gate_index']}, with {saved_gates} saved"
 
 
 def each_batch_is_saved_once(trial: Trial) -> Iterator[str]:

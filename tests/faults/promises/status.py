@@ -44,15 +44,12 @@ def waits(trial: Trial) -> Iterator[tuple[str, Span]]:
     """Those of each run, from the first try to submit it on, and those of the cluster as a whole."""
     tries = (call for call in reversed(trial.lines["call"]) if call["op"] == "submit")
     first_tried = {(call["who"], call["key"]): call["began"] for call in tries}
-    last_confirmed = {call["body"]["run"]: call["time"] for call in trial.answers["submit", ""]}
     all_signs = []
     for run, submission in trial.submissions.items():
         calls = trial.statuses(run)
         signs = list(_signs_of_life(calls))
         in_queue = [call["time"] for call in calls if call["body"]["state"] == "queued"]
         submitting = [first_tried[submission["who"], submission["key"]], submission["time"]]
-        if trial.jobs[run].points:  # No time is promised for compiling, which only a sweep takes long for.
-            submitting = [last_confirmed[run]]
         yield from ((run, span) for span in pairwise(sorted(submitting + signs + in_queue)))
         all_signs += signs
     faults = trial.lines["fault"]  # Before the first and after the last, there may be nothing to do.

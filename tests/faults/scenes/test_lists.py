@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pytest
 from qiskit import qpy
 from qiskit.circuit.library import efficient_su2
 
@@ -19,7 +20,8 @@ SAME = "observables", "samples", "state_digest"
 MEMBER_COUNT = 300
 
 
-def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path) -> None:
+@pytest.mark.parametrize("at_last_batch", [True, False], ids=["the last batch's machine", "any machine"])
+def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path, at_last_batch: bool) -> None:
     circuits = [tmp_path / f"{seed}.qasm" for seed in range(MEMBER_COUNT)]
     for seed, path in enumerate(circuits):
         path.write_text(Job("lab", qubits=10, layers=12, max_bond=16, seed=seed).qasm())
@@ -29,7 +31,7 @@ def test_nodes_and_the_leader_die_in_the_middle_of_a_list(tmp_path: Path) -> Non
         expected[7]["state_digest"]
         == result_of("reference", circuits[7], tmp_path, *SETTINGS)["state_digest"]
     )
-    result = result_under_blows(tmp_path, *circuits, *SETTINGS)
+    result = result_under_blows(tmp_path, *circuits, *SETTINGS, at_last_batch=at_last_batch)
     assert [[each[key] for key in SAME] for each in result["members"]] == [
         [each[key] for key in SAME] for each in expected
     ]
@@ -45,8 +47,11 @@ def test_nodes_and_the_leader_die_in_the_middle_of_the_shots_of_a_dynamic_circui
     assert result["trajectory_count"] == sum(result["outcomes"].values()) == MEMBER_COUNT
 
 
-def result_under_blows(tmp_path: Path, *arguments: object) -> Line:
-    """The arguments are those of `bondchain submit`, for a job of MEMBER_COUNT small members."""
+def result_under_blows(tmp_path: Path, *arguments: object, at_last_batch: bool = True) -> Line:
+    """The arguments are those of `bondchain submit`, for a job of MEMBER_COUNT small members.
+
+    The last blow takes a machine. Unless it comes `at_last_batch`, that machine may have no work left.
+    """
     s = Scene(tmp_path, IMPATIENT_S, 3, JOB)
     cluster, environment = s.cluster, environment_for(s.cluster)
     try:
@@ -61,14 +66,21 @@ def result_under_blows(tmp_path: Path, *arguments: object) -> Line:
         s.traps.wait("member")
         assert s.wait_for_event("restart")["gate_index"] > 0
 
-        for moment, layer in ("before commit", 200), ("after commit", MEMBER_COUNT - 1):
+        for moment, layer in (
+            ("before commit", 200),
+            ("after commit", MEMBER_COUNT - 1 if at_last_batch else 280),
+        ):
             s.traps.arm(moment, "kill", where='"event":"batch"')
             s.allow(layer)
             s.traps.wait(moment)
 
-        status = s.wait_for_status("only the last batch to be left", lambda status: len(status["nodes"]) == 1)
+        if at_last_batch:
+            status = s.wait_for_status("only the last batch", lambda status: len(status["nodes"]) == 1)
+        else:
+            status = s.wait_for_status("nodes", lambda status: status["nodes"])
         cluster.kill(next(each["machine"] for each in status["processes"] if each["name"] in status["nodes"]))
-        s.wait_for_event("restart", lambda event: event["attempt"] > status["attempt"])
+        if at_last_batch:
+            s.wait_for_event("restart", lambda event: event["attempt"] > status["attempt"])
         result = s.finish()
 
         saved = sorted(
