@@ -203,10 +203,15 @@ so have stopped its cluster for another hour. The rest is now a second at most (
 In the same seed, a deletion that got no answer was repeated. The second passed the check of access while the first was not yet committed, and was then told "there is no run" with
 409 in place of 404 (`test_commands.py`). The seed is kept.
 
-## Still open
+## A repeated submission was compiled again
 
-**A repeated submission is compiled again,** even if its run exists, and the compiling for a client that has hung up goes on. In seed 82200 of the profile `sweeps`, a client that
-gave up after 20 s needed 248 s to hear of a run that had been done after 28 s. Our own client waits for as long as compiling takes.
+In seed 82200 of the profile `sweeps`, Qiskit took about 20 s to read a circuit on crowded cores, and the client gave up after 20 s. Each new try was compiled from the start, beside those
+that had been given up. So the client needed 248 s to hear of a run that had been done after 28 s. The test was first given more time, which hid that.
+
+The key alone cannot answer a repeat: the same key with another circuit must be refused, and one with other settings retunes or extends its job. So the leader goes by the digest of the whole upload.
+A repeat waits for the earlier try, and is answered at once if the job is confirmed and still as that upload made it (`Repeats` in `service/submitting.py`). A new leader must compile once more.
+
+## Still open
 
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did
 not wait for all nodes before a run whose shards must be spread, which it now does. And it suspends a run that lasts only seconds: held up for 4 s before

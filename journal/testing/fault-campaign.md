@@ -128,7 +128,7 @@ These ran on two cores for a cluster (four for `large`), often shared with anoth
 | `hostile` | 82101, 82102 | 21 | 16.4 s | 9.7 s | | 0 |
 | `large`, with 120 and 155 MB | 82300, 82301 | 25 | 26.5 s | 10.9 s | | 0 |
 | `large` | 82302 | 6 | 15.0 s | 7.6 s | | 0 |
-| `sweeps` | 82200, twice | 14 | 28.8 s | | 11.1 s | 1, [the test's own](fault-test-changes.md#profiles-of-the-campaign); then 0 |
+| `sweeps` | 82200, twice | 14 | 28.8 s | | 11.1 s | 1, [since fixed](bugs-found.md#a-repeated-submission-was-compiled-again); then 0 with looser limits, which are now restored |
 | `old` | 82000 | 15 | 14.9 s | 25.3 s | 7.1 s | 1, the test's own, which cut the load short. Not yet run again |
 | `old` | 82002 | 2 | 24.2 s | 7.6 s | | 0 |
 

@@ -90,7 +90,7 @@ as strict as before. New faults and new tests need no entry.
 | `test_garbage.py` (not listed when it was made) | Its bad packet follows the renamed fields `payload` and `tracked_sites` | They were renamed | As strict: the decoder gets as far as the bad dtype |
 | The simulator's last check of the disks (not listed when it was made) | A failed job may keep its folder `work` | All of a job's runs share that folder | As strict: a failed run could always keep any folder |
 | The traps, and the scenes of `test_blame.py` | Nodes pass for large, unless the trap `small nodes` is set. "Never failed" also runs with the kernel's kills of small nodes. The campaign's nodes load the traps `oom` | [Only the kill of a large node is evidence](../surviving/blame.md), and no test's node is large | The harmful run must fail as before. The new case fails if the size of a node is ignored. Its author and one other have read it |
-| The simulator's sick machines, its observer, `test_seeds.py`, `test_reasons.py`, `test_limits.py`, and one new planted bug | All that is called restored from "the simulator's harmful runs" on, and [below](#a-job-has-members). The observer also finds the changed jobs by itself, where it asked the ledger's code, and requires that no run is erased before its job | Made by two who checked those rows | Each only adds a condition or a case, except that a sick machine's kills are of another kind in two seeds of three. The second checker has read the first one's part. Not yet checked: the second one's, which is the two checks of points, and the seeds with one site at a time |
+| The simulator's sick machines, its observer, `test_seeds.py`, `test_reasons.py`, `test_limits.py`, and one new planted bug | All that is called restored from "the simulator's harmful runs" on, and [below](#a-job-has-members). The observer also finds the changed jobs by itself, where it asked the ledger's code, and requires that no run is erased before its job | Made by two who checked those rows | Each only adds a condition or a case, except that a sick machine's kills are of another kind in two seeds of three. The second checker has read the first one's part. A third has read the second one's (719c9f4, 89e8aa6): the two checks of points and the seeds with one site at a time only add |
 | `test_seeds.py` | Six seeds from 10¹⁸ + 871,503 on are added to those that once failed | [They failed](bugs-found.md#kept-ladders-that-were-listed-a-rung-at-a-time) | It only adds seeds |
 
 ## The lost rack, reviewed
@@ -209,17 +209,20 @@ No limit, timing or seed of an existing test was changed. Seeds 0 to 59, 20 ladd
 | `tests/frontend/test_execution.py` | It ran two caps as two jobs of one `Execution`, which now has one job. It now runs the larger cap alone, at which all its blows were aimed, with the same checks of it. The unharmed neighbour at cap 6 is gone |
 
 **Checked: the simulator is as strict, and `test_execution.py` was weakened and is restored.** The neighbour was not unharmed: it shared the cluster
-whose processes were killed, and its series and state were compared. The test now also runs both caps as a ladder, and compares each. Nobody else has read that case yet.
+whose processes were killed, and its series and state were compared. The test now also runs both caps as a ladder, and compares each. A second reader found that case as strict as the first form.
+
+The row "`scenes/test_lists.py`, later" was added after that check. **It dropped a case, which is restored:** a machine that dies with 20 members to go,
+and may have no work left. The scene now runs both ways.
 
 ## Trajectories
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| The simulator's seeds from 10¹⁰ to 10¹² | They run trajectories, where they ran readings in stretches. No seed of the suite lay there | [Trajectories](../gate/trajectories.md) | Not yet checked |
-| The campaign's load | A seventh researcher, `gus`, submits trajectories. The other six draw what they drew | The same | Not yet checked |
-| `tests/faults/jobs.py`, `caller.py` | A job may be a trajectory, whose reference gets its seed. A site's digest covers its classical bits, if it has any | The same | Not yet checked |
-| `tests/simulation/harness/substitutes.py` | It imports `MemberRunner` from `reference/` | The class moved: see [sweeps](../sharing/sweeps.md) | Not yet checked |
-| `tests/faults/scenes/test_lists.py`, `traps/sitecustomize.py` | A new scene and its trap, in which a worker process crashes during a sweep. The other scene is as it was | [Sweeps](../sharing/sweeps.md) | Not yet checked |
+| The simulator's seeds from 10¹⁰ to 10¹² | They run trajectories, where they ran readings in stretches. No seed of the suite lay there | [Trajectories](../gate/trajectories.md) | As strict. Stretches keep the seeds from 10⁸ on, where all their tests are |
+| The campaign's load | A seventh researcher, `gus`, submits trajectories. The other six draw what they drew | The same | **It changed the workload of seed 72001, which is restored.** That seed failed because all six researchers were stranded at once, and two more make that rarer. The profile `unitary` has those six, and `make faults` runs the seed both ways |
+| `tests/faults/jobs.py`, `caller.py` | A job may be a trajectory, whose reference gets its seed. A site's digest covers its classical bits, if it has any | The same | As strict: other jobs send what they sent, and have the same digests |
+| `tests/simulation/harness/substitutes.py` | It imports `MemberRunner` from `reference/` | The class moved: see [sweeps](../sharing/sweeps.md) | As strict: only an import |
+| `tests/faults/scenes/test_lists.py`, `traps/sitecustomize.py` | A new scene and its trap, in which a worker process crashes during a sweep. The other scene is as it was | [Sweeps](../sharing/sweeps.md) | It only adds |
 
 ## Shots as the members of one job
 
@@ -230,24 +233,48 @@ whose processes were killed, and its series and state were compared. The test no
 | The campaign's load | One more researcher, who submits 150 shots at a time. Like ladders, those runs are not the original of the kept runs. A long campaign must see such a result |
 | `restarts_use_the_newest_manifest` | It skips the history of a job of shots, which has no manifests. `each_batch_is_saved_once` is new, and checks that job instead. All other jobs are checked as before |
 
-**Not yet checked.**
+**Checked: weakened in two places, and restored.** The simulator and the scene are as strict.
+
+| What was lost | What is required now |
+|---|---|
+| Nothing held a restart of shots or of a sweep against what was saved. `each_batch_is_saved_once` does not look at restarts | `restarts_keep_the_saved_batches`: the restart's gate is exactly that of the saved members. A history with a checkpoint is no longer skipped, and a status that counts no members is a breach, where it switched the check off |
+| The load of seed 72001 | See [above](#trajectories) |
+
+**A gap remains.** The witness watches only checkpoints, so in the campaign a batch's two copies are taken on the history's word until the last count of the disks.
 
 ## Points that were never saved
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `tests/simulation/test_lists.py`, the batch that is lost | It expects the batch that ran again under the same digest and size, but with attempt 2 in its name. It expected the very same name | A point's name now has its attempt, so that one which was never saved can be deleted | Not yet checked |
+| `tests/simulation/test_lists.py`, the batch that is lost | It expects the batch that ran again under the same digest and size, but with attempt 2 in its name. It expected the very same name | A point's name now has its attempt, so that one which was never saved can be deleted | As strict. The digest and size are still compared, no other batch may change, and the attempt is now fixed too |
 
 ## Profiles of the campaign
 
 | Test | Change | Reason | Independent check |
 |---|---|---|---|
-| `tests/faults/caller.py` | The record keeps more fields of a status | `each_batch_is_saved_once` read `member_count`, which was not kept, so the checker raised. `copies_are_in_two_racks` looked for `max_bond`, and without it skipped the statuses of ladders. The rest are for the checks below | Not yet checked |
-| `promises/status.py`, `promises/strain.py` | Seven new checks. They read the record afterwards, so the old seeds are held to more and run as before | [Profiles](fault-campaign.md#profiles) | Not yet checked |
-| `campaign.py`, `load.py`, `nemesis.py`, `kept_runs.py`, `cluster.py`, `witness.py`, `jobs.py` | `--profile`. With the default, `plain`, the researchers, draws, waits and limits are the same. The clients' network has a second address | The same | Not yet checked |
-| `losses.py`, `test_check.py` | A column for the time until work resumed, and the worst cases. New lies; the two honest forgeries moved into a list | The same | Not yet checked |
-| The profile `sweeps` | A sweep's submission waits for 120 s, where it waited for 20 s, and the time until it is confirmed, for the last time if it is sent twice, is not held against the 30 s. Its run is, and so are all other submissions | Seed 82200 failed on that: Qiskit took over 20 s to read the circuit on crowded cores. docs/api.md says that a call has no short timeout for this reason. The seed is kept | Not yet checked |
-| `traps/sitecustomize.py`, `tests/simulation/test_stretches.py` | Only names: `_Worker` is `_WorkerProcess`, and `Sweep` is `Traversal` | [One word, one meaning](../code/folders-and-words.md#after-sweeps-and-shots) | Not yet checked |
-| The profile `large` | Chains of 256 and 1,200 sites, where they had 128 and 600, and fewer layers | The states are saved in single precision, so they had 120 MB and 155 MB. The profile's own demand for a checkpoint above 200 MB could never be met. Its seeds had passed | Not yet checked |
-| `wait_for_copies`, in the profile `old` only | It remembers how many points a finished run has, and does not read again the files of kept runs that it has found on enough machines. The limit stays at 120 s | Seed 82000 failed on it. The copies were made after 70 s, by the logs and the disks. But each look took 16 to 38 s, and in the last two the leader did not answer for eight runs within the caller's 1 s. The seed is kept | Not yet checked |
-| `Makefile` | `make faults` ends with seeds 81002, 82200 and 82000 too | [They failed](bugs-found.md#a-leader-that-rested-for-as-long-as-it-had-been-frozen) | Not yet checked |
+| `tests/faults/caller.py` | The record keeps more fields of a status | `each_batch_is_saved_once` read `member_count`, which was not kept, so the checker raised. `copies_are_in_two_racks` looked for `max_bond`, and without it skipped the statuses of ladders. The rest are for the checks below | Stricter: two checks now see what they need |
+| `promises/status.py`, `promises/strain.py` | Seven new checks. They read the record afterwards, so the old seeds are held to more and run as before | [Profiles](fault-campaign.md#profiles) | They only add |
+| `campaign.py`, `load.py`, `nemesis.py`, `kept_runs.py`, `cluster.py`, `witness.py`, `jobs.py` | `--profile`. With the default, `plain`, the researchers, draws, waits and limits are the same. The clients' network has a second address | The same | As strict for `plain`. In the others, a lost rack was excused if the plain load was stranded, whatever the newcomers did. **Now narrowed** to all who take part |
+| `losses.py`, `test_check.py` | A column for the time until work resumed, and the worst cases. New lies; the two honest forgeries moved into a list | The same | As strict: every old lie and truth remains, and time lost is computed as before |
+| The profile `sweeps` | A sweep's submission waits for 120 s, where it waited for 20 s, and the time until it is confirmed, for the last time if it is sent twice, is not held against the 30 s. Its run is, and so are all other submissions | Seed 82200 failed on that: Qiskit took over 20 s to read the circuit on crowded cores. docs/api.md says that a call has no short timeout for this reason. The seed is kept | **Weakened after a failure, and restored:** 20 s for a call, and 30 s from the first try. The system was at fault, and [is mended](bugs-found.md#a-repeated-submission-was-compiled-again) |
+| `traps/sitecustomize.py`, `tests/simulation/test_stretches.py` | Only names: `_Worker` is `_WorkerProcess`, and `Sweep` is `Traversal` | [One word, one meaning](../code/folders-and-words.md#after-sweeps-and-shots) | As strict: only names |
+| The profile `large` | Chains of 256 and 1,200 sites, where they had 128 and 600, and fewer layers | The states are saved in single precision, so they had 120 MB and 155 MB. The profile's own demand for a checkpoint above 200 MB could never be met. Its seeds had passed | Stricter in what it is for: the states are twice as large. No seed had failed, and no limit changed |
+| `wait_for_copies`, in the profile `old` only | It remembers how many points a finished run has, and does not read again the files of kept runs that it has found on enough machines. The limit stays at 120 s | Seed 82000 failed on it. The copies were made after 70 s, by the logs and the disks. But each look took 16 to 38 s, and in the last two the leader did not answer for eight runs within the caller's 1 s. The seed is kept | As strict about copies: the same files, on as many machines, within the same 120 s. A run that had enough copies was never judged again before either. The slow statuses are real, and `work_resumes_in_time` still limits them for the load's own runs |
+| `Makefile` | `make faults` ends with seeds 81002, 82200 and 82000 too | [They failed](bugs-found.md#a-leader-that-rested-for-as-long-as-it-had-been-frozen) | It only adds |
+
+## Not listed when they were made
+
+| Test | Change | Independent check |
+|---|---|---|
+| `test_wide_runs.py`, "pages wait to be opened" | Its parameters are a seed's offset and the sites placed at once, where they were the seed | Stricter: the same 20 seeds with the same two sites, and two that were once stuck. Those were mended in the system |
+| `test_execution.py`, "no point of a ladder is told before" | It also asserts what `fetch` returns | Stricter: the same calls, and the old assertions |
+| `test_client.py`, "the leader is paused in the middle" | It waits for the file `upload1`, where it waited for `upload2` | As strict: parts are now counted from 0, so it is still the circuit |
+| `promises/status.py`, the waits of the cluster as a whole | Those that end before the first fault no longer count | As strict about faults, which is what is promised. Each run's own waits count at all times |
+| `jobs.py`, the reference of a sweep; `caller.py` | Its points are compiled in the checker's own process. The record drops `largest_bond` | As strict: it is the same compiler, and no check reads that field |
+| `test_planted_bugs.py` | An import follows `_Trajectories` | As strict |
+
+## Made by the one who checked the last six sections
+
+| Change | Independent check |
+|---|---|
+| The profile `unitary`, the record's `cast`, `restarts_keep_the_saved_batches` and the second case of the list's scene only add. The two limits of a sweep's submission are as in their first commit | Not yet checked |
