@@ -141,6 +141,7 @@ def error_on_x(*instructions, chances=(1,)):
         ('{"errors": [{"type": "roerror", "probabilities": [[1, 0]]}]}', "readout"),
         (error_on_x(chances=[0.5]), "add up"),
         (error_on_x(chances=[[1]]), "add up"),
+        ('{"errors": [{"type": "roerror", "probabilities": [[1e308, 1e308], [0, 1]]}]}', "add up"),
         (error_on_x(chances=[0.5, 0.5]), "one probability"),
         (error_on_x({"name": "x", "qubits": [1]}), "does not fit"),
         (error_on_x({"name": "cx", "qubits": [0]}), "shape"),

@@ -141,7 +141,7 @@ def _check_width(qubit_count: int) -> None:
 
 
 def _normalised(chances: Sequence[Any]) -> tuple[float, ...]:
-    are_chances = all(isinstance(chance, float | int) and chance >= 0 for chance in chances)
+    are_chances = all(isinstance(chance, float | int) and 0 <= chance <= 1 + TOLERANCE for chance in chances)
     if not (are_chances and abs((total := math.fsum(chances)) - 1) <= TOLERANCE):
         raise Refusal("the probabilities of an error do not add up to 1.", FIX_OF_MODELS)
     return tuple(float(chance / total) for chance in chances)
