@@ -175,3 +175,24 @@ def test_a_point_that_is_far_larger_than_the_typical_one_is_not_run_as_a_small_m
     circuit.rxx(-6 * noise(1).real[0], 26, 13)
     with pytest.raises(RunFailed, match="far more time or memory"):
         bondchain.run(circuit, 4096, "Z26", light_cone=True, parameters=[[1.0], [2.0]], **server)
+
+
+@pytest.mark.parametrize("block", ["if", "for", "box"])
+def test_a_defined_gate_inside_control_flow_gets_each_points_own_value(block):
+    """Qiskit's `assign_parameters` leaves the first value in such a gate for good."""
+    turn, circuit = QuantumCircuit(1), QuantumCircuit(2, 1)
+    turn.ry(ANGLES[0], 0)
+    circuit.measure(0, 0)
+    with {"if": circuit.if_test((0, 0)), "for": circuit.for_loop([0]), "box": circuit.box()}[block]:
+        circuit.append(turn.to_gate(), [1])
+    for angles in [1.0, 2.0], [3.0]:
+        result = bondchain.run(circuit, 2, "Z1", parameters=np.c_[angles], shots=2)
+        assert np.allclose(result.values.ravel(), np.cos(angles))
+
+
+def test_a_defined_gate_in_a_nested_block_gets_each_value_of_a_loops_index():
+    turn, circuit = QuantumCircuit(1), QuantumCircuit(1)
+    turn.ry(ANGLES[0], 0)
+    with circuit.for_loop([1, 2]) as index, circuit.box():
+        circuit.append(turn.to_gate({ANGLES[0]: index}), [0])
+    assert np.allclose(bondchain.run(circuit, 2).values, np.cos(1 + 2))

@@ -242,7 +242,7 @@ class CallCollector:
                 self._call(gate, [], qubits)
             return
         for value in values:
-            bound = body if variable is None else body.assign_parameters({variable: value}, strict=False)
+            bound = body if variable is None else with_values(body, {variable: value})
             self.add(bound, qubits, bits, repeats * count)
 
     def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
@@ -347,6 +347,28 @@ class GateConverter:
         if outline is not None:
             self._known[outline] = gate, None
         return gate
+
+
+def with_values(circuit: QuantumCircuit, values: Any) -> QuantumCircuit:
+    """As `assign_parameters`. That would bind the gates inside control flow in the original too, for good."""
+    copy = _with_own_blocks(circuit)
+    copy.assign_parameters(values, inplace=True, strict=False)
+    return copy
+
+
+def _with_own_blocks(circuit: QuantumCircuit) -> QuantumCircuit:
+    """Qiskit's copy of a circuit, even a deep one, shares the blocks of its control flow."""
+    copy = circuit.copy_empty_like()
+    for item in circuit.copy().data:
+        operation: Any = None if item.is_standard_gate() else item.operation
+        if isinstance(operation, qk.ControlFlowOp):
+            blocks = list(map(_with_own_blocks, operation.blocks))
+            copy._append(item.replace(operation=operation.replace_blocks(blocks)))
+            continue
+        if type(operation) is qk.Instruction and operation.is_parameterized() and operation.definition:
+            operation.definition = _with_own_blocks(operation.definition)
+        copy._append(item)
+    return copy
 
 
 def is_channel(operation: Any) -> bool:

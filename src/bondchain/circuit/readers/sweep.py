@@ -13,7 +13,7 @@ from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.qasm import load_with_inputs
-from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
+from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit, with_values
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
 from bondchain.mps.tensor import Array
@@ -40,7 +40,7 @@ def bound(circuit: QuantumCircuit, values: Array) -> QuantumCircuit:
     """The circuit at one point, whose values are in the order of `circuit.parameters`."""
     check_count(circuit, len(values))
     try:
-        at_point = circuit.assign_parameters(values)
+        at_point = with_values(circuit, values)
     except Exception as error:  # Each gate may raise what it likes.
         raise Refusal(f"Qiskit cannot bind these values: {error}.", "correct them.") from None
     at_point.name = circuit.name
