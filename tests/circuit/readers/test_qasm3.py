@@ -21,6 +21,7 @@ WRITTEN_OUT = {
     "const float d = sqrt(0.25); gate g(a) w { rx(a * d) w; } g(3) q[1 << 1];": "rx(1.5) q[2];",
     "int k = 1; for int i in [0:1] { k += 1; h q[k]; }": "h q[2]; h q[3];",
     "const uint[2] k = 7; switch (k) { case 1, 2 { h q[0]; } case 3 { h q[1]; } }": "h q[1];",
+    "gate g w { h w; } switch (1) { case 1 { g q[1]; } default { g q[0]; } }": "h q[1];",
     "for int i in [0:1] { h q[i:i + 1]; t q[{i}]; }": "h q[0]; t q[0]; h q[2]; t q[1];",
     "for int i in [0:3] c[3 - i] = measure q[i];": "".join(f"c[{3 - i}] = measure q[{i}];" for i in range(4)),
 }

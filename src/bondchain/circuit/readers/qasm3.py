@@ -87,6 +87,11 @@ def _rename(tree: ast.Program) -> None:
         def visit_QuantumGate(self, node: ast.QuantumGate) -> None:
             node.name.name = own.get(node.name.name, node.name.name)
 
+        def visit_SwitchStatement(self, node: ast.SwitchStatement) -> None:
+            self.generic_visit(node)  # That finds the default, but not the cases.
+            for _, body in node.cases:
+                self.visit(body)
+
     # The importer binds a gate's parameters in alphabetical order, so `gate g(z, a)` would get them swapped.
     # It also trips over a name that two definitions share.
     for number, node in enumerate(tree.statements):
