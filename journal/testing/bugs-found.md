@@ -2,6 +2,22 @@
 
 Each entry gives the bug, how it was found, and the test that keeps it out.
 
+## By mixing features
+Orders of qubits, sweeps, light cones, dynamic circuits and noise were built side by side, and each was tested by itself. We then mixed them at random, through the
+public calls, against state vectors and density matrices. The targets `readings` and `trajectories` of `tests/fuzz` are a short form of that.
+We expected faults between an order and a reading, or between routing and an event, and found none. Every wrong answer came from the edge with Qiskit.
+
+| Bug | Found by | Regression test |
+|---|---|---|
+| A defined gate or a `PauliEvolutionGate` inside `if`, `for` or `box` had the first point's value at every point of a sweep, and in a nested block a loop's first index. Qiskit's copies of a circuit share such blocks, so binding one binds all | A case by hand. The generator had only standard gates there | `test_a_defined_gate_inside_control_flow_gets_each_points_own_value` |
+| A noise model that named `xx_plus_yy` had no effect, as Qiskit gives that gate a label. A labelled measurement or reset had no noise either, and in Aer it has | The generator, and cases by hand beside Aer | `test_only_the_users_label_on_a_gate_hides_it_from_the_model` |
+| A sweep of exported OpenQASM 3 gave its columns to the wrong parameters, as `_v_10_` sorts before `_v_1_` | The command line, against QPY | `test_an_exported_circuit_takes_its_values_in_the_order_of_the_original` |
+| The `Sampler` and the `Backend` gave 0 for a bit that was assigned, if nothing was measured | The generator | `test_a_bit_that_is_only_assigned_is_counted` |
+| A gate that an OpenQASM 3 file defined was unknown in the cases of a `switch` | The generator | `test_what_is_known_beforehand_is_worked_out` |
+
+Two are left. Qiskit exports a `PauliEvolutionGate` whose time is an expression as OpenQASM 3 that applies the expression twice, and we run the file as it is
+written: QPY is right. And the cost of a shot is estimated from shot 0, so a circuit whose rare branch is far more entangled can overrun what was set aside for it.
+
 ## By the simulator
 A seed tells its story only on the code of its day. The seeds stay in `tests/simulation/test_seeds.py`, and the
 named tests, which script the same fault, are in `tests/simulation/test_old_bugs.py`. Each failed before its fix.
