@@ -37,6 +37,8 @@ So each thread of a node hands its member to a *worker* process (`runtime/member
 
 - **A worker's death is its node's.** The node raises the same signal in itself. So the flight recorder names the member, and quarantine needed no new rule.
   The workers' CPU time and memory count as the node's. On one host, a dead worker's members are simply run again.
+- **A worker that has members and uses no CPU time for 5 s is replaced,** and they run again. At first the node's own check for hung tasks was trusted with that.
+  But it is ten times as patient while any task computes, and a frozen worker so held up its job for 25 s, in a cluster with a grace period of 3 s.
 - **Workers are started afresh, and not forked** from the caller, whose other threads may hold locks. That is most of the 0.3 s that a first sweep loses.
   It also means that a node whose files are upgraded under it fails its lists, with a message, until it is started again.
 - **Shots from a saved state stay on the node's threads,** as each worker would need a copy of the state.

@@ -6,10 +6,13 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import psutil
 import pytest
+from msgspec import msgpack
 from qiskit import QuantumCircuit, qasm3, qpy
 from qiskit.quantum_info import Statevector
 
@@ -19,8 +22,10 @@ from bondchain.errors import BadInput, RunFailed
 from bondchain.frontend import execution
 from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
+from bondchain.mps.gate import Truncation
 from bondchain.primitives import Estimator
 from bondchain.reference.fingerprint import noise
+from bondchain.results.result import Result
 from bondchain.runtime.members import pool
 from bondchain.system.children import MEMBER_WORKER, usable_cores
 from tests.circuit.test_sweep import ANGLES, points_for
@@ -89,6 +94,24 @@ def test_workers_give_the_same_bits_even_if_they_are_killed(in_workers, monkeypa
     pool.stop()
     monkeypatch.setattr(execution.Execution, "_check_cancelled", kill_once)
     assert list(map(bits, bondchain.run(hopping(), 4, parameters=VALUES))) == expected and killed
+
+
+def test_a_frozen_worker_is_replaced_and_its_member_runs_again(tmp_path, monkeypatch):
+    monkeypatch.setattr("bondchain.runtime.members.LOOK_EVERY_S", 0.2)
+    compiled = compile_job(make_job(hopping(), 4, ()).for_points(VALUES), tmp_path / "list")
+    with compiled.path.open("rb") as file:
+        point = compiled.listed.circuit(0, file)
+    pool.stop()
+    expected = pool.run(point, Truncation(4))
+    (worker,) = workers_of(os.getpid())
+    worker.suspend()
+    with ThreadPoolExecutor(1) as thread:
+        try:
+            again = thread.submit(pool.run, point, Truncation(4)).result(timeout=120)
+        finally:
+            with suppress(psutil.NoSuchProcess):
+                worker.kill()
+    assert bits(msgpack.decode(again, type=Result)) == bits(msgpack.decode(expected, type=Result))
 
 
 def test_jobs_at_once_share_one_worker_for_each_core(in_workers):

@@ -33,12 +33,13 @@ WORKER_START_S, WORKER_BYTES = 0.4, 2**26
 CHUNK_S = 0.03  # So much work is sent at once, by the clock, which makes the wait between two negligible.
 MOST_TRIES = 3  # Of members whose worker dies.
 POLL_S = 0.2
+LOOK_EVERY_S, LOOKS_UNTIL_HUNG = 1.0, 5  # At a worker that has members, and uses no CPU time at all.
 _FAILURES = {"refusal": BadInput, "memory": MemoryError, "bug": RuntimeError}
 
 
 class WorkerDied(Exception):
     def __init__(self, exit_code: int) -> None:
-        """As `Popen.returncode`. It is 0 if the worker had only been idle for too long."""
+        """As `Popen.returncode`. It is 0 if the worker had only been idle for too long, or hung."""
         super().__init__(f"signal {-exit_code}" if exit_code < 0 else f"exit code {exit_code}")
         self.exit_code = exit_code
 
@@ -52,8 +53,11 @@ class _WorkerProcess:
         self.connection = Connection(ours.detach())
         self._cpu_clock, self._cpu_s = ctypes.c_int(), 0.0
         ctypes.CDLL(None).clock_getcpuclockid(self.child.process.pid, ctypes.byref(self._cpu_clock))
+        self._has_work = self._has_hung = False
+        threading.Thread(target=self._end_if_hung, name="worker's watchdog", daemon=True).start()
 
     def send(self, circuits: list[ListedCircuit], truncation: Truncation) -> None:
+        self._has_work = True
         with suppress(ConnectionError):
             self.connection.send_bytes(pickle.dumps((circuits, truncation)))
 
@@ -61,12 +65,28 @@ class _WorkerProcess:
         try:
             reply = msgpack.decode(self.connection.recv_bytes(), type=WorkerReply)
         except (EOFError, OSError):
-            raise WorkerDied(self.child.process.wait()) from None
+            exit_code = self.child.process.wait()
+            raise WorkerDied(0 if self._has_hung else exit_code) from None
+        self._has_work = False
         if reply.arithmetic != own_arithmetic():
             raise RunFailed("bondchain's code has changed since this process started. Start it again.")
         if reply.failure:
             raise _FAILURES[reply.failure[0]](reply.failure[1])
         return reply.results
+
+    def _end_if_hung(self) -> None:
+        """The node cannot tell that one worker stands still, for as long as its other tasks compute.
+
+        This counts looks and not seconds, so that a pause of the whole machine is not held against a worker.
+        """
+        still_count, before_s = 0, self.cpu_s()
+        with suppress(OSError):  # The connection has been closed.
+            while still_count < LOOKS_UNTIL_HUNG:
+                time.sleep(LOOK_EVERY_S)
+                is_awaited, used_s = not self.connection.poll() and self._has_work, self.cpu_s()
+                still_count, before_s = still_count + 1 if is_awaited and used_s == before_s else 0, used_s
+            self._has_hung = True
+            self.child.process.kill()
 
     def cpu_s(self) -> float:
         with suppress(OSError):  # It has ended.
