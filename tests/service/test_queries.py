@@ -93,6 +93,19 @@ def test_a_suspended_run_gives_up_its_nodes_shows_its_series_so_far_and_ends_rig
     assert client.status(run).truncation_error == pytest.approx(expected.truncation_error)
 
 
+def test_the_shots_so_far_are_a_smaller_job_with_the_same_seed(cluster, tmp_path):
+    (program := tmp_path / "program").write_bytes(random_chain(0, 10, 30).to_bytes())
+    client = cluster.user().client
+    run = client.submit(program, submission(16, request=Request(shots=20_000, seed=1)))
+    eventually(lambda: b'"first":0,' in client.history(run))
+    client.cancel(run)
+    so_far = client.result(run, partial=True)
+    assert 0 < so_far.trajectory_count < 20_000
+    fewer = Request(shots=so_far.trajectory_count, seed=1)
+    expected = client.wait(client.submit(program, submission(16, request=fewer)))
+    assert (so_far.plain_samples, so_far.observables) == (expected.plain_samples, expected.observables)
+
+
 def test_large_shots_have_a_start_and_a_result_after_the_first_of_them(cluster, tmp_path, monkeypatch):
     (program := tmp_path / "program").write_bytes(random_chain(0, 18, 40).to_bytes())
     client = cluster.user().client
