@@ -35,7 +35,9 @@ class Upload:
         for name, paths in self.parts.items():
             for path in paths:
                 hasher.update(repr((name, path.stat().st_size)).encode())
-                hasher.update_mmap(path)
+                with path.open("rb") as file:  # In pieces, as a mapped file would count as our memory.
+                    while piece := file.read(2**20):
+                        hasher.update(piece)
         return hasher.digest()
 
 
