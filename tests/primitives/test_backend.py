@@ -5,7 +5,7 @@ import copy
 import numpy as np
 import pytest
 from qiskit import ClassicalRegister, QiskitError, QuantumCircuit, QuantumRegister, transpile
-from qiskit.circuit import Clbit
+from qiskit.circuit import Clbit, Parameter
 from qiskit.circuit.library import PauliEvolutionGate, QFTGate
 from qiskit.primitives import BackendEstimatorV2, BackendSamplerV2
 from qiskit.providers import JobStatus
@@ -112,3 +112,10 @@ def test_a_bit_that_is_only_assigned_is_counted():
     circuit = QuantumCircuit(1, 2)
     circuit.store(circuit.clbits[1], True)
     assert Backend(2).run(circuit, shots=3).result().get_counts() == {"10": 3}
+
+
+def test_unbound_parameters_are_refused_with_the_fix():
+    circuit = QuantumCircuit(1)
+    circuit.ry(Parameter("angle"), 0)
+    with pytest.raises(BadInput, match="assign_parameters"):
+        Backend(2).run(circuit)

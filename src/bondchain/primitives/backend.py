@@ -95,7 +95,10 @@ class Backend(BackendV2):  # type: ignore[misc]
         if unknown := given.keys() - self.options.keys():  # To ignore one could give a wrong answer.
             raise BadInput(f"the backend has no option {min(unknown)}.", f"use {', '.join(self.options)}.")
         chosen = {**self.options, **given}
-        circuits = [run_input] if isinstance(run_input, QuantumCircuit) else run_input
+        circuits = [run_input] if isinstance(run_input, QuantumCircuit) else list(run_input)
+        if unbound := [circuit.name for circuit in circuits if circuit.num_parameters]:
+            fix = "give them values with assign_parameters, or use the Sampler, which runs a sweep."
+            raise BadInput(f"{unbound[0]} has unbound parameters.", fix)
         pubs = [SamplerPub(circuit, shots=chosen["shots"]) for circuit in circuits]
         launcher, as_experiment = self._launcher(chosen), partial(_experiment, memory=chosen["memory"])
         work = work_for_shots(launcher, pubs, chosen["seed_simulator"], as_experiment)
