@@ -227,6 +227,12 @@ that had been given up. So the client needed 248 s to hear of a run that had bee
 The key alone cannot answer a repeat: the same key with another circuit must be refused, and one with other settings retunes or extends its job. So the leader goes by the digest of the whole upload.
 A repeat waits for the earlier try, and is answered at once if the job is confirmed and still as that upload made it (`Repeats` in `service/submitting.py`). A new leader must compile once more.
 
+## A wait that forgot a machine which was declared gone
+
+In seed 10¹⁵ + 914,698 one holder of a shard lost power, and the other was destroyed and declared gone some seconds later. The leader counted the wait from the last word of the machines
+that might still have the shard, which was now only the first. So it retired the checkpoint 5 s after it had been in reach, where it must wait for 9 s. That cost work, and no answer.
+The wait now begins with the last word of any holder that is not listed (`test_saving.py`). The seed is kept.
+
 ## Still open
 
 **`tests/service/test_queries.py` failed once, and its log is lost.** It then passed 36 times in a row on four crowded cores. It had two races of its own. It did

@@ -60,6 +60,22 @@ def test_jumps_of_the_leaders_clock_do_not_shorten_the_wait_for_a_checkpoint(jum
         cluster.finish()
 
 
+def test_the_wait_for_a_checkpoint_begins_with_its_last_holder_even_if_that_is_declared_gone():
+    with scene(machine_count=4) as cluster:
+        cluster.submit()
+        first, second = cluster.until(lambda: holders_without_the_leader(cluster))
+        with pytest.MonkeyPatch.context() as patch:  # Nobody can make another copy meanwhile.
+            for process in cluster.living():
+                patch.setattr(process.disk, "_fetch", unreachable)
+            switch_off(cluster, [first])
+            cluster.world.run_for(5)
+            switch_off(cluster, [second])
+        cluster.world.run_for(4)
+        cluster.world.spawn(insist(cluster, Declare(second, "gone")))
+        cluster.until(lambda: cluster.world.tally["history: retired"], within_s=15)  # The observer times it.
+        cluster.finish()
+
+
 def test_a_costly_checkpoint_is_waited_for_as_long_as_it_would_take_to_compute_again():
     with scene(machine_count=4) as cluster:
         cluster.submit(depth=1000, checkpoint_every_s=40)

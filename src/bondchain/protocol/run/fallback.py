@@ -57,9 +57,11 @@ def retire_if_overdue(draft: Draft, roster: Roster, fallback: Fallback) -> bool:
     saved, skipped = draft.saved, fallback.skipped
 
     def missed_s(shard: Shard) -> float:
-        """Since the last machine that may still have this shard could be asked for it."""
-        silent = (machine for machine in saved.copies[shard.file] if roster.has(machine, shard.file) is None)
-        return min(map(roster.unlisted_s, silent), default=0.0)
+        """Since any of its holders could be asked for it, even one that has since been declared gone."""
+        holders = saved.copies[shard.file]
+        silent = [machine for machine in holders if roster.has(machine, shard.file) is None]
+        unlisted = [machine for machine in holders if not roster.is_listed(machine)]
+        return min(map(roster.unlisted_s, silent + unlisted)) if silent else 0.0
 
     # A checkpoint has been out of reach for as long as any one of its shards has.
     longest_missed = [max(shards_out_of_reach(roster, each.shards), key=missed_s) for each in skipped]
