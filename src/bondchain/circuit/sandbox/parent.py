@@ -125,8 +125,9 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
     if reply.traceback:
         raise RuntimeError(f"the compiler failed on {name}:\n{reply.traceback}")
     raise BadInput(
-        f"{name}: reading it crashed, or needed more than {limits.memory_bytes / 2**30:.3g} GiB of memory.",
-        "check that the file is whole, and look for huge registers, definitions or expressions.",
+        f"{name}: reading it crashed, was killed, "
+        f"or needed more than {limits.memory_bytes / 2**30:.3g} GiB of memory.",
+        "try again. If it recurs, look for a damaged file, or huge registers, definitions or expressions.",
     )
 
 
