@@ -9,6 +9,7 @@ from functools import cache, cached_property, lru_cache
 from pathlib import Path
 
 import numpy as np
+import xxhash
 from msgspec import DecodeError, Struct, msgpack
 
 from bondchain.circuit import library
@@ -165,4 +166,5 @@ def compiler_digest() -> str:
     """Of the passes after reading. The arithmetic fingerprint leaves them out, as a program is its input."""
     here = Path(__file__).parent
     paths = [*here.glob("*.py"), *here.glob("chain/*.py"), *here.glob("symmetry/*.py")]
-    return despite_parser_race(lambda: python_digest(paths, here / "__pycache__" / "code_digest"))
+    of_python = despite_parser_race(lambda: python_digest(paths, here / "__pycache__" / "code_digest"))
+    return xxhash.xxh3_64_hexdigest(of_python.encode() + (here / "_loops.c").read_bytes())

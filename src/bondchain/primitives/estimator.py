@@ -105,7 +105,8 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
             return self._launcher.job(point, pub.precision, observables=tuple(own))
 
         is_mixed = points and self._is_dynamic(points[0])
-        shots = max(2, math.ceil((pub.precision or PRECISION_OF_MEANS) ** -2)) if is_mixed else 0
+        precision = max(pub.precision or PRECISION_OF_MEANS, 1e-9)  # So many shots are refused in any case.
+        shots = max(2, math.ceil(precision**-2)) if is_mixed else 0
         return PubWork(list(map(job, points, wanted)), finish)
 
     def _is_dynamic(self, point: PubPoint) -> bool:

@@ -38,6 +38,7 @@ def test_what_is_known_beforehand_is_worked_out(text, plain):
     ("text", "words"),
     [
         ("const int n = 4000000000; qubit[n] r;", "too large"),
+        ("int[4] k = 7; k += 1; rx(k) q[0];", "8 does not fit an int[4]"),
         ("const int n = 4000000000; bit[n] d;", "too large"),
         ("x q[9 ** 9 ** 9];", "too large"),
         ("for int i in [0:10**6] { for int j in [0:10**6] x q[(i + j) % 4]; }", "unfolds"),

@@ -173,7 +173,10 @@ class _Evaluator(ValueResolver):
         if isinstance(kind, ast.IntType | ast.UintType | ast.BitType):
             if _is_measured(value):
                 return expr.cast(_lift(value), Uint(size or max(INTEGER_BITS, _width(_lift(value)))))
-            return int(value) % 2**size if size and not isinstance(kind, ast.IntType) else int(value)
+            is_signed = isinstance(kind, ast.IntType)
+            if size and is_signed and not -(2 ** (size - 1)) <= int(value) < 2 ** (size - 1):
+                raise ConversionError(f"{int(value)} does not fit an int[{size}]: make it wider", kind)
+            return int(value) % 2**size if size and not is_signed else int(value)
         if isinstance(kind, ast.FloatType | ast.AngleType) and not _is_measured(value):
             return float(value) % math.tau if isinstance(kind, ast.AngleType) else float(value)
         raise ConversionError("a value of this type is not supported here", kind)
