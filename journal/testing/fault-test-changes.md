@@ -277,5 +277,5 @@ and may have no work left. The scene now runs both ways.
 
 | Change | Independent check |
 |---|---|
-| The profile `unitary`, the record's `cast`, `restarts_keep_the_saved_batches` and the second case of the list's scene only add. The two limits of a sweep's submission are as in their first commit | Not yet checked |
+| The profile `unitary`, the record's `cast`, `restarts_keep_the_saved_batches` and the second case of the list's scene only add. The two limits of a sweep's submission are as in their first commit | Read: they only add, and the two limits are those of 4853641 |
 | Seed 10¹⁵ + 914,698 joins those that once failed, with a new scripted test | It only adds a seed |
