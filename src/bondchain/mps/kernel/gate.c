@@ -33,7 +33,6 @@
 #define CLEAR_SHARE 1e-8          /* A share of the weight that is far from GRAM_RESOLUTION. */
 #define LOG_OF_NOTHING -800       /* As in fidelity.py. */
 #define THREADS_FROM 192          /* Below this bond, waking a thread takes longer than its task. */
-#define WARM_THREADS_FROM 80000   /* Entries of both sites. A warm gate, mostly products, gains sooner. */
 #define MOST_SHARED 64            /* More components than this are too small to be tasks. */
 #define MERGE_ROWS 256
 #define MERGE_COLUMNS (16 * LANES)
@@ -141,9 +140,10 @@ static double merge(Work *work, Gate *g) {
     return weight;
 }
 
-INLINE Size smaller_outer_bond(const Gate *g) { return MIN(g->left.left, g->right.right); }
 /* The cap, unless the pair cannot have so many Schmidt values. */
-INLINE Size largest_bond(const Gate *g) { return MIN(g->settings.max_bond, 2 * smaller_outer_bond(g)); }
+INLINE Size largest_bond(const Gate *g) {
+    return MIN(g->settings.max_bond, 2 * MIN(g->left.left, g->right.right));
+}
 
 static void add_turned(Matrix to, Complex turn, Matrix old) {
 #define ADD_TURNED(a, j, z)                                                                                  \
@@ -305,15 +305,15 @@ static Route try_route(Work work, Gate *g) {
 }
 
 static Route run_route(Gate *g, Route route) {
-    Size side = 2 * LANES, doubles = 0, entries = g->left.entry_count + g->right.entry_count;
-    bool is_large_and_warm = g->settings.is_warm && entries >= WARM_THREADS_FROM;
-    int threads = is_large_and_warm || smaller_outer_bond(g) >= THREADS_FROM ? g->settings.threads : 1;
+    int threads = MIN(g->left.left, g->right.right) < THREADS_FROM ? 1 : g->settings.threads;
     g->is_shared = threads > 1 && g->plan.count > 1 && g->plan.count <= MOST_SHARED;
+    Size side = 2 * LANES, doubles = 0;
     for (Component *c = g->plan.components; c < g->plan.components + g->plan.count; c++) {
         side = MAX(side, MAX(c->rows, c->columns) + 2 * LANES);
         doubles += doubles_for(*c, route, g->is_shared) + (g->is_shared ? 64 * side + 1024 : 0);
     }
-    if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE) doubles += 2 * entries;
+    if (g->left.is_single != IS_SINGLE || g->right.is_single != IS_SINGLE)
+        doubles += 2 * (g->left.entry_count + g->right.entry_count);
     Work work;
     Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
