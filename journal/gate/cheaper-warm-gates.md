@@ -145,6 +145,50 @@ These were timed on gates from all stages of one run at cap 256, with the builds
 | Skipping rotations by small angles | None | No |
 | Repeating fewer projections, with a looser probe | None, and then −8% as probes fail | No |
 
+## What idle cores do for a warm gate
+
+On 32 cores, `steps/256` takes about 20 ms a layer, and keeps only 9 cores busy on average. That is about one gate's time on one thread, so we guessed that a fault kept idle cores from helping.
+We found none. We timed every gate and its stages on two virtual machines of 8 EPYC cores. **Nothing here ran on 32 cores, and no change was kept.**
+
+**The mean hides how the run goes.** In one run of that case the gates took 476 s of CPU time, and their longest chain took 41 s. So without help, no number of cores is more than 11.5 times as fast as one.
+Two thirds of the gates have an outer bond below 128. Nearly all of that chain is the 984 gates on it whose bonds are 192 or more, and those at the cap took 40 ms there, against a mean of 30.
+So a layer of that stage costs about twice the mean layer, and has about 20 large gates, which leaves few cores to help each.
+
+**Help is real, but small.** Each gate of `wide_steps` drew at random whether to share, so both kinds met the same noise. Mean ms of warm gates with outer bonds from 192, scaled to bond 256:
+
+| Qubits, on 8 cores | Shares | All | CPU | Merging | U†θ and the head | Gram-Schmidt | θV | The rest |
+|---|---|---|---|---|---|---|---|---|
+| 20, most cores idle | No | 26.8 | 26.7 | 5.5 | 8.1 | 3.9 | 5.5 | 3.7 |
+| | Yes | **16.3** | 33.2 | 3.6 | 3.0 | 3.5 | 2.4 | 3.8 |
+| 26, few idle | No | 32.1 | 31.5 | 6.4 | 9.5 | 4.7 | 6.9 | 4.7 |
+| | Yes | **25.7** | 35.0 | 4.6 | 5.7 | 5.6 | 5.0 | 4.7 |
+
+At 22 and 24 qubits the gains were 1.53 and 1.47. Gram-Schmidt is a chain of small products, and gains next to nothing. The rest (guesses, rotations, sorting, the probe and copies) runs on one thread.
+Together they are over a quarter of the gate. Merging has only two tasks at this bond.
+
+| Attempt, drawn for each gate likewise | The gate's time, at 20, 22, 24 and 26 qubits (±2%) |
+|---|---|
+| Merging's two tasks share their products in turn | −6, −1, −1, +4% |
+| Gram-Schmidt shares nothing | +4, 0, +3, −3% |
+| A third as many tasks in a product | −2, 0, +5, +4% |
+| Tasks of at least 96 rows, not 48 | +7, +3, +4, +2% |
+| Products shared from 2²³ terms, not 2²¹ | +4, −1, −2, −2% |
+
+Smaller tasks, and helpers that spin for 1 ms, showed no gain in whole runs, which varied by 10% or more.
+
+**Threads below bond 192 are a trade.** Commit efc05fd let a warm gate share if its sites have 80,000 entries, as at a dense bond of 142. Median seconds of three or four runs in turn, with the same bits:
+
+| Circuit, qubits × layers, on 8 cores | Cap | Before | With it |
+|---|---|---|---|
+| `steps`, 22 × 1,800 | 256 | 10.4 | 8.9 |
+| `wide_steps`, 22 × 200 | 176 | 2.11 | 1.89 |
+| `wide_steps`, 22 × 200 | 144 | 1.24 | 1.22 |
+| `steps`, 64 × 1,100, all cores busy | 160 | 4.48 | 4.50 |
+| `wide_steps`, 64 × 130, all cores busy | 176 | 3.70 | **3.92** |
+
+We dropped it for the last row, and because it would shorten the longest chain of `steps/256` by only 1 to 2% (projected from the timed gates). Our reading of that row is that a product which may be shared is cut into
+about three tasks even when no core is idle, and each packs the same panel again. The next thing to try is not to cut it then. That might also help busy nodes at bond 256.
+
 ## What is left
 
 - A gate of operator rank 2, such as `rzz`, never needs θ, and would take about 10 units for 14. It would be a second route, for some gates only, and we did not build it.
