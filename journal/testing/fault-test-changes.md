@@ -279,3 +279,6 @@ and may have no work left. The scene now runs both ways.
 |---|---|
 | The profile `unitary`, the record's `cast`, `restarts_keep_the_saved_batches` and the second case of the list's scene only add. The two limits of a sweep's submission are as in their first commit | Read: they only add, and the two limits are those of 4853641 |
 | Seed 10¹⁵ + 914,698 joins those that once failed, with a new scripted test | It only adds a seed |
+
+Each restored seed then ran once, with no breach: 72001 with its six researchers (29 faults), and 82200 with its first limits (7 faults). In the second, three submissions
+ran into their 20 s, and the next try to the same leader was answered within 4 s.
