@@ -129,8 +129,10 @@ These ran on two cores for a cluster (four for `large`), often shared with anoth
 | `large`, with 120 and 155 MB | 82300, 82301 | 25 | 26.5 s | 10.9 s | | 0 |
 | `large` | 82302 | 6 | 15.0 s | 7.6 s | | 0 |
 | `sweeps` | 82200, twice | 14 | 28.8 s | | 11.1 s | 1, [since fixed](bugs-found.md#a-repeated-submission-was-compiled-again); then 0 with looser limits, which are now restored |
-| `old` | 82000 | 15 | 14.9 s | 25.3 s | 7.1 s | 1, the test's own, which cut the load short. Not yet run again |
+| `old` | 82000 | 15 | 14.9 s | 25.3 s | 7.1 s | 1, the test's own, which cut the load short |
 | `old` | 82002 | 2 | 24.2 s | 7.6 s | | 0 |
+
+After the fixes, seeds 72001, 81002, 82000 and 82200 ran once more at 285dae3, side by side and with the restored limits. None had a breach.
 
 **Wrong guesses.** The large states were sized for double precision, and were half as large on disk. Only a missing count showed that. A sweep was thought to compile at once, like the rest of the load.
 
