@@ -171,3 +171,11 @@ at every turn. And the sites that each tick calls back could take turns with the
 
 **Unsound staircases harm only their owner.** They give a wrong state, as a wrong circuit does. Runs share only caches of pure functions, and files that are named by their content.
 The fuzzer's target `staircases` puts steps and draws anywhere. No case in 2,555, under the sanitisers, crashed, raised, or had other bits in the native loop than in the reference.
+
+## At the lab's depth and width
+
+These were run once each at ab184f7, with nothing truncated. A truncated trajectory has not been held against an exact answer at either size.
+
+- Random gates on 10 qubits for 4,000 layers, with 1,308 measurements. A state vector that was given the same outcomes agreed on every ⟨Z⟩ to 9e-15.
+  The probabilities of the outcomes that were drawn fitted Born's rule, within 1.2 standard deviations.
+- A GHZ state of 1,500 qubits, with all but its ends measured along X and the phase corrected by feed-forward. Over four shots, the ends had ⟨XX⟩ = ⟨ZZ⟩ = 1.
