@@ -16,7 +16,7 @@ FAR_OFF_SAMPLES = 700  # From each family, of the values whose error is gross. N
 MOST_MISSES = 0.035  # In any one family.
 FAR_OFF_PENALTY, FAMILY_PENALTY = 60.0, 150.0
 # See journal/readout/error-bars.md.
-SET_BY_HAND = {"most_added", "blocked", "edge", "cutoff", "cutoff_exponent"}
+SET_BY_HAND = {"most_added", "blocked", "edge"}
 
 
 def fit(families: dict[str, Cases]) -> dict[str, float]:

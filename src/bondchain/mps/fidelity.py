@@ -3,8 +3,15 @@
 A gate that discards a share ε of the weight moves the state by an amplitude √ε. If successive gates move it
 in unrelated directions, their weights add, which gives the *estimate*, Π (1 − ε). But small Trotter steps cut
 off the same direction again and again, and then amplitudes add. The *pessimistic fidelity* assumes that they
-do on each bond, and that different bonds are unrelated. It also counts what single precision blurs.
-Neither is a bound: see docs/accuracy.md.
+do along every chain of gates, of which each shares a qubit with the next. Cuts that no such chain joins are
+orthogonal. So a cut of amplitude a costs a² + 2 a p, where p is the largest sum of amplitudes on any chain
+that leads to it. A bond keeps that as the square of its own Σ a, and the rest as its *interference*. The
+amplitudes also count what single precision blurs.
+
+A trajectory's outcomes can select the very part of the state that was cut. If their chance was P, that
+*magnifies* the loss by up to 1/P. Over many trajectories this cancels, so their mean is not magnified.
+
+Neither figure is a bound: see docs/accuracy.md.
 """
 
 import math
@@ -12,6 +19,8 @@ import math
 from bondchain.mps.site import Site
 
 DOUBTFUL_FIDELITY = 0.5
+# Each fair coin halves P. But as the mean magnification is 1, only one trajectory in so many can have more.
+MOST_MAGNIFICATION = 1e5
 LOG_OF_NOTHING = -800.0  # Stands for log 0, which JSON cannot hold. Its exponential is exactly 0.
 
 WIPED_OUT_WARNING = (
@@ -21,14 +30,19 @@ WIPED_OUT_WARNING = (
 )
 
 
-def pessimistic_log(discarded_amplitude: float, log_fidelity: float) -> float:
+def pessimistic_log(discarded_amplitude: float, interference: float, log_fidelity: float) -> float:
     """One bond's term in the logarithm of the pessimistic fidelity. It is never above the estimate's term."""
-    return min(log_fidelity, -discarded_amplitude * discarded_amplitude)
+    return min(log_fidelity, -discarded_amplitude * discarded_amplitude - interference)
 
 
 def pessimistic_log_of(site: Site) -> float:
     """The term of the site's left bond."""
-    return pessimistic_log(float(site.discarded_amplitude), float(site.log_fidelity))
+    return pessimistic_log(float(site.discarded_amplitude), float(site.interference), float(site.log_fidelity))
+
+
+def magnification_of(surprise: float) -> float:
+    """`surprise` is −log P, for all the outcomes that a trajectory has drawn from its state."""
+    return math.exp(surprise) if surprise < math.log(MOST_MAGNIFICATION) else MOST_MAGNIFICATION
 
 
 def is_doubtful(log_fidelity: float) -> bool:

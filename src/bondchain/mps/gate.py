@@ -4,6 +4,7 @@ The arithmetic is in kernel/, starting at gate.c. Its bits depend on nothing but
 arithmetic fingerprint: not on threads, on where arrays lie in memory, or on how gates are grouped into calls.
 """
 
+import math
 import struct
 from collections.abc import Sequence
 from typing import Any
@@ -82,8 +83,9 @@ def _follow_recipe(
     assert page.recipes
     recipe = page.recipes.recipe(step)
     ones, densities = {*left.bits, *right.bits}, drawing.Densities(left, right, threads)
-    matrix = drawing.follow(page, step, program.trajectory, ones, densities)
+    matrix, chance = drawing.follow(page, step, program.trajectory, ones, densities)
     left, right = drawing.hand_out(recipe, ones, left, right)
+    right = replace(right, surprise=right.surprise - math.log(chance))
     if recipe.staircase or any(action.draws_from_state for action in recipe.actions):
         truncation = replace(truncation, update="full")  # A warm gate trusts the old Schmidt vectors.
     elif matrix == drawing.IDENTITY:

@@ -40,6 +40,11 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
     warm_gates: float = 0.0  # How many gates started from the old basis.
     warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
+    path_amplitude: float = 0.0  # The largest sum of amplitudes along a chain of gates that ends here.
+    interference: float = 0.0  # Of the left bond's cuts with earlier ones on other bonds: see fidelity.py.
+    reweighted: float = 0.0  # Weight that cuts elsewhere have moved within the left bond: see point.py.
+    inherited_amplitude: float = 0.0  # The `path_amplitude` of the saved state that the run started from.
+    surprise: float = 0.0  # Sum of -log(chance) of the outcomes that were drawn from the state here.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
 
 
@@ -54,7 +59,10 @@ _SCALAR_TYPES = {name: kind for name, kind in Site.__annotations__.items() if ki
 SCALARS = np.dtype([(name, _STORED_AS[kind]) for name, kind in _SCALAR_TYPES.items()])
 RUNNING_TOTALS = tuple(name for name, kind in _SCALAR_TYPES.items() if kind is float)
 # The running totals that a run takes over from the saved state that it starts from.
-ERRORS = ("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred")
+ERRORS = (
+    *("discarded", "log_fidelity", "discarded_amplitude", "wipeouts", "blurred"),
+    *("path_amplitude", "interference", "surprise"),
+)
 # Fields are only ever added at the end, so a shard of an older release has the first few. 0.1 had eight.
 _SCALARS_OF_ANY_RELEASE = [np.dtype(SCALARS.descr[:count]) for count in range(8, len(_SCALAR_TYPES) + 1)]
 # For a time between releases 0.1 and 0.2, shards had one more field before `blurred`. It is ignored.

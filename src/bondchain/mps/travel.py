@@ -14,23 +14,25 @@ from msgspec import Meta
 from bondchain.mps.tensor import Array
 
 SPEED_BANDS = 32  # The layers are divided evenly into so many bands, each with one speed.
-SAMPLED_GATES = 4096
+MATRICES_AT_ONCE = 2**14  # More would only take memory.
+CNOT_SPEED = 0.81  # As `gate_speeds` first finds it. Yet a CNOT copies a bit one whole site further.
 
 Speed = Annotated[float, Meta(ge=0, le=1)]  # In sites a layer.
 
 
 def band_speeds(layers: Array, numbers: Array, matrices: Array, depth: int) -> tuple[float, ...]:
-    """For each band, the speed of its fastest gate. Of many gates, a sample is enough.
+    """For each band, the speed of its fastest gate.
 
     The fastest counts, because a weak link lets less through, but does not slow down what has passed it.
+    Every gate is looked at: one chain of swaps among a million weak gates carries an error all the way.
     """
     count = min(depth, SPEED_BANDS)
-    sample = np.linspace(0, len(layers) - 1, min(len(layers), SAMPLED_GATES)).astype(int)
-    used, slots = np.unique(numbers[sample], return_inverse=True)
-    speeds = np.full(count, -1.0)
-    bands = layers[sample].astype(np.int64) * count // max(1, depth)
-    np.maximum.at(speeds, bands, gate_speeds(np.asarray(matrices[used], complex))[slots])
-    speeds[speeds < 0] = 1  # No gate of the band was in the sample.
+    used, by_matrix = np.flatnonzero(np.bincount(numbers)), np.zeros(len(matrices))
+    for start in range(0, len(used), MATRICES_AT_ONCE):
+        some = used[start : start + MATRICES_AT_ONCE]
+        by_matrix[some] = gate_speeds(np.asarray(matrices[some], complex))
+    speeds = np.zeros(count)
+    np.maximum.at(speeds, layers.astype(np.int64) * count // max(1, depth), by_matrix[numbers])
     return tuple(float(f"{speed:.2g}") for speed in speeds.round(6).tolist())
 
 
@@ -42,7 +44,8 @@ def gate_speeds(matrices: Array) -> Array:
     by_qubit = matrices.reshape(-1, 2, 2, 2, 2).swapaxes(2, 3).reshape(-1, 4, 4)
     density = by_qubit @ by_qubit.conj().swapaxes(1, 2) / 4
     purity = np.sum(np.abs(density) ** 2, axis=(1, 2))
-    return np.asarray(np.sqrt(np.clip(np.nan_to_num((1 - purity) * 4 / 3), 0, 1)))
+    speeds = np.sqrt(np.clip(np.nan_to_num((1 - purity) * 4 / 3), 0, 1))
+    return np.where(speeds < CNOT_SPEED, speeds, 1.0)
 
 
 def travelled(speeds: Sequence[float], depth: int, layer: int) -> int:

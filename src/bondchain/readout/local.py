@@ -14,6 +14,7 @@ The same steps collect each site's running totals, digest and classical bits, an
 its right bond.
 """
 
+import math
 import struct
 from collections.abc import Iterable, Sequence
 from operator import attrgetter
@@ -95,7 +96,9 @@ class LocalReader:
         if qubits:
             rows = np.zeros(len(qubits), _QUBIT_ROW)
             rows["density"], rows["axis"] = results.numbers[densities], [each.axis for each in qubits]
-            rows["reweighting"] = _reweightings(qubits, results.more) if is_probed else 0
+            if is_probed:
+                on_qubits = list(map(_moved_on_qubit, qubits, rows["density"]))
+                rows["reweighting"] = np.maximum(_reweightings(qubits, results.more), on_qubits)
             done.found.append(PartialResult(Topic.QUBITS, start, len(qubits), rows.tobytes()))
         if pair_joins:
             joined = results.numbers[np.array(pair_joins)]
@@ -245,3 +248,16 @@ def _reweightings(sites: Sequence[Resting], weights: Array) -> Array:
     factors = np.array([environment.inverse(norm) for norm in np.add.reduceat(weights, starts).tolist()])
     moved = abs(weights * factors.repeat(bonds) - np.concatenate(schmidts) ** 2)
     return np.asarray(np.add.reduceat(moved, starts) / 2)
+
+
+def _moved_on_qubit(resting: Resting, density: Array) -> float:
+    """The same for the site's qubit, whose true density matrix is given.
+
+    Two branches of equal weight may each be a mixture of a bond's states. Losing one then moves no weight
+    from one state to another, but it shows on the qubit.
+    """
+    weighted = resting.site.tensor.dense().astype(complex)
+    weighted.view(float)[...] *= resting.site.schmidt[:, None, None]
+    stored = np.einsum("asb,atb->st", weighted, weighted.conj())
+    true, as_stored = np.nan_to_num(_normalised(one_qubit_paulis(np.array([density, stored]))))
+    return math.hypot(*(true - as_stored)[1:].tolist()) / 2

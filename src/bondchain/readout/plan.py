@@ -12,12 +12,12 @@ import xxhash
 from msgspec import msgpack
 
 from bondchain.errors import BadInput
-from bondchain.mps.fidelity import LOG_OF_NOTHING, pessimistic_log
+from bondchain.mps.fidelity import LOG_OF_NOTHING, magnification_of, pessimistic_log
 from bondchain.mps.program import Program
 from bondchain.readout.local import LocalReader, summary_columns
 from bondchain.readout.numbering import point_on_qubits, quantities_on_sites, request_on_sites
 from bondchain.readout.pauli_strings import PauliMeans
-from bondchain.readout.point import Point, pack
+from bondchain.readout.point import SITE_TOTALS, Point, pack
 from bondchain.readout.request import Quantities, Request
 from bondchain.readout.steps import PartialResult, Topic
 from bondchain.readout.walks import Walk, vector_walks
@@ -51,7 +51,8 @@ class ReadoutPlan:
         for each in sorted(partial_results, key=lambda each: each.first):
             found[each.topic].append(each.data)
         of_sites, pauli_count = summary_columns(found[Topic.SUMMARIES]), len(self._paulis.walks)
-        of_bonds = {name: column[1 : self._program.header.held_count] for name, column in of_sites.items()}
+        held_count = self._program.header.held_count
+        of_bonds = {name: column[1:held_count] for name, column in of_sites.items()}
         local_means, probed = self.local.means(found[Topic.QUBITS], found[Topic.PAIRS])
         means = np.concatenate([local_means, *map(np.frombuffer, found[Topic.WALK][:pauli_count])])
         entropies, spectra = self.local.entropies_and_spectra(found[Topic.SCHMIDT_VALUES])
@@ -60,14 +61,17 @@ class ReadoutPlan:
         wiped_out = any(of_sites["wipeouts"]) or bool(np.isnan(means).any())
         highest_log = LOG_OF_NOTHING if wiped_out else 0.0
         means, is_final = np.nan_to_num(means), self._is_final
-        pessimistic_logs = map(pessimistic_log, of_sites["discarded_amplitude"], of_sites["log_fidelity"])
+        losses = (of_sites[name] for name in ("discarded_amplitude", "interference", "log_fidelity"))
+        pessimistic_logs = map(pessimistic_log, *losses)
+        magnification = magnification_of(_total(of_sites["surprise"]))
         point = Point(
             layer,
             is_final,
             gate_index=int(self._program.layer_starts[layer]),
             truncation_error=_total(of_sites["discarded"]),
             log_fidelity_estimate=min(highest_log, _total(of_sites["log_fidelity"])),
-            log_fidelity_pessimistic=min(highest_log, _total(pessimistic_logs)),
+            log_fidelity_pessimistic=min(highest_log, magnification * _total(pessimistic_logs)),
+            magnification=magnification,
             wiped_out=wiped_out,
             bond_dimensions=list(map(int, of_bonds["left_bond"])),
             discarded_weights=of_bonds["discarded"],
@@ -84,6 +88,7 @@ class ReadoutPlan:
             bits=self.local.bits(found[Topic.BITS]),
             probed=pack(probed),
             least_weights=pack(np.square(of_bonds["least_schmidt"] if len(probed) else [])),
+            site_totals=pack([of_sites[name][:held_count] for name in SITE_TOTALS] if len(probed) else []),
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
             critical_path_s=max(of_sites["path_s"]) if is_final else 0.0,

@@ -7,7 +7,9 @@ they say how far the state has changed there, whatever the observable happened t
 One more probe is the *reweighting* of each such bond. A truncation is a projection, so it takes weight from
 whatever is correlated with the states that it discards, however far away. A bond's stored Schmidt values do
 not learn of that, but the traversal of a reading does, and the reweighting is how far the two disagree.
-It is small unless the whole chain's losses add up, as they do in one branch of a cat state.
+It is small unless the whole chain's losses add up, as they do in one branch of a cat state. Gates pass the
+news on from bond to bond, and the two then agree again. So each gate first adds what it finds to a running
+total (mps/kernel/reweighting.c).
 """
 
 from collections.abc import Sequence
@@ -21,6 +23,7 @@ from bondchain.readout.request import Quantities
 
 PROBE_REACH = 2  # Bonds that are probed on either side of a qubit, beyond its own two.
 PAIR_LETTERS = [left + right for left in "IXYZ" for right in "IXYZ"][1:]
+SITE_TOTALS = "path_amplitude", "reweighted", "inherited_amplitude"  # See mps/site.py.
 STORED_AS = "<f4"  # A series has many probes, and an error bar needs only a few digits of them.
 
 
@@ -50,6 +53,7 @@ class Point(Struct, frozen=True):
     truncation_error: float = 0.0
     log_fidelity_estimate: float = 0.0
     log_fidelity_pessimistic: float | None = None  # None if release 0.1 read the point.
+    magnification: float = 1.0  # The factor in that logarithm which is due to outcomes: see fidelity.py.
     wiped_out: bool = False  # Truncation has left nothing of the state, so the values below mean nothing.
     bond_dimensions: list[int] = []  # Bond i joins qubits i and i+1.
     discarded_weights: list[float] = []  # For each bond, the sum of its gates' discarded shares,
@@ -65,8 +69,9 @@ class Point(Struct, frozen=True):
     spectra: dict[int, list[float]] = {}
     amplitudes: dict[str, Amplitude] = {}
     bits: str = ""  # Of a dynamic program: character i is classical bit i, as the gates so far have left it.
-    probed: bytes = b""  # For this and the next, see Probes.
+    probed: bytes = b""  # For this and the next two, see Probes.
     least_weights: bytes = b""
+    site_totals: bytes = b""
     samples: list[str] = []  # This and the next three are filled in only at a final point.
     state_digest: str = ""
     kernel_cpu_s: float = 0.0
@@ -87,12 +92,12 @@ class Probes(Struct, frozen=True):
     gate_index: int
     has_values: bool  # Some points are read only to learn when the discarded weight grew.
     wiped_out: bool
-    has_warm_gates: bool
     travelled: int  # How many sites an error can have passed since the first layer: see mps/travel.py.
     probed: bytes  # For each probed bond, the values of PAIR_LETTERS and then its reweighting.
     least_weights: bytes  # For every bond: the smallest weight that it keeps, or 0 below the cap,
     discarded_weights: bytes  # the sum of its gates' discarded shares,
     discarded_amplitudes: bytes  # and the sum of their square roots.
+    site_totals: bytes = b""  # Each of SITE_TOTALS, for every site. Empty if an older release read the point.
 
 
 def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:
@@ -103,7 +108,7 @@ def probed_bonds(quantities: Quantities, qubit_count: int) -> list[int]:
     return sorted(near.intersection(range(qubit_count - 1)))
 
 
-def pack(numbers: Sequence[float] | Array) -> bytes:
+def pack(numbers: Sequence[float] | Sequence[Sequence[float]] | Array) -> bytes:
     return np.array(numbers, STORED_AS).tobytes()
 
 

@@ -31,6 +31,7 @@ _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, a
 _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
 _LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
+_ROUNDING = 1e-16  # No saved state is more exact. So error bars can tell that a run began from one.
 _OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
 _CANONICAL_FIX = (
@@ -186,7 +187,9 @@ def _as_start(site: Site) -> Site:
     norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
     if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", _CANONICAL_FIX)
-    return Site(index, tensor, schmidt, **errors)
+    # Older releases kept no path, and a state that was made by hand may declare only its weights.
+    amplitude = max(site.path_amplitude, site.discarded_amplitude, math.sqrt(site.discarded), _ROUNDING)
+    return Site(index, tensor, schmidt, inherited_amplitude=amplitude, **errors)
 
 
 class ChainCheck:

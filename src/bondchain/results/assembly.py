@@ -183,12 +183,12 @@ def _probes(header: Header, truncation: Truncation, point: Point) -> Probes:
         point.gate_index,
         has_values=bool(point.observables),
         wiped_out=point.wiped_out,
-        has_warm_gates=point.warm_gates > 0,
         travelled=travelled(header.speeds, header.depth, point.layer),
         probed=point.probed,
         least_weights=pack(least_weights.tolist()),
         discarded_weights=pack(point.discarded_weights),
         discarded_amplitudes=pack(point.discarded_amplitudes),
+        site_totals=point.site_totals,
     )
 
 

@@ -9,15 +9,23 @@ it discarded near the observable. If each further step is f times the last, the 
 One value's step can be small by accident, so the steps of all two-qubit Paulis around it, the *probes*, are
 mixed in.
 
-**What no step shows** is an error that both caps share. We know six kinds, and each has a term of its own.
+**What no step shows** is an error that both caps share. Each kind that we know has a term of its own.
 Here w is the weight that the larger cap has discarded near the observable, and v is the size of its value.
 
-    lost branch   weight moved · contrast   one branch of a superposition loses weight all along the chain
-    fading        w · v                     the value shrinks as the state loses weight
-    edge          √(w · lightest kept)      what was discarded interferes with the lightest state kept
-    missed        w ^ (0.25 to 0.95)        a small correlation is not there at either cap
-    blocked       (Σ √ε)²                   a full bond stops a flow, and cuts the same part ε off each time
-    cutoff        w ^ 0.43                  the part of w that the cutoff took, which no cap changes
+    lost branch   2 · weight moved    one branch of a superposition loses weight, however far away
+    fading        w · v               the value shrinks as the state loses weight
+    edge          √(w · lightest)     what was discarded interferes with the lightest state kept
+    missed        w ^ (0.25 to 0.95)  a small correlation is not there at either cap
+    blocked       (Σ √ε)²             a full bond stops a flow, and cuts the same part ε off each time
+    unseen        2 · Σ √ε            the worst that a loss can do, where the step says nothing of it
+
+The first and the last are not fitted: a Pauli string lies between -1 and 1, and that is their factor of 2.
+The step says nothing of
+
+- what the cutoff took, or what a saved start state had lost, since the caps share those;
+- any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
+- a loss inside a string that is longer than the probes. It may have been the string's own correlation;
+- a loss inside any string, as far as both caps have lost alike on that bond.
 
 The bar is the rest and these six, added in squares. For "fading" and "blocked", losses count that have
 travelled to the observable from far away (losses.py). No bar is given where too much has been discarded, or
@@ -37,22 +45,19 @@ from msgspec.structs import replace
 from bondchain.mps.program import Header
 from bondchain.mps.tensor import Array
 from bondchain.readout.request import Request
-from bondchain.results.evidence import ROUNDING, Comparison, Evidence, Terms
+from bondchain.results.evidence import FAR_ENOUGH, ROUNDING, Comparison, Evidence, Terms
 from bondchain.results.losses import Nearby, losses_over_time
 from bondchain.results.result import Result
 
 LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
-REPEATED_CUTS_EXPONENT = 0.2  # It would be 0 if all cuts were unrelated, and 0.5 if their amplitudes added.
 VANISHING = 0.007  # A Pauli string that is far smaller at both caps is probably held at 0 by a symmetry.
-CONTRAST_MARGIN = 1.5  # The contrast is raised by this factor, since a state has more than two branches.
-FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
 
 
 @dataclass(frozen=True)
 class Constants:
-    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last five were set by hand."""
+    """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last three were set by hand."""
 
     step: float = 0.52  # The weight of a value's own step,
     probe: float = 0.32  # and that of its probes' steps,
@@ -67,8 +72,6 @@ class Constants:
     most_added: float = 0.15  # The most that saturation adds to a rest.
     blocked: float = 0.7
     edge: float = 1.9
-    cutoff: float = 0.1
-    cutoff_exponent: float = 0.43
 
 
 def widths(seen: Evidence, constants: Constants) -> Array:
@@ -87,12 +90,8 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.
     blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
 
-    # A single qubit feels half as much of the cutoff's error as a long string does.
-    cutoff = constants.cutoff * seen.cutoff_weight**constants.cutoff_exponent
-    cutoff *= np.maximum(seen.cut_count, 1) ** REPEATED_CUTS_EXPONENT / (1 + seen.locality)
-
-    terms = [_rest(seen, constants), _lost_branch(seen), fading, edge]
-    terms += [seen.scale * missed, seen.scale * blocked, seen.scale * cutoff]
+    of_one_string = [missed, blocked, 2 * seen.reweighting, 2 * seen.unseen_amplitude]
+    terms = [_rest(seen, constants), fading, edge, *(seen.scale * each for each in of_one_string)]
     return np.asarray(np.linalg.norm(terms, axis=0) + seen.lost + ROUNDING * seen.scale)
 
 
@@ -110,19 +109,6 @@ def _rest(seen: Evidence, constants: Constants) -> Array:
     largeness = rest / (rest + constants.saturated_from * seen.scale + ROUNDING**2)  # From 0 to 1.
     added = np.minimum(constants.saturation * largeness * rest, constants.most_added * seen.scale)
     return np.asarray(rest + added)
-
-
-def _lost_branch(seen: Evidence) -> Array:
-    """Weight that has moved without being discarded nearby has gone from one branch of the state to another.
-
-    The error is that weight times the value's *contrast*, its difference between the branches. If the smaller
-    cap has moved much more weight, the step shows the contrast. If not, it may be anything up to 2.
-    """
-    moved = np.maximum(seen.reweighting - seen.weight, 0)
-    moved_more = np.maximum(seen.smaller_reweighting - seen.reweighting, ROUNDING)
-    unknown_share = (seen.reweighting / (seen.reweighting + moved_more)) ** 2
-    contrast = CONTRAST_MARGIN * seen.step / moved_more + 2 * unknown_share * seen.scale
-    return np.asarray(moved * np.minimum(contrast, 2 * seen.scale))
 
 
 def _bars(seen: Evidence) -> Array:

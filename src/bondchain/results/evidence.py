@@ -16,13 +16,14 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
-from bondchain.results.losses import Carried, Losses, Nearby, losses_over_time, spread
+from bondchain.results.losses import Carried, Losses, Nearby, largest_between, losses_over_time, site_total, spread, unexplained
 from bondchain.results.result import Result
 
 # A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
 # and can turn a 1 into a 0 at both caps alike.
 LOST_WEIGHT = 0.33
-WARM_REWEIGHTING = 0.015  # Warm gates leave a bond's Schmidt values about so far from its true weights.
+FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
+UNMOVED_SHARE = 1e-3  # A qubit is *unmoved* if its step is below this share of the weight lost around it.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 
 
@@ -39,11 +40,9 @@ class Evidence:
     carried_weight: Array  # As `weight`, but with losses that have travelled here: see losses.py.
     carried_amplitude: Array  # The largest Σ √ε of any bond whose errors can have travelled here.
     carried_ratio: Array  # As `ratio`, of the carried weights.
-    cutoff_weight: Array  # How much of `weight` may be due to the cutoff.
-    cut_count: Array  # In about how many equal cuts a bond nearby lost its weight.
     least_weight: Array  # The smallest weight that the larger cap has kept on a full bond nearby.
-    reweighting: Array  # How far a bond's true weights are from its Schmidt values: see point.py.
-    smaller_reweighting: Array  # The same at the smaller cap.
+    reweighting: Array  # The weight that truncations far away may have moved here: see point.py.
+    unseen_amplitude: Array  # Of the losses whose effect on the value the step cannot show.
     scale: Array  # The sum of the sizes of its coefficients, which is 1 for a Pauli string.
     lost: Array  # The part of that sum which is on terms that are lost.
 
@@ -81,6 +80,7 @@ class Comparison:
         self._smaller = {each.probes.gate_index: each for each in _points_with_values(smaller)}
         self._probed_bonds = probed_bonds(self.terms.quantities, larger.held_count)
         self._cutoff = larger.settings.cutoff
+        self._are_caps_close = smaller.max_bond > FAR_ENOUGH * larger.max_bond
 
     def evidence(self, at: int) -> Evidence | None:
         """None if only the larger cap has this point."""
@@ -93,41 +93,60 @@ class Comparison:
             return np.asarray((above + ROUNDING**2) / (below + ROUNDING**2)).clip(max=1)
 
         paulis, reweightings = self._read_probes(larger.probes)
-        smaller_paulis, smaller_reweightings = self._read_probes(smaller.probes)
+        smaller_paulis, _ = self._read_probes(smaller.probes)
         least_weights = spread(np.append(unpack(larger.probes.least_weights), 0), 2 * PROBE_REACH)
         losses, smaller_losses = larger.losses, smaller.losses
-        step, weight = np.abs(larger.values - smaller.values), terms.mean_near(losses.weight.nearby)
+        step, ends = np.abs(larger.values - smaller.values), (terms.first, terms.last)
+
+        moves = _qubit_steps(paulis, smaller_paulis)
+        carried_branch = largest_between(losses.reweighted, terms.first, terms.last + 1)
+        least_move = UNMOVED_SHARE * np.maximum(smaller_losses.weight.of(*ends), carried_branch) + ROUNDING
+        has_no_step = self._are_caps_close | (np.minimum(moves[terms.first], moves[terms.last]) < least_move)
+        branch = np.maximum(self._lost_branch(larger.probes, reweightings), has_no_step * carried_branch)
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
             size=np.abs(larger.values - terms.constants) + step,
             locality=terms.mean(1 / (terms.last - terms.first + 1)),
-            weight=weight,
+            weight=terms.mean_near(losses.weight.nearby),
             ratio=ratio(losses.weight.nearby, smaller_losses.weight.nearby),
             carried_weight=terms.mean_near(losses.weight),
-            carried_amplitude=terms.mean(losses.amplitude(terms.first, terms.last)),
+            carried_amplitude=terms.mean(losses.amplitude(*ends)),
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
-            # The cutoff can take no more than all that it may, once in every layer.
-            cutoff_weight=np.minimum(weight, larger.probes.layer * self._cutoff),
-            # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
-            cut_count=terms.mean_near(losses.squared_amplitude) / (weight + ROUNDING**2),
             least_weight=terms.mean_at_ends(least_weights),
-            reweighting=terms.mean_at_ends(reweightings),
-            smaller_reweighting=terms.mean_at_ends(smaller_reweightings),
+            reweighting=terms.mean(branch),
+            unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, has_no_step)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
         )
 
-    def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
-        """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it.
+    def _lost_branch(self, probes: Probes, reweightings: Array) -> Array:
+        """By term: what its gates and the reading have seen move, and all that a saved start had lost."""
+        seen = unexplained(site_total(probes, "reweighted") + reweightings, probes)
+        inherited = site_total(probes, "inherited_amplitude")[1:] ** 2
+        inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
+        return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)
 
-        A reweighting counts only as far as truncation can have caused it.
-        """
-        discarded, width = unpack(probes.discarded_weights), len(PAIR_LETTERS) + 1
-        by_qubit = np.zeros((len(discarded) + 1, width))
-        by_qubit[self._probed_bonds] = unpack(probes.probed).reshape(len(self._probed_bonds), width)
-        beyond_noise = spread(by_qubit[:, -1], PROBE_REACH) - WARM_REWEIGHTING * probes.has_warm_gates
-        return by_qubit[:, :-1], np.clip(beyond_noise, 0, discarded.sum())
+    def _unseen_amplitude(self, probes: Probes, smaller: Probes, has_no_step: Array) -> Array:
+        """By term. The opening of error_bars.py lists the cases."""
+        first, last = self.terms.first, self.terms.last
+        weights, amplitudes = unpack(probes.discarded_weights), unpack(probes.discarded_amplitudes)
+        path = largest_between(site_total(probes, "path_amplitude"), first, last + 1)
+        path = np.minimum(path, Nearby(amplitudes).within(probes.travelled, first, last))
+
+        # The cutoff can take no more than all that it may, once in every layer.
+        by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
+        inherited = np.full(len(first), site_total(probes, "inherited_amplitude").max())
+        beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
+        ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
+        across_a_block = largest_between(amplitudes * ratios**2, first, last)
+        return np.asarray(np.max([has_no_step * path, by_cutoff, inherited, beyond_probes, across_a_block], 0))
+
+    def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
+        """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""
+        by_qubit = np.zeros((len(unpack(probes.discarded_weights)) + 1, len(PAIR_LETTERS) + 1))
+        by_qubit[self._probed_bonds] = unpack(probes.probed).reshape(-1, by_qubit.shape[1])
+        return by_qubit[:, :-1], spread(by_qubit[:, -1], PROBE_REACH)
 
 
 class Terms:
@@ -195,6 +214,23 @@ def _table_places(qubits: Sequence[int], first_owner: int) -> Array:
     rows, columns = (each.ravel() for each in np.meshgrid(qubits, qubits, indexing="ij"))
     places = [first_owner + np.arange(len(rows)), np.minimum(rows, columns), np.maximum(rows, columns)]
     return np.asarray(np.stack(places, axis=1)[rows != columns])
+
+
+def _qubit_steps(paulis: Array, smaller_paulis: Array) -> Array:
+    """For each qubit, the largest step of its own Paulis and of its connected correlations with a neighbour.
+
+    One value may stay where it is by accident, or by a symmetry. All of these do so only if the losses in
+    which the caps differ have nothing to do with the qubit.
+    """
+
+    def connected(rows: Array) -> Array:
+        table = np.pad(rows, ((0, 0), (1, 0))).reshape(-1, 4, 4)  # [pair, left letter, right letter]
+        table[:, 1:, 1:] -= table[:, 1:, :1] * table[:, :1, 1:]
+        return table
+
+    steps = np.abs(connected(paulis) - connected(smaller_paulis))
+    as_left, as_right = steps[:, 1:, :].max(axis=(1, 2)), steps[:, :, 1:].max(axis=(1, 2))
+    return np.asarray(np.maximum(as_left, np.roll(as_right, 1)))
 
 
 def _largest_mean_step(pauli_steps: Array) -> Array:

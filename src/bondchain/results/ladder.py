@@ -21,7 +21,7 @@ from bondchain.readout.request import (
     series_layers,
     share_of_size_limit,
 )
-from bondchain.results.error_bars import FAR_ENOUGH
+from bondchain.results.evidence import FAR_ENOUGH
 from bondchain.results.result import Rung
 
 MOST_CAPS = 64

@@ -17,7 +17,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from bondchain.mps.tensor import Array
-from bondchain.readout.point import Probes, unpack
+from bondchain.readout.point import SITE_TOTALS, Probes, unpack
 
 WEIGHT_REACH = 4.0  # A bond's discarded weight counts e times less for a string so many bonds away.
 
@@ -38,6 +38,10 @@ class Nearby:
         inside = self._running[last] - self._running[first]
         return np.asarray(self._to_the_left[first] + inside + self._to_the_right[last])
 
+    def within(self, distance: int, first: Array, last: Array) -> Array:
+        """The same, but the bonds up to this distance from a string count in full."""
+        return self.of(np.maximum(first - distance, 0), np.minimum(last + distance, len(self._running) - 1))
+
 
 @dataclass(frozen=True)
 class Carried:
@@ -56,8 +60,8 @@ class Losses:
     """Of one cap, up to one point in time."""
 
     weight: Carried
-    squared_amplitude: Nearby
     fourth_powers: Carried  # Of the amplitudes. In this sum, one bond that loses much outweighs many others.
+    reweighted: Array  # By qubit: weight that has moved at its gates, and that no loss nearby accounts for.
 
     def amplitude(self, first: Array, last: Array) -> Array:
         """About the largest amplitude of any bond from which an error can have reached these strings."""
@@ -69,7 +73,37 @@ def losses_over_time(history: Sequence[Probes]) -> list[Losses]:
     weights = _carry(history, (unpack(probes.discarded_weights) for probes in history), WEIGHT_REACH)
     # With a quarter of the reach, the fourth root of their sum fades with distance just as the weight does.
     fourth_powers = _carry(history, (each**4 for each in amplitudes), WEIGHT_REACH / 4)
-    return list(map(Losses, weights, (Nearby(each**2) for each in amplitudes), fourth_powers))
+    return list(map(Losses, weights, fourth_powers, _carry_reweighting(history)))
+
+
+def _carry_reweighting(history: Sequence[Probes]) -> Iterator[Array]:
+    """Gates can take a qubit away from the bond at which its branch was seen to lose weight."""
+    by_qubit, travelled = np.zeros(1), 0
+    for probes in history:
+        by_qubit = np.maximum(by_qubit, unexplained(site_total(probes, "reweighted"), probes))
+        by_qubit, travelled = spread(by_qubit, probes.travelled - travelled), probes.travelled
+        yield by_qubit
+
+
+def unexplained(reweighting: Array, probes: Probes) -> Array:
+    """By qubit: how much of this reweighting is the work of truncations far away.
+
+    It is no more than was discarded at all, in that part of the chain with which the qubit can be correlated.
+    A saved state may have been correlated from end to end.
+    """
+    weight, qubits = Nearby(unpack(probes.discarded_weights)), np.arange(len(reweighting))
+    is_continued = site_total(probes, "inherited_amplitude").any()
+    most = weight.within(len(qubits) if is_continued else 2 * probes.travelled, qubits, qubits)
+    return np.asarray(np.maximum(np.minimum(reweighting, most) - weight.of(qubits, qubits), 0))
+
+
+def site_total(probes: Probes, name: str) -> Array:
+    """One of SITE_TOTALS, by qubit. Where an older release has not kept them, they are the most possible."""
+    if probes.site_totals:
+        return np.asarray(unpack(probes.site_totals).reshape(len(SITE_TOTALS), -1)[SITE_TOTALS.index(name)])
+    amplitudes = unpack(probes.discarded_amplitudes)
+    most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0, "inherited_amplitude": 0.0}
+    return np.full(len(amplitudes) + 1, most[name])
 
 
 def _carry(history: Sequence[Probes], totals: Iterable[Array], reach: float) -> Iterator[Carried]:
@@ -95,3 +129,12 @@ def spread(by_qubit: Array, distance: int) -> Array:
         widest = np.maximum(widest, np.maximum(padded[: -2 * shift], padded[2 * shift :]))
         reached += shift
     return widest
+
+
+def largest_between(numbers: Array, starts: Array, stops: Array) -> Array:
+    """The largest of each of these slices, or 0 for an empty one."""
+    found, length, largest = np.zeros(len(starts)), 1, numbers  # Entry i is the largest of `length` from i on.
+    while (fits := stops - starts >= length).any():
+        found[fits] = np.maximum(largest[starts[fits]], largest[stops[fits] - length])
+        largest, length = np.maximum(largest[:-length], largest[length:]), 2 * length
+    return found

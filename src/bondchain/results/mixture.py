@@ -87,18 +87,19 @@ class _Branch(NamedTuple):
 def average(results: Iterable[Result]) -> Result:
     """Of consecutive shots. Each result is of one shot, or of a branch. Only a few are in memory at once."""
     remaining = iter(results)
-    first = whole = next(remaining)
-    branches, outcomes = [_Branch.of(first)], Counter(first.outcomes)
+    first = next(remaining)
+    whole = _unmagnified(first)
+    branches, outcomes = [_Branch.of(whole)], Counter(first.outcomes)
     samples, classical_bits = list(first.plain_samples), list(first.plain_classical_bits)
     for result in remaining:
-        branches.append(_Branch.of(result))
+        branches.append(_Branch.of(_unmagnified(result)))
         while len(branches) > 1 and branches[-2].shot_count == branches[-1].shot_count:
             branches[-2:] = [branches[-2].joined(branches[-1])]
         outcomes.update(result.outcomes)
         samples += result.plain_samples
         classical_bits += result.plain_classical_bits
         whole = _with_totals(whole, result)
-    if whole is first:
+    if branches[0].shot_count == first.trajectory_count and len(branches) == 1:
         return first
 
     root = reduce(lambda later, earlier: earlier.joined(later), reversed(branches))
@@ -124,6 +125,19 @@ def by_circuit(results: Sequence[Result]) -> list[Result]:
     firsts = [at for at, result in enumerate(results) if result.settings.request.trajectory == 0]
     parts = (results[first:stop] for first, stop in pairwise([*firsts, len(results)]))
     return [average(part) if len(part) > 1 else part[0] for part in parts]
+
+
+def _unmagnified(result: Result) -> Result:
+    """A shot as it counts in a mean. An outcome that magnifies a loss is drawn that much more seldom."""
+
+    def plain(pessimistic: float | None, factor: float, estimate: float) -> float | None:
+        return pessimistic and min(pessimistic / factor, estimate)
+
+    if (series := result.plain_series) and series.magnification:
+        logs = map(plain, series.log_fidelity_pessimistic, series.magnification, series.log_fidelity_estimate)
+        series = replace(series, log_fidelity_pessimistic=list(logs), magnification=[1.0] * len(series))
+    log = plain(result.log_fidelity_pessimistic, result.magnification, result.log_fidelity_estimate)
+    return replace(result, log_fidelity_pessimistic=log, magnification=1.0, plain_series=series)
 
 
 def _with_totals(whole: Result, result: Result) -> Result:

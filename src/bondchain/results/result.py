@@ -139,6 +139,7 @@ class Series(Struct, frozen=True, dict=True, rename=json_key):
     plain_spectra: dict[int, list[list[float]]]
     plain_amplitudes: dict[str, list[Amplitude]]
     log_fidelity_pessimistic: list[float | None] = []  # Empty, or None at each point, from release 0.1.
+    magnification: list[float] = []
     plain_error_bars: dict[str, list[Bar]] = {}
     plain_correlation_error_bars: dict[str, list[list[list[Bar]]]] = {}
     plain_standard_errors: dict[str, list[float]] = {}
@@ -218,6 +219,7 @@ class Result(Struct, frozen=True, kw_only=True, dict=True, rename=json_key):
     truncation_error: float  # The sum over gates of the discarded share.
     log_fidelity_estimate: float  # The sum of log(1 - discarded share): an estimate, not a bound.
     log_fidelity_pessimistic: float | None = None  # With amplitudes added: see fidelity.py. None from 0.1.
+    magnification: float = 1.0  # The factor in that logarithm which is due to one trajectory's outcomes.
     wiped_out: bool = False  # Truncation has left nothing of the state, so its values mean nothing.
     # The worst at any boundary of any reading. 0 for an exact readout: see stretches.py.
     readout_mismatch: float = 0.0

@@ -19,7 +19,8 @@ from bondchain.mps.program import Header
 from bondchain.readout.point import Point
 from bondchain.readout.request import Request
 from bondchain.results.assembly import assemble
-from bondchain.results.error_bars import FAR_ENOUGH, Exposure, with_error_bars
+from bondchain.results.error_bars import Exposure, with_error_bars
+from bondchain.results.evidence import FAR_ENOUGH
 from bondchain.results.ladder import Climb, Ladder, describe_outlook, rounded_cap
 from bondchain.results.result import Bar, Result, Rung
 

@@ -78,8 +78,11 @@ class Densities:
 
 def follow(
     page: Page, step: int, trajectory: Trajectory, ones: set[int], densities: Densities | None = None
-) -> bytes:
-    """The matrix of a page's step. `ones` are the classical bits that are 1, and are changed."""
+) -> tuple[bytes, float]:
+    """The matrix of a page's step, and the chance of the outcomes that it drew from the state.
+
+    `ones` are the classical bits that are 1, and are changed.
+    """
     assert page.recipes
     matrices, layer, bond = page.recipes.matrices, page.layers.item(step), page.bonds.item(step)
     matrix: bytes = page.matrices[page.slots.item(step)].tobytes()
@@ -100,7 +103,7 @@ def follow(
             (ones.add if outcome >> place & 1 else ones.discard)(bit)
     if weight_left:  # The gate must not take an unlikely outcome for a state that truncation has wiped out.
         matrix = (np.frombuffer(matrix) / math.sqrt(weight_left)).tobytes()
-    return matrix
+    return matrix, min(weight_left, 1.0) or 1.0
 
 
 def hand_out(recipe: Recipe, ones: set[int], left: Site, right: Site) -> tuple[Site, Site]:
@@ -125,7 +128,7 @@ def drawn_ahead(page: Page, trajectory: Trajectory) -> Page:
         if needs_sites[number]:
             stops.append(page.layers.item(step))
         else:
-            matrix = follow(page, step, trajectory, set())
+            matrix, _ = follow(page, step, trajectory, set())
             if staircase := table.recipes[number].staircase:
                 matrix = _product(_NEVER_WARM, matrix)
             slot = len(page.matrices) + new_slots.setdefault(matrix, len(new_slots))

@@ -4,6 +4,7 @@
  * to 24 bits adds nothing that matters, and a register holds twice as many numbers. These rules only guess.
  * The gate then checks what it really discards and keeps (choose_kept), and its vectors. See update.py. */
 #include "gate.c"
+#include "reweighting.c"
 
 #define SINGLE_BLUR 4e-7      /* The amplitude by which one gate in single precision moves the state. */
 #define DISCARDED_PER_BLUR 10 /* A bond must have discarded so many times the sum of its blurs. */
@@ -26,6 +27,7 @@ typedef struct {
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
     double block_gates, last_block_layer, single_gates, single_misses, blurred;
     double warm_gates, warm_caution;
+    double path_amplitude, interference, reweighted, inherited_amplitude, surprise;
 } Record;
 
 typedef enum { ABSENT, WAITING, CLAIMED, LEAVING } State; /* Of a site in the loop of tiles.c. */
@@ -153,7 +155,12 @@ static Outcome apply_next_gate(const Batch *b, const Site *left, Site *right) {
     if (!are_alike(bond_of(pair, true), bond_of(pair + 1, false)) || slot >= left->matrix_count)
         return (Outcome){MISFIT};
     if (one_site) return apply_to_one(pair, one_site == 1, left->matrices[slot], b, &right->record);
-    return apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record);
+    Outcome out = apply_to_pair(pair[0], pair[1], left->matrices[slot], b, &right->record);
+    if (out.route >= NO_ROUTE_PASSED) return out;
+    /* Warm gates leave the Schmidt values too rough to show a reweighting, so it may have been anything. */
+    double moved = out.is_warm ? 1 : reweighting(pair, pair + 1);
+    if (isnan(moved)) return free(out.left.data), free(out.right.data), (Outcome){OUT_OF_MEMORY};
+    return right->record.reweighted += moved, out;
 }
 
 static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
@@ -167,7 +174,11 @@ static void take_step(Site *s, Tensor fresh, uint64_t layer, Size bond) {
 static void add_totals(Record *left, Record *right, const Outcome *out, Times before, Times now) {
     double blur = out->right.is_single ? SINGLE_BLUR : 0;
     right->discarded += out->discarded;
-    right->discarded_amplitude += sqrt(out->discarded) + blur, right->blurred += blur;
+    double amplitude = sqrt(out->discarded) + blur;
+    double earlier = MAX(MAX(left->path_amplitude, right->path_amplitude), right->discarded_amplitude);
+    right->interference += 2 * amplitude * (earlier - right->discarded_amplitude);
+    left->path_amplitude = right->path_amplitude = earlier + amplitude;
+    right->discarded_amplitude += amplitude, right->blurred += blur;
     right->log_fidelity += out->is_wiped_out ? LOG_OF_NOTHING : log1p(-out->discarded);
     right->wipeouts += out->is_wiped_out;
     if (out->is_by_blocks) right->block_gates++, right->last_block_layer = right->layer;

@@ -1,0 +1,158 @@
+"""Small circuits that are built to fool the error bars. search.py runs them.
+
+Each function draws one *trap*: a circuit, its settings, and the strings that are most likely to be wrong.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+from scipy.stats import unitary_group
+
+from benchmarks.calibration.families import Gate, Random, bricks, hop, on_each, random_turn, turn
+from benchmarks.calibration.hard_families import CX, cat, chain, filled
+
+SWAP = np.eye(4)[[0, 2, 1, 3]]
+FERMIONIC_SWAP = SWAP @ np.diag([1, 1, 1, -1])
+HADAMARD = np.array([[1, 1], [1, -1]]) / math.sqrt(2)
+
+
+@dataclass(frozen=True)
+class Trap:
+    qubits: int
+    gates: list[Gate]
+    caps: tuple[int, int]
+    oracle: str = "vector"
+    distant_pairs: list[tuple[int, int]] = field(default_factory=list)  # Read besides all neighbours.
+    options: dict[str, object] = field(default_factory=dict)
+    saved_after: int = 0  # So many gates run first, at the smaller cap, and their state is saved.
+    is_turned: bool = False  # It runs with X and Z exchanged, which the oracle need not know.
+
+
+def spread_evenly(rng: Random, low: float, high: float) -> float:
+    """Each decade is as likely as any other."""
+    return math.exp(rng.uniform(math.log(low), math.log(high)))
+
+
+def cap_and_half(rng: Random, *caps: int) -> tuple[int, int]:
+    cap = int(rng.choice(caps))
+    return cap // 2, cap
+
+
+def some_pairs(n: int, rng: Random) -> list[tuple[int, int]]:
+    return [tuple(sorted(rng.choice(n, 2, replace=False).tolist())) for _ in range(4)]
+
+
+def cats(rng: Random) -> Trap:
+    """One branch is empty. The other is full, but for a patch in which it entangles until it is lost."""
+    n, size = int(rng.integers(70, 130)), int(rng.integers(10, 20))
+    first = int(rng.choice([1, n // 2, n - size, n - size]))
+    ones = set(range(n)) - set(range(first, first + size, 2))
+    share = 0.5 if rng.random() < 0.4 else spread_evenly(rng, 0.003, 0.5)
+    angle = rng.choice([0.04, 0.3, 0.8])
+    step = chain(n, hop(angle))
+    if rng.random() < 0.4:  # The rest of the chain is idle.
+        step = [gate for gate in step if first <= gate[0][0] < first + size - 1]
+    gates = cat(n, [], ones, share) + step * int(rng.uniform(0.5, 1) * min(100, 16 / angle))
+    return Trap(n, gates, cap_and_half(rng, 4, 8, 16), "fermions", is_turned=rng.random() < 0.3)
+
+
+def nested_pairs(rng: Random) -> Trap:
+    """Pairs of all strengths share the middle bond. They may then be blurred, and be brought together."""
+    count = int(rng.integers(3, 7))
+    n, gates = 2 * count, []
+    for left in rng.permutation(count).tolist():
+        angle = math.pi / 2 if rng.random() < 0.6 else spread_evenly(rng, 0.01, 1.5)
+        gates += [((left,), turn(Y=angle)), ((left, n - 1 - left), CX)]
+    if rng.random() < 0.5:
+        gates += [((qubit,), unitary_group.rvs(2, random_state=rng)) for qubit in range(n)]
+    if rng.random() < 0.4:
+        size = spread_evenly(rng, 1e-4, 0.1)
+        gates += [(edge, random_turn(rng, size, "XX YY ZZ XZ")) for edge in bricks(n)]
+    if rng.random() < 0.4:
+        left = int(rng.integers(count))
+        gates += [((at, at + 1), SWAP) for at in range(left, n - 2 - left)]
+        gates += [((n - 2 - left, n - 1 - left), CX)] * int(rng.integers(2))
+    pairs = [(left, n - 1 - left) for left in range(count)]
+    return Trap(n, gates, cap_and_half(rng, 2 ** (count - 1), 2 ** (count - 2)), distant_pairs=pairs)
+
+
+def carried_pairs(rng: Random) -> Trap:
+    """A pair moves along the chain. On each bond it is coupled a little, and the cutoff undoes that."""
+    n, cutoff, gates = int(rng.integers(20, 120)), spread_evenly(rng, 1e-8, 1e-4), []
+    coupling = turn(XX=2 * math.sqrt(cutoff) * rng.uniform(0.3, 1.1))
+    for left in range(n - 2):
+        gates += [((left, left + 1), coupling)]
+        gates += [((left + 1, left + 2), FERMIONIC_SWAP), ((left, left + 1), FERMIONIC_SWAP)]
+    return Trap(n, gates, (8, 16), "fermions", options={"cutoff": cutoff})
+
+
+def weak_links(rng: Random) -> Trap:
+    n, angle = int(rng.integers(24, 60)), rng.choice([0.08, 0.4, 0.9])
+    step = chain(n, hop(angle), {n // 2 - 1: hop(angle * spread_evenly(rng, 0.02, 0.7))})
+    gates = filled(range(n // 2)) + step * int(rng.uniform(3, 10) / angle)
+    return Trap(n, gates, cap_and_half(rng, 4, 8, 16, 32), "fermions", some_pairs(n, rng))
+
+
+def quench(n: int, rng: Random, step_size: float, steps: int) -> list[Gate]:
+    terms = rng.choice(["XX ZI IZ", "XX YY ZZ", "ZZ XI IX ZI", "XX YY ZZ XZ YI"])
+    start = filled(range(0, n, int(rng.choice([2, 3, n]))))
+    return start + chain(n, random_turn(rng, step_size, terms)) * steps
+
+
+def small_steps(rng: Random) -> Trap:
+    n, steps = int(rng.integers(6, 11)), int(spread_evenly(rng, 100, 1000))
+    gates, cutoff = quench(n, rng, rng.uniform(1, 3) / steps, steps), rng.choice([1e-14, 1e-11, 1e-8])
+    caps = cap_and_half(rng, 4, 8, 16, 64)
+    return Trap(n, gates, caps, distant_pairs=some_pairs(n, rng), options={"cutoff": float(cutoff)})
+
+
+def quenches(rng: Random) -> Trap:
+    """No trap at all. These show what the others cost."""
+    n, size = int(rng.integers(10, 15)), spread_evenly(rng, 0.1, 0.8)
+    gates = quench(n, rng, size, int(rng.uniform(2, 6) / size))
+    return Trap(n, gates, cap_and_half(rng, 8, 16, 32), distant_pairs=some_pairs(n, rng))
+
+
+def raised_cutoffs(rng: Random) -> Trap:
+    return replace(quenches(rng), options={"cutoff": spread_evenly(rng, 1e-9, 1e-3)})
+
+
+def close_caps(rng: Random) -> Trap:
+    trap = quenches(rng)
+    return replace(trap, caps=(trap.caps[1] - int(rng.integers(1, 3)), trap.caps[1]))
+
+
+def sparse_circuits(rng: Random) -> Trap:
+    """Few gates, between any two qubits. Most Pauli strings are exactly 0, and spectra are flat."""
+    n, gates = int(rng.integers(8, 13)), []
+    for _ in range(int(rng.integers(n, 4 * n))):
+        control, target = rng.choice(n, 2, replace=False).tolist()
+        turns = HADAMARD, turn(Y=spread_evenly(rng, 0.05, 1.5)), turn(Z=math.pi / 4)
+        gates += [((control,), turns[rng.integers(3)]), ((control, target), CX)]
+    pairs = [qubits for qubits, _ in gates[1::2]][-12:]
+    options = {"keep_order": bool(rng.integers(2))}
+    return Trap(n, gates, cap_and_half(rng, 4, 8, 16), "vector", pairs, options)
+
+
+def continued_states(rng: Random) -> Trap:
+    """A state is saved with its errors, perhaps after a qubit has carried them far away."""
+    if rng.random() < 0.5:
+        trap = [quenches, nested_pairs, cats][rng.integers(3)](rng)
+        count = int(len(trap.gates) * rng.uniform(0.7, 1))
+        return replace(trap, saved_after=count, caps=(trap.caps[1], 2 * trap.caps[1]))
+    n, block, size = int(rng.integers(40, 70)), 10, rng.uniform(0.1, 0.6)
+    gates = [(edge, random_turn(rng, size)) for _ in range(6) for edge in bricks(block)]
+    gates += [((left, left + 1), FERMIONIC_SWAP) for left in range(block - 1, n - 1)]
+    more = [*on_each([n - 1], turn(Z=0.2)), ((n - 2, n - 1), hop(0.1))]
+    return Trap(n, gates + more, cap_and_half(rng, 8, 16), "fermions", saved_after=len(gates))
+
+
+FAMILIES: dict[str, Callable[[Random], Trap]] = {
+    draw.__name__: draw
+    for draw in (
+        *(cats, nested_pairs, carried_pairs, weak_links, small_steps),
+        *(raised_cutoffs, close_caps, continued_states, sparse_circuits, quenches),
+    )
+}
