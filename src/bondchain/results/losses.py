@@ -92,6 +92,7 @@ def unexplained(reweighting: Array, probes: Probes) -> Array:
     A saved state may have been correlated from end to end.
     """
     weight, qubits = Nearby(unpack(probes.discarded_weights)), np.arange(len(reweighting))
+    reweighting = np.maximum(reweighting, np.append(reweighting[1:], 0))  # A site has only its left bond's.
     is_continued = site_total(probes, "inherited_amplitude").any()
     most = weight.within(len(qubits) if is_continued else 2 * probes.travelled, qubits, qubits)
     return np.asarray(np.maximum(np.minimum(reweighting, most) - weight.of(qubits, qubits), 0))
