@@ -52,7 +52,6 @@ from bondchain.results.result import Result
 LOST_SHARE = 0.1  # A sum gets no bar if more than this share of its coefficients is on terms that are lost.
 WIDEST_BAR = 0.5  # For a Pauli string, which lies between -1 and 1 anyway. A wider one is withheld.
 MOST_FRACTION = 0.9  # The limit on f, which keeps the geometric series finite.
-VANISHING = 0.007  # A Pauli string that is far smaller at both caps is probably held at 0 by a symmetry.
 
 
 @dataclass(frozen=True)
@@ -60,8 +59,7 @@ class Constants:
     """Fitted as by `benchmarks.calibration fit`, whose optimum is flat. The last three were set by hand."""
 
     step: float = 0.52  # The weight of a value's own step,
-    probe: float = 0.32  # and that of its probes' steps,
-    probe_limit: float = 28.0  # which count up to so many times the value's size.
+    probe: float = 0.32  # and that of its probes' steps.
     exponent: float = 0.38  # The exponent of f for a long string,
     local_exponent: float = 0.31  # and what is added to it for a single qubit.
     saturation: float = 2.3  # A large rest grows by so many times itself.
@@ -82,7 +80,6 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     # At the first cuts, the lightest states that were kept can be far heavier than what was discarded. Their
     # interference is then far larger than the discarded weight.
     edge = constants.edge * np.sqrt(seen.weight * seen.least_weight)
-    edge *= np.minimum(seen.scale, seen.size / VANISHING)
 
     # The longer a string is, the more likely both caps are to have missed its correlation altogether.
     missed = constants.missed * seen.weight ** (0.25 + constants.missed_exponent * seen.locality)
@@ -90,16 +87,14 @@ def widths(seen: Evidence, constants: Constants) -> Array:
     # The sign of a blocking bond is a larger cap that discards nearly as much as the smaller.
     blocked = constants.blocked * (seen.carried_amplitude * seen.carried_ratio) ** 2
 
-    of_one_string = [missed, blocked, 2 * seen.reweighting, 2 * seen.unseen_amplitude]
-    terms = [_rest(seen, constants), fading, edge, *(seen.scale * each for each in of_one_string)]
+    of_one_string = [edge, missed, blocked, 2 * seen.reweighting, 2 * seen.unseen_amplitude]
+    terms = [_rest(seen, constants), fading, *(seen.scale * each for each in of_one_string)]
     return np.asarray(np.linalg.norm(terms, axis=0) + seen.lost + ROUNDING * seen.scale)
 
 
 def _rest(seen: Evidence, constants: Constants) -> Array:
     """The sum of all the steps that ever larger caps would still take."""
-    # A value that is close to 0 at both caps is held there by a symmetry, or by a light cone.
-    probe = np.minimum(seen.probe, constants.probe_limit * seen.size)
-    step = np.hypot(constants.step * seen.step, constants.probe * probe)
+    step = np.hypot(constants.step * seen.step, constants.probe * seen.probe)
     # Truncation spoils long strings first: their error goes as the root of the discarded weight, or more
     # slowly still. One qubit feels it only later, and more nearly as the weight itself.
     exponent = constants.exponent + constants.local_exponent * seen.locality

@@ -23,7 +23,8 @@ from bondchain.results.result import Result
 # and can turn a 1 into a 0 at both caps alike.
 LOST_WEIGHT = 0.33
 FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
-UNMOVED_SHARE = 1e-3  # A qubit is *unmoved* if its step is below this share of the weight lost around it.
+# A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
+UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 
 
@@ -98,10 +99,9 @@ class Comparison:
         losses, smaller_losses = larger.losses, smaller.losses
         step, ends = np.abs(larger.values - smaller.values), (terms.first, terms.last)
 
-        moves = _qubit_steps(paulis, smaller_paulis)
+        is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
+        has_no_step = self._are_caps_close | is_unmoved[terms.first] | is_unmoved[terms.last]
         carried_branch = largest_between(losses.reweighted, terms.first, terms.last + 1)
-        least_move = UNMOVED_SHARE * np.maximum(smaller_losses.weight.of(*ends), carried_branch) + ROUNDING
-        has_no_step = self._are_caps_close | (np.minimum(moves[terms.first], moves[terms.last]) < least_move)
         branch = np.maximum(self._lost_branch(larger.probes, reweightings), has_no_step * carried_branch)
         return Evidence(
             step=step,
@@ -214,6 +214,14 @@ def _table_places(qubits: Sequence[int], first_owner: int) -> Array:
     rows, columns = (each.ravel() for each in np.meshgrid(qubits, qubits, indexing="ij"))
     places = [first_owner + np.arange(len(rows)), np.minimum(rows, columns), np.maximum(rows, columns)]
     return np.asarray(np.stack(places, axis=1)[rows != columns])
+
+
+def _are_unmoved(paulis: Array, smaller_paulis: Array, smaller_weight: Carried, reweighted: Array) -> Array:
+    """For each qubit: is it nearly the same at both caps, although they have lost weight around it?"""
+    qubits = np.arange(len(paulis))
+    by_weight = UNMOVED_PER_WEIGHT * np.maximum(smaller_weight.of(qubits, qubits), reweighted)
+    by_probes = UNMOVED_PER_PROBE * _largest_mean_step(paulis - smaller_paulis)
+    return np.asarray(_qubit_steps(paulis, smaller_paulis) < np.maximum(by_weight, by_probes) + ROUNDING)
 
 
 def _qubit_steps(paulis: Array, smaller_paulis: Array) -> Array:
