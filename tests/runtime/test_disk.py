@@ -1,11 +1,12 @@
+import errno
 from types import SimpleNamespace
 
 import pytest
 import xxhash
 
 from bondchain.errors import Corrupt
-from bondchain.protocol.files import FetchError, Listing, Transfer, size_of
-from bondchain.runtime.disk import Disk, FileSystem, SyncTimer
+from bondchain.protocol.files import UNREADABLE, FetchError, Listing, Transfer, size_of
+from bondchain.runtime.disk import MOST_FAILED_READS, Disk, FileSystem, SyncTimer
 from bondchain.schemas.shards import content_of
 
 
@@ -39,6 +40,99 @@ def test_a_failed_write_or_a_damaged_copy_leaves_nothing(tmp_path):
     with pytest.raises(ZeroDivisionError):
         here.write("r1/input", ".npz", lambda file: file.write(b"half") / 0)
     assert here.scan(()) == set()
+
+
+def test_no_name_leads_out_of_the_folder_or_to_another_file(tmp_path):
+    disk = Disk(FileSystem(tmp_path / "data"), fetch=lambda address, name: [b"sites"])
+    sound, token = write(disk, "r1/input", b"sites"), tmp_path / "operator.token"
+    token.write_text("secret")
+    content, before = content_of(sound), set(tmp_path.rglob("*"))
+    for name in (
+        f"{tmp_path}/outside/{content}",
+        f"../outside/{content}",
+        f"r1/../../{content}",
+        "r1/input/../../../operator.token",
+        f"{sound}/",
+        f"{sound}\n",
+    ):
+        with pytest.raises(FetchError):
+            disk.obtain(Transfer(name, name, "guest"))
+        with pytest.raises(FileNotFoundError):
+            disk.open(name)
+    assert set(tmp_path.rglob("*")) == before
+
+
+class FailingReads(FileSystem):
+    """Opening any file raises `error`, if that is set."""
+
+    error: int | None = None
+
+    def open(self, name):
+        file = super().open(name)
+        if self.error:
+            file.close()
+            raise OSError(self.error, "it fails")
+        return file
+
+
+def set_aside(folder, error: int) -> tuple[FailingReads, Disk, str]:
+    disk = Disk(system := FailingReads(folder))
+    name, system.error = write(disk, "r1/input", b"gates"), error
+    with pytest.raises(Corrupt):
+        disk.open(name)
+    assert Disk(system).scan(()) == {name + UNREADABLE}  # The file keeper may be another process.
+    return system, disk, name
+
+
+@pytest.mark.parametrize(("error", "tries"), [(errno.EIO, MOST_FAILED_READS - 1), (errno.EACCES, 100)])
+def test_a_file_that_reads_again_is_taken_back(tmp_path, error, tries):
+    system, disk, name = set_aside(tmp_path, error)
+    for _ in range(tries):
+        with pytest.raises(OSError, match="it fails"):
+            disk.try_again(name)
+    system.error = None
+    disk.try_again(name)
+    assert disk.scan(()) == {name}
+
+
+def test_a_file_on_a_bad_sector_is_removed_in_the_end(tmp_path):
+    _, disk, name = set_aside(tmp_path, errno.EIO)
+    for _ in range(MOST_FAILED_READS - 1):
+        with pytest.raises(OSError, match="it fails"):
+            disk.try_again(name)
+    disk.try_again(name)
+    assert disk.scan(()) == set()
+
+
+def test_a_bad_file_is_unlisted_even_if_the_disk_refuses_every_change(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    disk = Disk(system := FailingReads(tmp_path))
+    unreadable, damaged = write(disk, "r1/input", b"gates"), write(disk, "r2/input", b"sites")
+    (tmp_path / damaged).write_bytes(b"sitez")
+    monkeypatch.setattr(system, "rename", refuse)
+    monkeypatch.setattr(system, "remove", refuse)
+    for name, system.error in (unreadable, errno.EIO), (damaged, None):
+        with pytest.raises(Corrupt):
+            disk.open(name)
+    assert disk.scan(()) == {unreadable + UNREADABLE, damaged + UNREADABLE}
+
+
+def test_a_lack_of_handles_is_not_held_against_a_file(tmp_path):
+    disk = Disk(system := FailingReads(tmp_path))
+    name, system.error = write(disk, "r1/input", b"gates"), errno.EMFILE
+    with pytest.raises(OSError, match="it fails"):
+        disk.open(name)
+    assert disk.scan(()) == {name}
+
+
+def test_a_link_that_leads_nowhere_is_no_copy(tmp_path):
+    disk = Disk(FileSystem(tmp_path))
+    path = tmp_path / write(disk, "r1/input", b"gates")
+    path.unlink()
+    path.symlink_to(tmp_path / "nowhere")
+    assert disk.scan(()) == set()
 
 
 def lookalikes() -> tuple[bytes, bytes]:

@@ -17,14 +17,23 @@ A machine that has the same bytes under another run's name copies them from ther
 0.1 is trusted only for its own run, because its digest can be forged (schemas/shards.py).
 """
 
+import re
 from collections.abc import Collection, Iterable
 
 from msgspec import Struct
 
-from bondchain.schemas.shards import content_of, is_old_name
+from bondchain.schemas.shards import content_of, is_old_name, suffix_of
 
 PARTIAL = ".part"  # The suffix of a file that is still being written.
+UNREADABLE = ".unreadable"  # Added to the name of a file that the disk has failed to read. It is no copy.
 PARALLEL_TRANSFERS = 4  # How many files a machine fetches at once.
+
+# A name comes from another machine and is joined to a path, so nothing but these forms may reach a disk.
+FOLDER = re.compile(r"\w{1,200}/[\w-]{1,200}", re.ASCII)
+CONTENT = re.compile(r"([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]{1,16}", re.ASCII)
+WHOLE_NAME = re.compile(f"{FOLDER.pattern}/{CONTENT.pattern}", re.ASCII)
+# Whatever a machine lists: also files that are being written, and those that cannot be read.
+NAME = re.compile(rf"{WHOLE_NAME.pattern}(\{UNREADABLE})?|{FOLDER.pattern}/[0-9a-f]+\{PARTIAL}", re.ASCII)
 
 
 class FetchError(OSError):
@@ -71,6 +80,16 @@ def work_name(run: str, content: str) -> str:
 
 def checkpoint_folder(run: str, serial: int) -> str:
     return f"{run}/checkpoint-{serial}"
+
+
+def points_folder(run: str) -> str:
+    return f"{run}/points"
+
+
+def could_be_written(name: str, folder: str, suffix: str) -> bool:
+    """Is this a name that a node could have got by writing a file with this suffix to this folder?"""
+    is_in_place = folder_of(name) == folder and suffix_of(name) == suffix
+    return is_in_place and WHOLE_NAME.fullmatch(name) is not None
 
 
 class Transfer(Struct, frozen=True):

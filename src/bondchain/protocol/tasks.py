@@ -165,7 +165,7 @@ class DeleteFolder(Task):
 
 
 class CheckFiles(Task):
-    """Read these files, and remove the damaged ones. Fails if there were any."""
+    """Read these files, and unlist the damaged ones. Fails if there were any. See `Disk.open`."""
 
     names: list[str]
 

@@ -9,24 +9,37 @@ import secrets
 import shutil
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO
+from typing import IO, cast
 
 from bondchain.errors import Corrupt
 from bondchain.protocol.cluster.slowness import SLOW_SYNC_S
-from bondchain.protocol.files import PARTIAL, FetchError, Transfer, folder_of
+from bondchain.protocol.files import (
+    FOLDER,
+    NAME,
+    PARTIAL,
+    UNREADABLE,
+    WHOLE_NAME,
+    FetchError,
+    Transfer,
+    folder_of,
+)
+from bondchain.runtime.checked_file import CheckedFile
 from bondchain.schemas.shards import content_name, fits_name, suffix_of
 from bondchain.system.files import sync
 
-NAME = re.compile(r"\w+/[\w-]+/(([0-9a-f]{32}){1,2}-\d{1,15}(\.\d{1,9})?\.[a-z]+|[0-9a-f]+\.part)", re.ASCII)
 CHUNK_BYTES = 2**20
 # From so many new folders on, one sync of everything is quicker. A file keeper that starts may find a hundred
 # thousand, and each would take four fsyncs.
 SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
+PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
+MEDIUM_ERRORS = errno.EIO, errno.EBADMSG, errno.EUCLEAN  # A bad sector, or a file system's own checksum.
+MOST_FAILED_READS = 6  # Of a file that was set aside. They are some seconds apart: see node/file_keeper.py.
 
 Fetch = Callable[[str, str], Iterable[bytes]]  # The bytes of a file, given a server's address and a name.
 
@@ -126,7 +139,7 @@ class FileSystem:
                 for entry in entries:
                     if entry.is_dir(follow_symlinks=False):
                         folders.append(f"{folder}{entry.name}/")
-                    else:
+                    elif entry.is_file():  # A link that leads nowhere is no copy.
                         yield folder + entry.name
 
 
@@ -135,21 +148,79 @@ class Disk:
 
     def __init__(self, system: FileSystem, fetch: Fetch | None = None) -> None:
         self._system, self._fetch = system, fetch
+        self._unmovable: set[str] = set()  # Bad files that the disk would neither set aside nor remove.
+        self._failed_reads = Counter[str]()  # Of the files that are set aside.
 
     def open(self, name: str) -> IO[bytes]:
-        """Check a file against its name and open it. A damaged file is removed, and raises Corrupt."""
-        file = self._system.open(name)
+        """Open a file, which then gives only the bytes that its name stands for, or raises Corrupt.
+
+        A file with other bytes is removed. One that cannot be read is *set aside* under another name, as the
+        error may pass. Either way the file keeper's next scan unlists it, whichever process has found it out.
+        """
+        if not WHOLE_NAME.fullmatch(name):
+            raise FileNotFoundError(errno.ENOENT, "Not the name of a file of ours", name)
         try:
-            if not fits_name(file, name):
+            file = self._checked(name, stored_as=name)
+        except Corrupt:
+            with self._unlisting(name):
                 self._system.remove(name)
-                raise Corrupt(f"{name} was damaged, and has been removed")
-        except OSError:
-            file.close()
-            raise
+            raise Corrupt(f"{name} was damaged, and has been removed") from None
+        except OSError as error:
+            if isinstance(error, FileNotFoundError) or error.errno in PROCESS_ERRORS:
+                raise
+            with self._unlisting(name):
+                self._system.rename(name, name + UNREADABLE)
+            raise Corrupt(f"{name} cannot be read, and has been set aside: {error}") from error
+        self._unmovable.discard(name)
         return file
+
+    def try_again(self, name: str) -> None:
+        """Of a file that was set aside. It is taken back if it is intact, and removed once it is hopeless."""
+        try:
+            self.open(name).close()  # It may have been copied afresh.
+        except FileNotFoundError:
+            if self._take_back(name):
+                return
+        self._system.remove(name + UNREADABLE)
+        self._failed_reads.pop(name, None)
+
+    def _take_back(self, name: str) -> bool:
+        """False if the file is damaged for good. Raises OSError while there is no telling."""
+        try:
+            self._checked(name, stored_as=name + UNREADABLE).close()
+        except Corrupt:
+            return False
+        except OSError as error:
+            self._failed_reads[name] += error.errno in MEDIUM_ERRORS
+            if self._failed_reads[name] < MOST_FAILED_READS:
+                raise
+            self._system.sync_folder(folder_of(name))  # This fails if the whole disk is out of order.
+            return False
+        self._system.rename(name + UNREADABLE, name)
+        self._failed_reads.pop(name, None)
+        return True
+
+    def _checked(self, name: str, stored_as: str) -> IO[bytes]:
+        def check_afresh() -> None:
+            """By now the name may be that of a sound copy, which must stay."""
+            with suppress(OSError):
+                self.open(name).close()
+
+        return cast(IO[bytes], CheckedFile(self._system.open(stored_as), name, on_damage=check_afresh))
+
+    @contextmanager
+    def _unlisting(self, name: str) -> Iterator[None]:
+        """A failing disk may refuse every change. Our own scans then list the file as set aside."""
+        try:
+            yield
+        except FileNotFoundError:
+            pass  # Another process was quicker.
+        except OSError:
+            self._unmovable.add(name)
 
     def write(self, folder: str, suffix: str, fill: Callable[[IO[bytes]], object], expected: str = "") -> str:
         """Make a file, and return its name. If that is not the `expected` one, the file is not kept."""
+        assert FOLDER.fullmatch(folder), f"not a folder of ours: {folder!r}"
         partial = f"{folder}/{secrets.token_hex(8)}{PARTIAL}"
         try:
             with self._system.create(partial) as file:
@@ -163,12 +234,15 @@ class Disk:
             with suppress(OSError):
                 self._system.remove(partial)
             raise
+        self._unmovable.discard(name)
         self._system.sync_folder(folder)
         return name
 
     def obtain(self, transfer: Transfer) -> None:
         """Make sure that the file is here, intact and durable."""
         name, folder = transfer.name, folder_of(transfer.name)
+        if not WHOLE_NAME.fullmatch(name):
+            raise FetchError(f"not the name of a file of ours: {name!r}")
         try:
             self.open(name).close()
         except (FileNotFoundError, Corrupt):
@@ -188,6 +262,8 @@ class Disk:
     def scan(self, known: Collection[str]) -> set[str]:
         """List every file, and make sure that those not yet `known` are durable."""
         found = {name for name in self._system.walk() if NAME.fullmatch(name)}
+        unmovable = found.intersection(self._unmovable.copy())
+        found = found - unmovable | {name + UNREADABLE for name in unmovable}
         folders = sorted({folder_of(name) for name in found if name not in known})
         if len(folders) >= SYNC_ALL_FROM_FOLDERS:
             self._system.sync_all()
@@ -202,7 +278,7 @@ class Disk:
         if NAME.fullmatch(path):
             self._system.remove(path)
         else:
-            assert re.fullmatch(r"\w+(/[\w-]+)?", path), f"not a folder of ours: {path!r}"
+            assert re.fullmatch(r"\w+(/[\w-]+)?", path, re.ASCII), f"not a folder of ours: {path!r}"
             self._system.remove_folder(path)
 
     def read(self, transfer: Transfer) -> Iterator[bytes]:

@@ -15,7 +15,14 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
-from bondchain.protocol.files import Listing, checkpoint_folder, input_name, work_name
+from bondchain.protocol.files import (
+    UNREADABLE,
+    Listing,
+    checkpoint_folder,
+    input_name,
+    points_folder,
+    work_name,
+)
 from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
@@ -48,10 +55,10 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return disk.write(checkpoint_folder(task.run, serial), ".npz", partial(write_sites, sites=sites))
         case tasks.WritePoint(point, attempt):
             data = msgspec.msgpack.encode(point)
-            return disk.write(f"{task.run}/points", f".{attempt}.point", lambda file: file.write(data))
+            return disk.write(points_folder(task.run), f".{attempt}.point", lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
             data = msgspec.msgpack.encode((batch, [each and msgspec.Raw(each) for each in results]))
-            return disk.write(f"{task.run}/points", f".{attempt}.batch", lambda file: file.write(data))
+            return disk.write(points_folder(task.run), f".{attempt}.batch", lambda file: file.write(data))
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -144,7 +151,10 @@ def _check_files(names: Sequence[str], disk: Disk) -> None:
     errors = []
     for name in names:
         try:
-            disk.open(name).close()
+            if name.endswith(UNREADABLE):
+                disk.try_again(name.removesuffix(UNREADABLE))
+            else:
+                disk.open(name).close()
         except FileNotFoundError:
             pass  # Uploads come and go. The next scan will tell.
         except OSError as error:

@@ -5,6 +5,7 @@ states, so the digest is BLAKE3, for which nobody can make two files with one na
 which anybody can. A name with that shorter digest is an *old name*.
 """
 
+from collections.abc import Iterable
 from typing import IO
 
 import xxhash
@@ -37,12 +38,18 @@ def suffix_of(name: str) -> str:
 
 def content_name(file: IO[bytes], suffix: str, like: str = "") -> str:
     """What a file with these bytes is called, by the same hash as the name `like`. Leaves it at its start."""
-    digest, size = xxhash.xxh3_128() if is_old_name(like) else blake3(), 0
     file.seek(0)
-    while chunk := file.read(_HASH_CHUNK_BYTES):
+    name = name_of_chunks(iter(lambda: file.read(_HASH_CHUNK_BYTES), b""), suffix, like)
+    file.seek(0)
+    return name
+
+
+def name_of_chunks(chunks: Iterable[bytes], suffix: str, like: str = "") -> str:
+    """As `content_name`, of bytes that come a piece at a time."""
+    digest, size = xxhash.xxh3_128() if is_old_name(like) else blake3(), 0
+    for chunk in chunks:
         digest.update(chunk)
         size += len(chunk)
-    file.seek(0)
     return f"{digest.hexdigest()}-{size}{suffix}"
 
 

@@ -305,8 +305,6 @@ class Queries:
         return io.BytesIO(self._load(name)) if is_small else self._process.disk.open(self._bring(name))
 
     def _bring(self, name: str) -> str:
-        if (self._process.disk_root / name).exists():
-            return name
         for transfer in self._sources(name):
             with suppress(OSError):
                 self._process.disk.obtain(transfer)

@@ -13,6 +13,7 @@ class Inode:
     data: bytes = b""
     synced: bool = False
     damaged: bool = False
+    unreadable: bool = False  # Every read of it fails, as at a bad sector.
 
 
 class Volume:
@@ -53,6 +54,10 @@ class Volume:
             data[self._world.random.randrange(len(data))] ^= 1 << self._world.random.randrange(8)
             inode.data, inode.damaged = bytes(data), True
 
+    def spoil_sector(self, name):
+        self._excuse([name])
+        self.entries[name].damaged = self.entries[name].unreadable = True
+
     def image(self):
         return {name: Inode(self.entries[name].data, True) for name in self.entries if self.holds(name)}
 
@@ -78,6 +83,21 @@ class _OpenFile(io.BytesIO):
         super().close()
 
 
+class _ReadFile(io.BytesIO):
+    """It gives what is on the disk at the time of each read."""
+
+    def __init__(self, inode):
+        super().__init__()
+        self._inode = inode
+
+    def read(self, size):
+        if self._inode.unreadable:
+            raise OSError(errno.EIO, "Input/output error")
+        data = self._inode.data[self.tell() : self.tell() + size]
+        self.seek(len(data), io.SEEK_CUR)
+        return data
+
+
 class Mount:
     """One process's view of a volume. It stands in for runtime.disk.FileSystem, under the real Disk."""
 
@@ -86,7 +106,7 @@ class Mount:
 
     def open(self, name):
         self._check()
-        return io.BytesIO(self._find(name).data)
+        return _ReadFile(self._find(name))
 
     def create(self, name):
         self._change(needs_room=True)

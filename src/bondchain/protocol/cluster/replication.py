@@ -17,7 +17,7 @@ from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.racks import able_outside, partners, share_a_rack, spread_first
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft, JobDraft
-from bondchain.protocol.files import PARALLEL_TRANSFERS, Transfer, folder_of, job_of, size_of
+from bondchain.protocol.files import PARALLEL_TRANSFERS, UNREADABLE, Transfer, folder_of, job_of, size_of
 from bondchain.protocol.ledger import Copies, Manifest, Saved
 
 SLOWEST_COPY_BYTES_PER_S = 2e6
@@ -220,7 +220,7 @@ def review(draft: Draft, roster: Roster, replicator: Replicator) -> None:
             copies = replicator.secure(name, crc32(folder_of(name).encode()))
             if copies and set(copies) != set(machines):
                 repaired[name] = copies
-        elif everyone_has_spoken and all(roster.has(machine, name) is False for machine in machines):
+        elif everyone_has_spoken and all(_surely_lacks(roster, machine, name) for machine in machines):
             lost.add(name)
     if repaired:
         draft.save(copies=repaired)
@@ -259,6 +259,11 @@ def _is_trusted(roster: Roster, machine: str, name: str) -> bool:
     if has is None:  # A file keeper that has just started may need minutes to go through its disk.
         has = roster.is_listing(machine) or roster.unlisted_s(machine) < roster.grace_s
     return has and _counts_there(roster, machine)
+
+
+def _surely_lacks(roster: Roster, machine: str, name: str) -> bool:
+    """A file that is set aside for a read error may yet be read again."""
+    return roster.has(machine, name) is False and not roster.has(machine, name + UNREADABLE)
 
 
 def _give_up(draft: Draft, lost: set[str]) -> None:

@@ -119,8 +119,9 @@ class Roster:
         return self.declared.get(machine) == "revoked"
 
     def hear(self, report: Report) -> None:
+        """A node that names a file which cannot be its own is not heard, and so soon counts as lost."""
         identity, now_s = report.identity, self.clock.now_s
-        if self.is_revoked(identity.machine):
+        if self.is_revoked(identity.machine) or not report.has_sound_names:
             return
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
         if (node := self._sender_if_news(report)) is None:

@@ -4,6 +4,7 @@
     fetch    a second copy of a shard, a repair, and a file that an attempt needs are all the same transfer
     delete   the folders and files that the leader calls dead
     scrub    read every file now and then, so that rot is found while there is still another copy
+    retry    read again the files that were set aside for a read error, which may have passed
 
 A machine may hold a hundred thousand files. So an *inventory* tells the leader only what has changed, and a
 new leader gets the whole list a page at a time. Only the scan, which is seldom, goes through all files.
@@ -16,6 +17,7 @@ from typing import NamedTuple
 from bondchain.protocol.files import (
     PARALLEL_TRANSFERS,
     PARTIAL,
+    UNREADABLE,
     FetchError,
     Listing,
     Transfer,
@@ -35,6 +37,7 @@ SCAN_EVERY_S = 1.0  # And a further second for each thousand files.
 HUNG_AFTER_S = 60.0  # A scan may wait behind a checkpoint on a slow disk, but not for this long.
 SLOW_SCAN_FACTOR = 4  # While the disk finishes other tasks it is only slow, and a scan gets this much longer.
 SCRUB_EVERY_S = 30.0  # For each file, if the rate below allows.
+RETRY_UNREADABLE_S = 5.0
 SCRUB_BYTES_PER_S = 20e6
 SCRUB_BATCH_FILES, SCRUB_BATCH_BYTES = 512, 8 * 2**20  # Most files are points, of a few hundred bytes.
 PAGE_FILES = 1000  # In one inventory: 75 KB, which the leader takes in within a few milliseconds.
@@ -42,7 +45,7 @@ PAGE_EVERY_S = 0.1  # A new leader has people waiting for it, and they come befo
 
 
 class _UnderWay(NamedTuple):
-    key: str  # What it is about: "scan", "scrub", a file or a folder. No two under way share a key.
+    key: str  # What it is about: "scan", "scrub", "retry", a file or a folder. No two under way share one.
     began_s: float
     rest_s: float  # After it has succeeded, until the next with its key.
 
@@ -58,6 +61,7 @@ class FileKeeper:
         # What is on the disk.
         self._files = Listing()
         self._checked_s: OrderedDict[str, float] = OrderedDict()  # Of each file; the next to scrub is first.
+        self._set_aside: set[str] = set()  # Those of them that could not be read.
         self._is_readable = False  # The last scan succeeded, so `_files` can be vouched for.
         self._is_current = False  # It began in this keeper epoch, so it saw all that other keepers did.
         self._changed_during_scan: set[str] = set()  # The scan under way may be wrong about these.
@@ -122,6 +126,8 @@ class FileKeeper:
                 self._start(FetchFile(transfer), transfer.name, 0.0)
         if self._may("scrub"):
             self._scrub()
+        if self._set_aside and self._may("retry"):
+            self._start(CheckFiles(sorted(self._set_aside)), "retry", RETRY_UNREADABLE_S)
 
     def finish(self, task: Task, result: object) -> None:
         key, began_s, rest_s = self._under_way.pop(task)
@@ -150,7 +156,7 @@ class FileKeeper:
                     if name == folder or name.startswith(folder + "/"):
                         self._remove(name)
                 self._announce()
-        self._not_before_s[key] = now_s + (RETRY_S if has_failed else rest_s)
+        self._not_before_s[key] = now_s + (RETRY_S if has_failed and key != "retry" else rest_s)
         self.work()
 
     def _busy_keys(self) -> set[str]:
@@ -161,7 +167,7 @@ class FileKeeper:
 
     def _has_room_for(self, key: str) -> bool:
         """The scan and the scrub take no room, or on a slow disk they would hold up half of the copies."""
-        return len(self._busy_keys() - {"scan", "scrub"}) < PARALLEL_TRANSFERS and self._may(key)
+        return len(self._busy_keys() - {"scan", "scrub", "retry"}) < PARALLEL_TRANSFERS and self._may(key)
 
     def _start(self, task: Task, key: str, rest_s: float) -> None:
         self._under_way[task] = _UnderWay(key, self._clock.now_s, rest_s)
@@ -202,6 +208,7 @@ class FileKeeper:
     def _remove(self, name: str) -> None:
         self._files.discard(name)
         self._checked_s.pop(name, None)
+        self._set_aside.discard(name)
         self._note_change(name)
 
     def _note_change(self, name: str) -> None:
@@ -221,6 +228,9 @@ class FileKeeper:
         self._is_readable, self._is_current = True, keeper_epoch == self._orders.keeper_epoch
         for name in gone:
             self._remove(name)
+        for name in (name for name in new if name.endswith(UNREADABLE)):
+            self._set_aside.add(name)
+            self._node.note_disk_error(OSError(f"{name.removesuffix(UNREADABLE)} cannot be read"))
         if scanned.first_listing and not self._changed_during_scan:
             self._files = scanned.first_listing
             self._checked_s = OrderedDict.fromkeys(new, -SCRUB_EVERY_S)
@@ -250,7 +260,7 @@ class FileKeeper:
             if now_s - checked_s < SCRUB_EVERY_S or size_bytes >= SCRUB_BATCH_BYTES:
                 break
             self._note_checked(name)
-            if not name.endswith(PARTIAL):
+            if not name.endswith((PARTIAL, UNREADABLE)):
                 batch.append(name)
                 size_bytes += size_of(name)
         if batch:

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from bondchain.protocol.files import size_of
-from bondchain.runtime.disk import CHUNK_BYTES, NAME, Disk, FileSystem
+from bondchain.runtime.disk import CHUNK_BYTES, Disk, FileSystem
 from bondchain.runtime.net.stream import Service, Stream, Trust, call
 
 SERVICE = b"file"
@@ -22,10 +22,9 @@ def file_service(system: FileSystem) -> Service:
 
     def frames_of(name: str) -> Iterator[bytes]:
         with suppress(OSError, ValueError):
-            if NAME.fullmatch(name):
-                checker.check(name)
-                with system.open(name) as file:
-                    yield from iter(partial(file.read, CHUNK_BYTES), b"")
+            checker.check(name)  # It also refuses whatever is not the name of a file of ours.
+            with system.open(name) as file:
+                yield from iter(partial(file.read, CHUNK_BYTES), b"")
         yield b""
 
     def serve(stream: Stream) -> None:

@@ -1,0 +1,18 @@
+# A copy that could not be read counted for ever
+
+**How it showed.** With a bad sector (EIO) in one copy, nothing was repaired and no disk was reported. One more lost disk left a `done` run with no result.
+A bad copy of the program on the leader's machine left its run queued.
+
+**Cause.** Only a file that could be read, and had other bytes, was removed. An error went to the log, and the name stayed listed.
+
+**Fix.** Whichever process meets the error renames the file to `NAME.unreadable`. The file keeper's next scan unlists the copy and reports the disk, and the
+leader makes the copy again. If the disk refuses the renaming too, that process lists the file as if it had been renamed.
+
+Removing the file at once would let an error that passes, or wrong permissions, destroy both copies. So the keeper reads it again every 5 s and takes it back
+if it is intact, and the leader gives nothing up while such a file is listed. It is removed when it has been copied afresh, or after six errors of the medium
+on a disk that otherwise works. A process that lacks handles or memory blames no file. A link that leads nowhere is no longer listed.
+
+**Tests.** `tests/simulation/files/test_bad_files.py` and `tests/runtime/test_disk.py`.
+
+**Cost.** The machine gets no new work for 30 s, as after any disk error. If every copy is on a bad sector, the run waits 30 s before it computes that file again.
+Inventories may now hold names that end in `.unreadable`.

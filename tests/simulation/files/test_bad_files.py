@@ -1,0 +1,115 @@
+"""Files that cannot be read, files that change while they are open, and names that a node has made up."""
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.protocol.messages import FileOrders
+from bondchain.protocol.node.file_keeper import FileKeeper
+from bondchain.protocol.node.share import RunShare
+from tests.simulation.harness.scripted import scene
+
+
+def is_done(cluster):
+    return cluster.run and cluster.run.phase == "done"
+
+
+def copies_of(cluster, suffix):
+    name = next(name for name in cluster.saved.copies if name.endswith(suffix))
+    return name, [cluster.machines[machine] for machine in cluster.saved.copies[name]]
+
+
+@pytest.mark.parametrize("suffix", [".program", ".request", ".point"])
+def test_a_copy_that_cannot_be_read_is_made_again_and_its_disk_is_reported(suffix):
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        name, (machine, _) = copies_of(cluster, suffix)
+        machine.volume.spoil_sector(name)
+        nodes = cluster.leader().core.roster.nodes.values()
+        cluster.until(lambda: any("cannot be read" in node.report.disk_error for node in nodes))
+        cluster.finish()
+
+
+@pytest.mark.parametrize("suffix", [".program", ".npz"])
+@pytest.mark.parametrize("bad_count", [1, 2])
+def test_a_restart_gets_past_files_that_cannot_be_read(suffix, bad_count):
+    with scene(machine_count=3) as cluster:
+        cluster.submit()
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        name, holders = copies_of(cluster, suffix)
+        for machine in holders[:bad_count]:
+            machine.volume.spoil_sector(name)
+        for process in cluster.living():
+            cluster.crash(process, 1.0)
+        cluster.finish()
+
+
+def test_nothing_is_given_up_for_read_errors_that_pass():
+    with scene(machine_count=2) as cluster:
+        cluster.submit()
+        cluster.until(lambda: is_done(cluster))
+        cluster.world.run_for(5)
+        before = cluster.saved
+        inodes = [machine.volume.entries[name] for machine, name in cluster.files("r1/")]
+        for inode in inodes:
+            inode.unreadable = True
+        cluster.until(lambda: len(cluster.files(".program.unreadable")) == 2)
+        cluster.world.run_for(10)
+        for inode in inodes:
+            inode.unreadable = False
+        cluster.finish()
+        assert cluster.saved == before and not cluster.files(".unreadable")
+
+
+def test_a_program_that_changes_while_it_is_open_gives_no_wrong_gate(monkeypatch):
+    monkeypatch.setattr("bondchain.runtime.checked_file.BLOCK_BYTES", 64)
+    with scene(machine_count=2) as cluster:
+        monkeypatch.setattr("bondchain.mps.program.CACHED_PAGES", 1)
+        cluster.submit()
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        for machine, name in cluster.files("r1/work"):
+            inode = machine.volume.entries[name]
+            inode.data, inode.damaged = inode.data[::-1], True
+        cluster.finish()
+        assert cluster.run.attempt > 1
+
+
+MADE_UP = f"{'0' * 64}-14"
+
+
+@pytest.mark.parametrize("field", ["points", "shards"])
+@pytest.mark.parametrize(
+    "forge",
+    [
+        lambda name: f"/usr/lib/python3/{MADE_UP}.pth",
+        lambda name: f"../../{name}",
+        lambda name: f"{name}/",
+        lambda name: name.replace("r1/", "r2/"),
+        lambda name: f"r1/input/{name.rpartition('/')[2]}",
+        lambda name: f"{name.partition('.')[0]}.pth",
+    ],
+    ids=["absolute", "above", "with a slash", "of another run", "in another folder", "of another kind"],
+)
+def test_no_machine_is_told_to_fetch_a_name_that_a_node_has_made_up(monkeypatch, field, forge):
+    forged, ordered = set(), set()
+    honest_report, honest_follow = RunShare.report, FileKeeper.follow
+
+    def report(share):
+        own = honest_report(share)
+        setattr(own, field, tuple(replace(each, file=forge(each.file)) for each in getattr(own, field)))
+        forged.update(each.file for each in getattr(own, field))
+        return own
+
+    def follow(keeper, orders: FileOrders):
+        ordered.update(transfer.name for transfer in orders.transfers)
+        assert ordered.isdisjoint(forged)
+        honest_follow(keeper, orders)
+
+    with scene(machine_count=3) as cluster:
+        monkeypatch.setattr(FileKeeper, "follow", follow)
+        with monkeypatch.context() as lying:
+            lying.setattr(RunShare, "report", report)
+            cluster.submit(depth=20)
+            cluster.until(lambda: forged)
+            cluster.world.run_for(2)
+        cluster.finish()
