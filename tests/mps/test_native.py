@@ -68,6 +68,17 @@ def test_wrong_factors_are_caught_and_the_next_route_takes_over(
     assert np.subtract(count_fallbacks(), before).tolist() == fallbacks
 
 
+@pytest.mark.parametrize("spoiled", [0, 1, 2])
+@pytest.mark.parametrize(("a", "b"), [(33, 61), (70, 25), (71, 60), (72, 26), (90, 40)])
+def test_every_route_finds_the_weights_to_a_few_roundings(spoil_routes, spoiled, a, b):
+    spoil_routes(spoiled)
+    for spectrum in SPECTRA.values():
+        pair = with_spectrum(a, b, spectrum)
+        _, right = apply_gate(*sites_of(pair), np.eye(4), 0, Truncation(50, 1e-14, "double", "full"))
+        weights = np.linalg.svdvals(pair)[: len(right.schmidt)] ** 2
+        assert right.schmidt**2 == pytest.approx(weights / weights.sum(), abs=4e-15, rel=0)
+
+
 @pytest.mark.parametrize("spoiled", [1, 2])
 @pytest.mark.parametrize("decay", [1, 0.3, 0.02])
 def test_the_later_routes_split_tall_blocks_whose_weights_span_many_orders(spoil_routes, spoiled, decay):

@@ -169,6 +169,20 @@ INLINE bool rotate_apart(Size n, Row x, Row y, double *x_weight, double *y_weigh
     return false;
 }
 
+/* Each rotation changes the lengths of its rows by a rounding, and in a large matrix those add up. The rows'
+ * directions stay good, so the matrix itself can say what the heavy ones weigh. */
+static void weigh_again(const Split *s, Matrix rows, double *weights) {
+    for (Size j = 0; j < rows.rows && weights[j] > GRAM_RESOLUTION * s->weight; j++) {
+        double along = 0;
+        Row row = at(rows, j, 0);
+        for (Size i = s->matrix.rows - 1; i >= 0; i--)
+            along += s->row_weights[i] * squared_size(dot(rows.columns, row, at(s->matrix, i, 0)));
+        double weight = along / weights[j];
+        scale_into(rows.columns, row, sqrt(weight / weights[j]), row);
+        weights[j] = weight;
+    }
+}
+
 /* Jacobi's one-sided method, a true SVD: once all rows are orthogonal, they are Σ V†. That checks it too. */
 static bool split_by_rotations(Work *work, Split *s) {
     Matrix rows = weighted_copy(work, s);
@@ -184,6 +198,7 @@ static bool split_by_rotations(Work *work, Split *s) {
                 is_done &= rotate_apart(n, at(rows, i, 0), at(rows, j, 0), weights + i, weights + j,
                                         negligible, tolerance);
     }
+    if (m > ROTATIONS_UNTIL) weigh_again(s, rows, weights);
     while (weights[s->count - 1] <= negligible) s->count--;
     for (Size i = m - 1; i >= s->count; i--) s->rest += weights[i];
     for (Size i = 0; i < s->count; i++) scale_into(n, at(rows, i, 0), 1 / sqrt(weights[i]), at(rows, i, 0));
