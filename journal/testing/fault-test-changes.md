@@ -282,3 +282,10 @@ and may have no work left. The scene now runs both ways.
 
 Each restored seed then ran once, with no breach: 72001 with its six researchers (29 faults), and 82200 with its first limits (7 faults). In the second, three submissions
 ran into their 20 s, and the next try to the same leader was answered within 4 s.
+
+## Reads of the simulated disk, and a planted bug that could crash
+
+- An open file of the simulator now gives what is on the disk at each read, and no longer a copy from when it was opened. A file can also be unreadable.
+  Both only make the simulated disk harsher.
+- The planted bug "a trajectory draws other random numbers after a restart" added the layer to the request's seed. The harmful runs of a fault have no seed,
+  so a story that met one before the planted bug was caught ended in a `TypeError` of the planted code. A missing seed now counts as 0. What must be caught is unchanged.

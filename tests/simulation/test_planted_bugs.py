@@ -55,7 +55,7 @@ BUGS = {
         "exactly once",
         tasks._load_sites,
         "for_trajectory(request.seed,",
-        "for_trajectory(request.seed + task.layer,",
+        "for_trajectory((request.seed or 0) + task.layer,",
     ),
     "shots that share their first draw": (
         "right answer",
