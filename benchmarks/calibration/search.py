@@ -107,11 +107,8 @@ def try_trap(family: str, seed: int) -> Finding:
             if again.tolerance_met:
                 error_in_tolerances = abs(again.values[0] - exact[worst]) / tolerance
 
-    # No two states that differ so in a Pauli string overlap more.
-    most_fidelity = 1 - (errors.max() / 2) ** 2
-    is_fidelity_false = 0.9 < result.fidelity_pessimistic and 1 - result.fidelity_pessimistic + 1e-9 < (
-        (1 - most_fidelity) / 2
-    )
+    least_infidelity = (errors.max() / 2) ** 2  # No two states that differ so in a Pauli string overlap more.
+    is_fidelity_false = result.fidelity_pessimistic > max(0.9, 1 - least_infidelity / 2 + 1e-9)
     counts = errors > NEGLIGIBLE
     return Finding(errors[counts], result.errors[counts], error_in_tolerances, is_fidelity_false)
 

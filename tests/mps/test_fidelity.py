@@ -2,8 +2,10 @@ import math
 
 import numpy as np
 import pytest
+from qiskit import QuantumCircuit
 from scipy.linalg import expm
 
+import bondchain
 from bondchain.mps.fidelity import WIPED_OUT_WARNING, fidelity_warning
 from bondchain.mps.gate import Truncation
 from bondchain.readout.request import Request
@@ -58,3 +60,44 @@ def test_a_state_that_is_wiped_out_says_so(bonds, angle, observables):
     assert result.fidelity_estimate == result.fidelity_pessimistic == 0
     assert result.wiped_out and result.warnings == [WIPED_OUT_WARNING]
     assert result.series.log_fidelity_pessimistic[0] == 0
+
+
+def test_amplitudes_add_from_bond_to_bond_where_gates_carry_a_pair_along():
+    circuit = QuantumCircuit(100)
+    for left in range(98):
+        circuit.rxx(0.019, left, left + 1)
+        circuit.iswap(left + 1, left + 2), circuit.iswap(left, left + 1), circuit.sdg([left + 1, left + 2])
+    with pytest.warns(UserWarning, match="pessimistic fidelity"):
+        result = bondchain.run(circuit, 4, "Z99", cutoff=1e-4, keep_order=True, progress=False)
+    assert result.values[0] == pytest.approx(1)  # The pair should have turned by 98 times the angle.
+    assert result.fidelity_pessimistic == pytest.approx(math.exp(-((98 * 0.019 / 2) ** 2)), rel=1e-3)
+
+
+def heralded(coin_count: int) -> QuantumCircuit:
+    """If all the coins show 1, two more pairs are made across one bond. Cap 2 then loses a third of that."""
+    circuit, herald = QuantumCircuit(coin_count + 4, coin_count), coin_count - 1
+    circuit.ry(2 * np.arcsin(0.02 ** (0.5 / coin_count)), range(coin_count))
+    circuit.mcry(np.pi / 2, list(range(coin_count)), herald + 1)
+    circuit.mcry(0.9, list(range(coin_count)), herald + 2)
+    circuit.cx([herald + 1, herald + 2], [herald + 3, herald + 4])
+    circuit.barrier()
+    circuit.measure(range(coin_count), range(coin_count))
+    circuit.x(range(coin_count))  # So that the measurements are not final ones.
+    return circuit
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning")
+@pytest.mark.parametrize("coin_count", [1, 3], ids=["one rare outcome", "several likelier ones"])
+def test_outcomes_magnify_the_loss_of_one_trajectory_but_not_that_of_a_mean(coin_count):
+    circuit, qubit = heralded(coin_count), f"Z{coin_count + 1}"
+    settings = {"seed": 1, "keep_order": True, "progress": False}
+    many = bondchain.run(circuit, 3, qubit, shots=400, **settings)
+    assert many.fidelity_pessimistic > 0.9 and many.magnification == 1
+
+    settings |= {"shots": 1, "trajectory": int(np.flatnonzero(many.classical_bits.all(axis=1))[0])}
+    capped, exact = (bondchain.run(circuit, cap, qubit, **settings) for cap in (3, 16))
+    assert capped.classical_bits.all() and exact.classical_bits.all()
+    error = abs(capped.values[0] - exact.values[0])
+    assert error > 0.1
+    assert capped.fidelity_pessimistic < 1 - (error / 2) ** 2  # No two states that differ so overlap more.
+    assert exact.fidelity_pessimistic == pytest.approx(1)

@@ -37,7 +37,9 @@ def pessimistic_log(discarded_amplitude: float, interference: float, log_fidelit
 
 def pessimistic_log_of(site: Site) -> float:
     """The term of the site's left bond."""
-    return pessimistic_log(float(site.discarded_amplitude), float(site.interference), float(site.log_fidelity))
+    return pessimistic_log(
+        float(site.discarded_amplitude), float(site.interference), float(site.log_fidelity)
+    )
 
 
 def magnification_of(surprise: float) -> float:

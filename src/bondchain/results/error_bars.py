@@ -24,6 +24,7 @@ The step says nothing of
 
 - what the cutoff took, or what a saved start state had lost, since the caps share those;
 - any loss, if the caps are close, or if a qubit of the string has not moved although weight was lost;
+- a bond's loss that was one lone cut. It may have been one correlation, which gates can bring anywhere;
 - a loss inside a string that is longer than the probes. It may have been the string's own correlation;
 - a loss inside any string, as far as both caps have lost alike on that bond.
 

@@ -16,7 +16,16 @@ from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
 from bondchain.readout.request import Quantities, Request, parse_observables, parse_table
-from bondchain.results.losses import Carried, Losses, Nearby, largest_between, losses_over_time, site_total, spread, unexplained
+from bondchain.results.losses import (
+    Carried,
+    Losses,
+    Nearby,
+    largest_between,
+    losses_over_time,
+    site_total,
+    spread,
+    unexplained,
+)
 from bondchain.results.result import Result
 
 # A term is *lost* once more weight than this has been discarded near it. Cutting one Bell pair discards 0.5,
@@ -25,6 +34,7 @@ LOST_WEIGHT = 0.33
 FAR_ENOUGH = 0.75  # A cap that is more than this share of the larger one says little about its error.
 # A qubit is *unmoved* if its step is below these shares of the weight lost around it, or of its probes' step.
 UNMOVED_PER_WEIGHT, UNMOVED_PER_PROBE = 1e-3, 0.03
+LONE_CUTS = 1.1  # A bond that has lost its weight in fewer equal cuts than this had really only one.
 ROUNDING = 1e-12  # No bar is smaller, for each unit of an observable's coefficients.
 
 
@@ -140,7 +150,12 @@ class Comparison:
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
         ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
         across_a_block = largest_between(amplitudes * ratios**2, first, last)
-        return np.asarray(np.max([has_no_step * path, by_cutoff, inherited, beyond_probes, across_a_block], 0))
+        # After n cuts of ε, the squared amplitude is n²ε and the weight is nε.
+        are_lone = amplitudes**2 < LONE_CUTS * weights
+        cone = np.maximum(first - probes.travelled, 0), np.minimum(last + probes.travelled, len(weights))
+        lone_cut = np.minimum(path, largest_between(amplitudes * are_lone, *cone))
+        cases = by_cutoff, inherited, has_no_step * path, lone_cut, beyond_probes, across_a_block
+        return np.asarray(np.max(cases, axis=0))
 
     def _read_probes(self, probes: Probes) -> tuple[Array, Array]:
         """By qubit: the 15 Paulis on it and its right neighbour, and the largest reweighting around it."""

@@ -134,7 +134,11 @@ def spread(by_qubit: Array, distance: int) -> Array:
 
 def largest_between(numbers: Array, starts: Array, stops: Array) -> Array:
     """The largest of each of these slices, or 0 for an empty one."""
-    found, length, largest = np.zeros(len(starts)), 1, numbers  # Entry i is the largest of `length` from i on.
+    found, length, largest = (
+        np.zeros(len(starts)),
+        1,
+        numbers,
+    )  # Entry i is the largest of `length` from i on.
     while (fits := stops - starts >= length).any():
         found[fits] = np.maximum(largest[starts[fits]], largest[stops[fits] - length])
         largest, length = np.maximum(largest[:-length], largest[length:]), 2 * length

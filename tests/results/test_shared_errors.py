@@ -1,0 +1,153 @@
+"""Errors that both caps share, and that no step shows. benchmarks/calibration/search.py looks for more."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Operator, SparsePauliOp, Statevector, random_unitary
+
+import bondchain
+from benchmarks.calibration.search import try_trap
+from benchmarks.calibration.traps import FAMILIES
+from bondchain.mps.travel import band_speeds
+from tests.results.test_error_bars import hopping
+
+pytestmark = pytest.mark.filterwarnings("ignore::UserWarning")
+
+
+def run(circuit: QuantumCircuit, max_bond, observables, **settings) -> bondchain.Result:
+    return bondchain.run(circuit, max_bond, observables, keep_order=True, progress=False, **settings)
+
+
+def assert_not_confident(result: bondchain.Result, exact: float, least_error: float) -> None:
+    """The result's one value is far off. So it has no bar, or one that holds the exact value."""
+    error = abs(result.values[0] - exact)
+    assert error > least_error, "the value is not far off, so this shows nothing"
+    assert not result.errors[0] < error
+    assert not result.tolerance_met
+
+
+def mean(state: Statevector, letters: str, qubits: list[int]) -> float:
+    operator = SparsePauliOp.from_sparse_list([(letters, qubits, 1)], state.num_qubits)
+    return state.expectation_value(operator).real
+
+
+def cat_with_a_patch(qubits: int, patch: int) -> QuantumCircuit:
+    """One branch is all 0. The other is all 1, but for a pattern 0101 on the first qubits."""
+    circuit = QuantumCircuit(qubits)
+    circuit.h(qubits - 1)
+    circuit.cx(range(qubits - 1, 0, -1), range(qubits - 2, -1, -1))
+    circuit.cx(range(1, patch, 2), range(0, patch, 2))
+    circuit.barrier()
+    return circuit
+
+
+@pytest.mark.parametrize("update", ["full", "auto"])
+@pytest.mark.parametrize("is_mirrored", [False, True], ids=["lost on the left", "lost on the right"])
+def test_a_branch_that_is_lost_far_away_is_known_after_gates_have_erased_its_trace(is_mirrored, update):
+    circuit = cat_with_a_patch(150, 24)
+    hopping(circuit, 130, np.full(150, 0.15))
+    circuit, name = (circuit.reverse_bits(), "Z0") if is_mirrored else (circuit, "Z149")
+    assert_not_confident(run(circuit, 8, name, tolerance=0.01, update=update), 0, least_error=0.5)
+
+
+def test_a_lost_branch_is_known_where_the_schmidt_vectors_mix_the_branches():
+    """The far qubits are idle, and their bonds hold the sum and the difference of the two branches."""
+    patch = QuantumCircuit(16)
+    hopping(patch, 30, np.full(16, 0.6))
+    circuit = cat_with_a_patch(120, 16)
+    circuit.h(range(16, 120))
+    for first in 16, 17:
+        circuit.rxx(0.3, range(first, 119, 2), range(first + 1, 120, 2))
+    circuit.barrier()
+    assert_not_confident(run(circuit.compose(patch, range(16)), [2, 4], "X119"), 0, least_error=0.5)
+
+
+def test_warm_gates_do_not_hide_the_loss_of_a_small_branch():
+    share, circuit = 0.014, QuantumCircuit(600)
+    circuit.ry(2 * np.arcsin(np.sqrt(share)), 0)
+    circuit.cx(range(599), range(1, 600))
+    circuit.cx(range(0, 600, 2), range(1, 600, 2))
+    exact = 1 - 2 * share * hopping(circuit, 150, np.full(600, 0.02))[300, ::2].sum()
+    result = run(circuit, [8, 16], "Z300", update="auto")
+    assert result.counts.warm_gates > 0
+    assert_not_confident(result, exact, least_error=3e-3)
+
+
+@pytest.mark.parametrize(("cutoff", "steps"), [(1e-8, 1000), (1e-6, 200), (1e-12, 3000)])
+def test_what_the_cutoff_takes_in_small_steps_adds_up_as_amplitudes(cutoff, steps):
+    step, circuit = QuantumCircuit(6), QuantumCircuit(6)
+    step.rxx(1.8 / steps, [0, 2, 4, 1, 3], [1, 3, 5, 2, 4])
+    step.rz(1.8 / steps, range(6))
+    for _ in range(steps):
+        circuit.compose(step, inplace=True)
+    state = Statevector(np.linalg.matrix_power(Operator(step).data, steps)[:, 0].copy())
+    strings = [(letters, [left, left + 1]) for left in range(5) for letters in ("ZZ", "XX", "XY", "YY")]
+    names = [f"{letters[0]}{left} {letters[1]}{right}" for letters, (left, right) in strings]
+    result = run(circuit, [8, 16], names, cutoff=cutoff)
+    errors = np.abs(result.values - [mean(state, *string) for string in strings])
+    assert errors.max() > 1e-5 and np.all(errors < result.errors)
+
+
+def nested_pairs() -> QuantumCircuit:
+    """Three Bell pairs fill a bond of 8. A fourth, weaker pair is around them."""
+    circuit = QuantumCircuit(8)
+    circuit.ry(0.2, 0)
+    circuit.h([1, 2, 3])
+    circuit.cx([3, 2, 1, 0], [4, 5, 6, 7])
+    circuit.barrier()
+    return circuit
+
+
+def test_a_correlation_that_both_caps_drop_has_a_bar_of_the_root_of_its_weight():
+    assert_not_confident(run(nested_pairs(), [6, 8], "X0 X7"), np.sin(0.2), least_error=0.1)
+
+
+@pytest.mark.parametrize("noise", [0, 1e-3, 0.03])
+def test_so_has_the_single_qubit_onto_which_later_gates_move_that_correlation(noise):
+    circuit = nested_pairs()
+    circuit.rxx(noise, range(7), range(1, 8))
+    circuit.swap(range(6), range(1, 7))
+    circuit.cx(6, 7)
+    assert_not_confident(run(circuit, [6, 8], "X6"), mean(Statevector(circuit), "X", [6]), least_error=0.1)
+
+
+@pytest.mark.parametrize("times_saved", [1, 2])
+def test_the_error_of_a_saved_start_state_is_in_the_bar_wherever_it_had_travelled(tmp_path, times_saved):
+    block = QuantumCircuit(8)
+    for seed, left in enumerate(4 * [0, 2, 4, 6, 1, 3, 5]):
+        block.unitary(random_unitary(4, seed=seed), [left, left + 1])
+    first, second = QuantumCircuit(70).compose(block, range(8)), QuantumCircuit(70)
+    first.iswap(range(7, 69), range(8, 70))
+    second.rzz(0.3, 68, 69)
+    run(first, 4, "Z69", save_state=tmp_path / "1")
+    run(second, 64, "Z69", start_state=tmp_path / "1", save_state=tmp_path / "2")
+    result = run(second, 64, "Z69", start_state=tmp_path / str(times_saved), tolerance=1e-3)
+    assert_not_confident(result, mean(Statevector(block), "Z", [7]), least_error=5e-3)
+
+
+def test_a_saved_start_state_that_had_lost_nothing_costs_no_bar(tmp_path):
+    run(nested_pairs(), 16, "Z0", save_state=tmp_path / "state")
+    assert run(nested_pairs(), 64, "Z0", start_state=tmp_path / "state", tolerance=1e-9).tolerance_met
+
+
+def test_close_caps_are_no_evidence():
+    """Both keep the same three of four equal states, and differ only in a far lighter one."""
+    circuit = QuantumCircuit(12)
+    for layer in range(8):
+        for left in range(layer % 2, 11, 2):
+            circuit.unitary(random_unitary(4, seed=12 * layer + left), [left, left + 1])
+    state, names = Statevector(circuit), [f"{letter}{qubit}" for qubit in range(12) for letter in "XYZ"]
+    result = run(circuit, [31, 32], names)
+    errors = np.abs(result.values - [mean(state, name[0], [int(name[1:])]) for name in names])
+    assert not np.any(errors > result.errors)
+
+
+def test_one_chain_of_swaps_among_many_weak_gates_counts_for_how_far_errors_travel():
+    layers, numbers = np.repeat(np.arange(64), 10_000), np.zeros(640_000, int)
+    numbers[1::10_000] = 1
+    assert set(band_speeds(layers, numbers, np.array([np.eye(4), np.eye(4)[[0, 2, 1, 3]]]), 64)) == {1}
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+def test_the_search_does_not_fool_the_bars(family):
+    assert [seed for seed in range(4) if try_trap(family, seed).is_fooled] == []
