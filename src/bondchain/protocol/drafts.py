@@ -31,6 +31,10 @@ from bondchain.protocol.ledger import (
 HISTORY_LENGTH = 10_000  # Events kept for each job; older ones are dropped.
 HISTORY_BLOCK_BYTES, HISTORY_BLOCKS = 2**22, 16  # Nor more bytes. A checkpoint's event may have 260 KB.
 
+# The entries of a job's runs are rewritten about so many bytes at a time, as the store limits a commit.
+PORTION_BYTES, ENDED_AT_ONCE_BYTES = 2**21, 2**24
+SITE_BYTES, FILE_BYTES = 5, 250  # What an entry takes to name a site, and a file with its holders.
+
 AnyEntry = TypeVar("AnyEntry", bound=LedgerEntry)
 
 
@@ -158,10 +162,23 @@ class JobDraft(_EntryDraft[Job]):
             member: _MemberDraft(run, saved, self, member)
             for member, (run, saved) in zip(job.runs, runs, strict=True)
         }
+        self._committed = {member: (each.run, each.saved) for member, each in self.members.items()}
 
     @property
     def runs(self) -> list[Draft]:
         return list(self.members.values())
+
+    @property
+    def is_full(self) -> bool:
+        """Has so much changed that further runs should wait for the next commit?"""
+        size_bytes = 0
+        for member, draft in self.members.items():
+            run, saved = self._committed.get(member, (None, None))
+            if draft.run is not run or draft.saved is not saved:
+                spec = draft.run.spec
+                file_count = len(spec.inputs.start) + len(draft.saved.copies)
+                size_bytes += SITE_BYTES * spec.site_count + FILE_BYTES * file_count
+        return size_bytes > PORTION_BYTES
 
     def add(self, member: int, run: Run) -> None:
         self.update(runs={**self.entry.runs, member: run.id})
@@ -172,10 +189,17 @@ class JobDraft(_EntryDraft[Job]):
         super().end(phase, reason)
 
     def end_runs(self, phase: Phase, reason: str = "") -> None:
-        """End those that could still go on, and drop the checkpoints that nobody can want any more."""
+        """End those that could still go on, and drop the checkpoints that nobody can want any more.
+
+        If their entries are too large for one commit, some are left for when `jobs.follow_runs` next looks.
+        """
+        size_bytes = 0
         for member, draft in self.members.items():
             if draft.run.phase not in ("done", "cancelled", phase):
+                if size_bytes > ENDED_AT_ONCE_BYTES and phase != "done":
+                    return
                 draft.end(phase, reason)
+                size_bytes += len(msgspec.msgpack.encode((draft.run, draft.saved)))
             gives_final_state = phase == "done" and member == self.entry.decision.main
             if draft.saved.manifests and phase != "failed" and not gives_final_state:
                 draft.update(spec=replace(draft.run.spec, keep_state=False))

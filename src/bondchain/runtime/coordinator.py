@@ -30,21 +30,21 @@ from msgspec.structs import replace
 
 from bondchain.config.cluster import Config, CoordinatorConfig
 from bondchain.config.keys import load_credentials, load_operator_token
-from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
+from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Rejected, Send, Tick
 from bondchain.protocol.leader import coordinator as core
 from bondchain.protocol.leader.commands import Ask, Command
 from bondchain.protocol.leader.handover import POST_EVERY_S, PostedReachability, Reachability
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.ledger import Changes, timeline_key
-from bondchain.protocol.messages import Orders, Report
+from bondchain.protocol.messages import Message, Orders, Report
 from bondchain.protocol.tasks import Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
 from bondchain.runtime.net.copying import fetch_file
-from bondchain.runtime.net.peers import SERVICE, Inbox, Peers
+from bondchain.runtime.net.peers import SERVICE, Inbox, Peer, Peers
 from bondchain.runtime.net.stream import Stream, StreamListener, Trust
 from bondchain.runtime.store.cache import CATCH_UP_EVERY_S, LedgerCache
 from bondchain.runtime.store.etcd import survey
-from bondchain.runtime.store.store import StoreError, open_store
+from bondchain.runtime.store.store import CommitTooLarge, StoreError, open_store
 from bondchain.runtime.tasks import perform
 from bondchain.schemas.refusals import NotLeader
 from bondchain.schemas.status import CoordinatorStatus, Process
@@ -228,17 +228,25 @@ class CoordinatorProcess:
             for effect in self._core.handle(event):
                 match effect:
                     case Send(address, message):
-                        if isinstance(message, Orders):
-                            message = replace(message, term_proof=self._proof(message.sequence_number[0]))
-                        to_flush.append(self._peers.post(address, message))
+                        to_flush.append(self._post(address, message))
                     case Commit():
                         self._store_thread.submit(crash_on_error(self._commit), effect)
-                    case LogBug(run, error):
-                        log.error("cannot manage %s", run, exc_info=error)
+                    case LogBug(subject, error):
+                        log.error("cannot manage %s", subject, exc_info=error)
                     case Task():
                         self._disk_threads.submit(crash_on_error(self._do_task), effect)
         for peer in filter(None, to_flush):
             peer.flush()
+
+    def _post(self, address: str, message: Message) -> Peer | None:
+        """A message that cannot be encoded is lost, as any may be."""
+        if isinstance(message, Orders):
+            message = replace(message, term_proof=self._proof(message.sequence_number[0]))
+        try:
+            return self._peers.post(address, message)
+        except Exception:
+            log.exception("cannot send to %s", address)
+            return None
 
     def _do_task(self, task: Task) -> None:
         try:
@@ -323,6 +331,8 @@ class CoordinatorProcess:
     def _commit(self, commit: Commit) -> None:
         try:
             revision = self.store.commit(commit.term, commit.changes)
+        except CommitTooLarge as error:
+            self._feed(Rejected(commit.term, str(error)))
         except StoreError as error:
             self._resign(error)
         else:

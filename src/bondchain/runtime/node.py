@@ -26,6 +26,7 @@ from bondchain.config.cluster import Config, MachineConfig, host_port
 from bondchain.config.keys import load_credentials
 from bondchain.errors import BadInput, OutOfMemory
 from bondchain.mps.native import kernel, single_threaded
+from bondchain.protocol.bounds import MOST_BYTES
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node.node import Node
@@ -70,7 +71,7 @@ class NodeProcess:
             address=self._listener.address,
             files_address=self._listener.address,
             threads=machine.threads,
-            memory_bytes=share_bytes,
+            memory_bytes=min(share_bytes, MOST_BYTES),
             arithmetic=arithmetic,
             pid=os.getpid(),
             data_dir=str(machine.data_dir),

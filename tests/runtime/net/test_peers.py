@@ -21,6 +21,7 @@ from bondchain.protocol.messages import (
     Packet,
     Ping,
     Report,
+    RunReport,
     SiteBatch,
     TrackedSite,
 )
@@ -153,6 +154,51 @@ def test_a_message_counts_only_from_whoever_may_send_it(machine, role, message, 
     assert is_delivered(trust_of(machine, role), FrameWriter().pieces(message)) == counts
 
 
+def with_identity(**fields) -> Report:
+    honest = report("a-0", "a")
+    return replace(honest, identity=replace(honest.identity, **fields))
+
+
+def with_share(row=(0, 2, 1, 1, 1), measures=(0.0, 0.0, 1.0, 1.0), **fields) -> Report:
+    share = RunReport("r1", 1, 1, np.array([row]), np.array([measures]), **fields)
+    return replace(report("a-0", "a"), runs=(share,))
+
+
+@pytest.mark.parametrize(
+    "lie",
+    [
+        with_identity(threads=-1),
+        with_identity(threads=2**40),
+        with_identity(memory_bytes=-1),
+        with_identity(rack="\x1b[2J"),
+        with_identity(address="x" * 10_000),
+        replace(report("a-0", "a"), memory_bytes=-1),
+        replace(report("a-0", "a"), slow_sync_s=math.inf),
+        replace(report("a-0", "a"), core_share=math.nan),
+        with_share(horizon=2**63),
+        with_share(write_s=math.nan),
+        with_share(row=(-1, 2, 1, 1, 1)),
+        with_share(row=(0, 2, 1, 1, 2**62)),
+        with_share(row=(0, 2, 1, 1)),
+        with_share(measures=(0.0,)),
+    ],
+)
+def test_a_report_that_is_out_of_bounds_is_dropped(lie):
+    assert is_delivered(SENDER, FrameWriter().pieces(with_share()))
+    assert not is_delivered(SENDER, FrameWriter().pieces(lie))
+
+
+def test_the_texts_and_measures_of_a_report_are_tamed():
+    arrived = SimpleQueue()
+    caller = call(SENDER, listen(partial(receive_messages, arrived.put)), SERVICE, 60)
+    wild = replace(with_share(measures=(math.nan, 1e308, -1.0, math.inf)), disk_error="\x1b[2J" * 10_000)
+    with caller.socket:
+        caller.write(FrameWriter().pieces(wild)[0])
+        tame = arrived.get(timeout=60)
+    assert "\x1b" not in tame.disk_error and len(tame.disk_error) <= 4000
+    assert tame.runs[0].measures.tolist() == [[0.0, 0.0, 1e-18, 1.0]]
+
+
 @pytest.mark.parametrize(
     "array",
     [
@@ -183,7 +229,7 @@ def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
     inbox = Inbox()
     address, long_report = (
         listen(inbox.adopt, COORDINATOR),
-        replace(report("a-0", "a"), disk_error="x" * 50_000),
+        replace(report("a-0", "a"), pings={f"c:{port}": 1 for port in range(6000)}),
     )
     slow, vast, quick = (call(SENDER, address, SERVICE, 60) for _ in range(3))
     (whole,) = FrameWriter().pieces(long_report)
@@ -199,7 +245,7 @@ def test_an_inbox_waits_for_no_stream_and_hangs_up_on_a_vast_frame():
         quick.write(FrameWriter().pieces(report("a-1", "a"))[0])
         assert next_report().identity.name == "a-1"
         slow.write(whole[20_000:])
-        assert next_report().disk_error == long_report.disk_error
+        assert next_report().pings == long_report.pings
 
 
 def test_nothing_is_sent_to_the_wrong_machine_or_for_an_attempt_that_is_over():

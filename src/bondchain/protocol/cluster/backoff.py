@@ -17,6 +17,7 @@ class Why(Enum):
     STARVED = auto()  # A machine whose gates get little of a core. It gets no copies and no new work,
     SLOW_DISK = auto()  # and nor does one whose disk takes long to sync.
     UNFIT_TO_LEAD = auto()  # This coordinator's machine, after its disk has made it hand over.
+    RAISED = auto()  # A machine about which the coordinator raised an exception. Its reports are ignored.
     MAY_FAIL_AGAIN = auto()  # A run whose attempts keep failing. Its next attempt waits.
     CHECKPOINT_FAILED = auto()  # A run whose last checkpoint failed. Its next checkpoint waits.
     LINK_BROKEN = auto()  # Two machines, with a space between their names. See broken_links.py.

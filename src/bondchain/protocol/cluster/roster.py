@@ -24,6 +24,9 @@ SILENT_AFTER_S = 2.5  # Orders and reports each go twice a second, so this is se
 DISK_TROUBLE_S = 30.0  # How long a machine is excluded after its disk has failed.
 FORGET_AFTER_S = 24 * 3600.0
 FORGET_GUEST_AFTER_S = 60.0
+IGNORE_FOR_S = 30.0  # A machine whose reports have made the coordinator raise an exception.
+MOST_GUEST_NODES = 2048  # Guests choose their own names, so one could pass for any number.
+REMEMBERED_LIVES = 64
 
 
 class FileCopy(NamedTuple):
@@ -35,7 +38,7 @@ class KnownNode(Struct):
     report: Report
     runs: dict[str, RunReport]
     answered_s: float  # When it last showed that it hears us, as well as we hear it.
-    earlier_lives: frozenset[int] = frozenset()  # Incarnations that this one has replaced.
+    earlier_lives: tuple[int, ...] = ()  # The last incarnations that this one has replaced.
     core_share: float | None = None  # The last that it has reported, however long ago.
 
     @property
@@ -118,9 +121,19 @@ class Roster:
     def is_revoked(self, machine: str) -> bool:
         return self.declared.get(machine) == "revoked"
 
+    def ignore(self, machine: str) -> None:
+        """Forget all that a machine's nodes have said, and hear no more of them for a while."""
+        self.backoff.add(machine, Why.RAISED, IGNORE_FOR_S)
+        self.nodes = {name: node for name, node in self.nodes.items() if node.identity.machine != machine}
+        if machine in self.machines:
+            self._dismiss_keeper(self.machines[machine])
+
     def hear(self, report: Report) -> None:
         identity, now_s = report.identity, self.clock.now_s
-        if self.is_revoked(identity.machine):
+        if self.is_revoked(identity.machine) or self.backoff.holds(identity.machine, Why.RAISED):
+            return
+        is_new = identity.name not in self.nodes or identity.machine not in self.machines
+        if is_new and identity.guest and not self._make_room_for_guest(identity):
             return
         machine = self.machines.setdefault(identity.machine, KnownMachine(identity.data_dir, listed_s=now_s))
         if (node := self._sender_if_news(report)) is None:
@@ -291,6 +304,18 @@ class Roster:
         known = self.machines.get(machine)
         return self.clock.waited_s(known.listed_s if known else self.led_since_s)
 
+    def _make_room_for_guest(self, identity: Identity) -> bool:
+        """False if there is none."""
+        guests = [node.identity for node in self.nodes.values() if node.identity.guest]
+        if len(guests) >= MOST_GUEST_NODES:
+            return False
+        if len(self.machines) >= 2 * MOST_GUEST_NODES:
+            present = {guest.machine for guest in guests}
+            for name in [name for name, each in self.machines.items() if each.guest and name not in present]:
+                del self.machines[name]
+        self.machines.setdefault(identity.machine, KnownMachine("", listed_s=self.clock.now_s, guest=True))
+        return True
+
     def _sender_if_news(self, report: Report) -> KnownNode | None:
         """None if the report was overtaken, or is from an earlier life while the present one answers."""
         identity, node = report.identity, self.nodes.get(report.identity.name)
@@ -298,7 +323,7 @@ class Roster:
             return node if report.serial > node.report.serial else None
         if node and identity.incarnation in node.earlier_lives and self.responsive(identity.name):
             return None
-        earlier_lives = node.earlier_lives | {node.identity.incarnation} if node else frozenset()
+        earlier_lives = (*node.earlier_lives[-REMEMBERED_LIVES:], node.identity.incarnation) if node else ()
         self.nodes[identity.name] = KnownNode(report, {}, self.clock.now_s, earlier_lives)
         return self.nodes[identity.name]
 

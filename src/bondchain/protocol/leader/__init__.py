@@ -9,7 +9,7 @@
     jobs.py         starting and stopping the members of a job, as its policy asks
     reads.py        reading files without holding up a tick
     orders.py       turning what is committed into orders for nodes
-    containment.py  keeping a bug about one run from stopping the others
+    containment.py  keeping a bug about one run or machine from stopping the others
     handover.py     whether another coordinator should lead
     status.py       what people are told
 

@@ -1,39 +1,66 @@
-"""Keeping a bug that one run brings out in the leader from stopping all the others.
+"""Keeping a bug that one run or one machine brings out in the leader from stopping all the others.
 
-If the exception ended the process, the next leader would read the same run from the store and end too. So the
-leader does all its work on a run inside `guard`. After an exception it trusts nothing that it held in memory
-about that run's job: it gives up the attempts, which is always safe, and takes the job up afresh from the
-store. A job that keeps raising is failed, and keeps its checkpoints.
+If the exception ended the process, the next leader would read the same run from the store, or hear the same
+report, and end too. So the leader does all its work inside one of three guards, by whom an exception costs:
+
+    guard          A job. The leader trusts nothing that it held in memory about it: it gives up the attempts,
+                   which is always safe, and takes the job up afresh from the store. A job that keeps raising
+                   is failed, and keeps its checkpoints.
+    guard_machine  A machine. Its reports are forgotten, and ignored for a while.
+    tolerate       Nobody. The step is left out this time.
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
+from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job
-from bondchain.protocol.effects import Clock, Emit, LogBug
+from bondchain.protocol.effects import Emit, LogBug
 from bondchain.protocol.failures import describe
 from bondchain.protocol.files import job_of
 from bondchain.protocol.ledger import UNFINISHED, Changes, Ledger
+from bondchain.schemas.refusals import Refused
 
 ERRORS_TO_FAIL = 3
 FORGET_AFTER_S = 600.0  # Errors that are further apart than this do not stop a run from finishing.
+LOG_EVERY_S = 60.0  # Of a step that raises at every tick.
+COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
+MOST_JOB_BYTES = 28 * 2**20  # Of one job in one commit. etcd takes 32 MiB in all.
 
 
 class Containment:
-    def __init__(self, clock: Clock, emit: Emit) -> None:
-        self._clock, self._emit = clock, emit
+    def __init__(self, roster: Roster, emit: Emit) -> None:
+        self._roster, self._clock, self._emit = roster, roster.clock, emit
         self.broken: dict[str, str] = {}  # The error of each job that has raised one and awaits `settle`.
         # For each job: how many errors it has raised in a row, and when it raised the last.
         self._counts: dict[str, tuple[int, float]] = {}
+        self._logged_s: dict[str, float] = {}  # By step.
 
     @contextmanager
     def guard(self, run: str) -> Iterator[None]:
         try:
             yield
         except Exception as error:
-            self._note(run, error)
+            self.blame(run, error)
 
-    def _note(self, run: str, error: Exception) -> None:
+    @contextmanager
+    def guard_machine(self, machine: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            self._roster.ignore(machine)
+            self._emit(LogBug(machine, error))
+
+    @contextmanager
+    def tolerate(self, step: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            if self._clock.now_s - self._logged_s.get(step, -LOG_EVERY_S) >= LOG_EVERY_S:
+                self._logged_s[step] = self._clock.now_s
+                self._emit(LogBug(step, error))
+
+    def blame(self, run: str, error: Exception) -> None:
         if (job := job_of(run)) in self.broken:
             return
         now_s = self._clock.now_s
@@ -43,31 +70,52 @@ class Containment:
         if count <= ERRORS_TO_FAIL:  # A run that has ended may go on raising whenever its files are reviewed.
             self._emit(LogBug(run, error))
 
+    def start_afresh(self, job: str, why: str) -> None:
+        """As after an exception, but it is not held against the job."""
+        self.broken.setdefault(job, why)
+
     def settle(self, ledger: Ledger) -> Changes:
-        """Give up the attempts of each broken job, or end the job."""
+        """Give up the attempts of each broken job, or end the job, until the commit is full."""
         changes: Changes = {}
-        broken, self.broken = self.broken, {}
-        for name, error in broken.items():
-            if name in ledger.runs and ledger.job(name).phase in UNFINISHED:
-                self._settle(draft := draft_job(ledger, name, self._clock.wall_s), error)
-                changes |= draft.changes(ledger)
+        while self.broken and size_of_commit(changes) <= COMMIT_BYTES:
+            error = self.broken.pop(name := next(iter(self.broken)))
+            with self.tolerate("the jobs that have raised"):
+                if name in ledger.runs and ledger.job(name).phase in UNFINISHED:
+                    changes |= self._settled(ledger, name, error)
         return changes
 
-    def _settle(self, draft: Draft | JobDraft, error: str) -> None:
-        if self._counts[draft.entry.id][0] < ERRORS_TO_FAIL:
-            for run in draft.runs:
-                run.update(plan=None)
-            draft.record("error", reason=f"in the leader: {error}")
-            return
-        del self._counts[draft.entry.id]
-        draft.end(
-            "failed",
-            f"the leader cannot manage it: {error}.\n  To fix: this is a bug in bondchain. Please report "
-            "it, with the leader's log. Its checkpoints are kept: submitting it again resumes it.",
+    def _settled(self, ledger: Ledger, name: str, error: str) -> Changes:
+        count, _ = self._counts.get(name, (0, 0.0))
+        if count < ERRORS_TO_FAIL:
+            with suppress(Refused):  # The job is too large to be taken up afresh.
+                draft = draft_job(ledger, name, self._clock.wall_s)
+                for run in draft.runs:
+                    run.update(plan=None)
+                draft.record("error", reason=f"in the leader: {error}")
+                return checked(draft.changes(ledger))
+        self._counts.pop(name, None)
+        _fail(draft := draft_job(ledger, name, self._clock.wall_s), error)
+        return checked(draft.changes(ledger))
+
+
+def _fail(draft: Draft | JobDraft, error: str) -> None:
+    draft.end(
+        "failed",
+        f"the leader cannot manage it: {error}.\n  To fix: this is a bug in bondchain. Please report "
+        "it, with the leader's log. Its checkpoints are kept: submitting it again resumes it.",
+    )
+
+
+def size_of_commit(changes: Changes) -> int:
+    return sum(len(key) + len(value or b"") for key, value in changes.items())
+
+
+def checked(changes: Changes) -> Changes:
+    """One job's changes. Any that could not be written, or not be read back, would stop every leader."""
+    if (size_bytes := size_of_commit(changes)) > MOST_JOB_BYTES:
+        raise Refused(
+            f"that would rewrite {size_bytes / 2**20:.0f} MiB of the store, which is too much at once"
         )
-
-
-def check_readable(changes: Changes) -> None:
-    """A record that could be written but not read back would stop every leader that tried."""
     if changes:
         Ledger().apply(changes)
+    return changes

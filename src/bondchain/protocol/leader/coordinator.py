@@ -5,19 +5,23 @@ takes the store's lease, reads the ledger, and says `Elected`. A `Term` then beg
 decision: term.py says what a new leader does first.
 
 If a commit fails, nobody can say whether it happened. The leader resigns, and whoever leads next reads the
-store afresh, under a term that shuts the old commit out.
+store afresh, under a term that shuts the old commit out. Only a commit that is too large has surely not
+happened, and that costs a job, and not the term.
 """
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.effects import Clock, Committed, Deposed, Elected, LeaderEffect, Tick
+from bondchain.protocol.effects import Clock, Committed, Deposed, Elected, LeaderEffect, Rejected, Tick
 from bondchain.protocol.leader.commands import Ask
+from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.handover import Handover, PostedReachability
 from bondchain.protocol.leader.term import Term
 from bondchain.protocol.messages import Message, Report
 from bondchain.protocol.tasks import TaskDone
 from bondchain.schemas.refusals import NotLeader
 
-CoordinatorEvent = Message | Tick | TaskDone | Elected | Deposed | Committed | Ask | PostedReachability
+CoordinatorEvent = (
+    Message | Tick | TaskDone | Elected | Deposed | Committed | Rejected | Ask | PostedReachability
+)
 
 
 class Coordinator:
@@ -27,6 +31,7 @@ class Coordinator:
         self.handover = Handover(address, self.roster)
         self.term: Term | None = None
         self._effects: list[LeaderEffect] = []
+        self._containment = Containment(self.roster, self._effects.append)  # A term has its own.
 
     @property
     def is_behind(self) -> bool:
@@ -57,8 +62,9 @@ class Coordinator:
         term = self.term
         match event:
             case Report():
-                self.roster.hear(event)
-                self.handover.hear(event)
+                with self._containment.guard_machine(event.identity.machine):
+                    self.roster.hear(event)
+                    self.handover.hear(event)
             case PostedReachability():
                 self.handover.compare(event)
             case Tick():
@@ -75,6 +81,8 @@ class Coordinator:
                 self._step_down()
             case Committed() if term and term.number == event.term:
                 term.committed()
+            case Rejected() if term and term.number == event.term:
+                term.rejected(event.why)
             case Ask() if term and not self.is_behind:
                 term.asks.append(event)
             case Ask():

@@ -139,13 +139,17 @@ def _carry_out(draft: JobDraft, decision: Decision) -> None:
         if each.run.phase == "active" and member not in decision.members:
             each.end("cancelled")  # It keeps its points, which show the policy why it was given up.
     for member in decision.members:
-        _start_if_needed(draft, member)
+        if _start_if_needed(draft, member) and draft.is_full:
+            return  # The others begin with a later commit.
     if decision.is_final and all(draft.members[member].run.phase == "done" for member in decision.members):
         draft.end("done")
 
 
-def _start_if_needed(draft: JobDraft, member: int) -> None:
-    """A member that was stopped goes on from its points. One that is done runs again only for its state."""
+def _start_if_needed(draft: JobDraft, member: int) -> bool:
+    """Say whether it was started.
+
+    A member that was stopped goes on from its points. One that is done runs again only for its state.
+    """
     job = draft.entry
     if member in draft.members:
         own = draft.members[member]
@@ -153,7 +157,7 @@ def _start_if_needed(draft: JobDraft, member: int) -> None:
         if lacks_state:
             own.update(spec=replace(own.run.spec, keep_state=True))
         if own.run.phase == "active" or (own.run.phase == "done" and not lacks_state):
-            return
+            return False
     else:
         arithmetic = draft.runs[0].run.arithmetic
         run = Run(f"{job.id}_{member}", member_spec(job, member), job.submitted_at, arithmetic=arithmetic)
@@ -161,6 +165,7 @@ def _start_if_needed(draft: JobDraft, member: int) -> None:
         own = draft.members[member]
     own.update(phase="active", ended_at=None, held=job.held)
     own.record("member_started", max_bond=own.run.max_bond)
+    return True
 
 
 def _tell_of_ended_rungs(draft: JobDraft, decision: Decision) -> None:

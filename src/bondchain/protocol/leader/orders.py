@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import chain, islice, zip_longest
 
+import msgspec
 from msgspec.structs import replace
 
 from bondchain.protocol.cluster.replication import backlog_s
@@ -15,6 +16,7 @@ from bondchain.protocol.cluster.roster import KnownMachine, Roster
 from bondchain.protocol.cluster.scrubbing import dead_folders
 from bondchain.protocol.effects import Send
 from bondchain.protocol.files import Transfer
+from bondchain.protocol.leader.containment import Containment
 from bondchain.protocol.leader.runs import ActiveRuns
 from bondchain.protocol.ledger import Ledger, Run, starting_shards
 from bondchain.protocol.messages import Assignment, FileOrders, Identity, Orders
@@ -25,6 +27,8 @@ SHORTEST_REPORT_S = 0.08
 REPORTS_PER_S = 2000  # What one leader takes in with ease. Large clusters report less often.
 TRANSFERS_PER_ORDER = 64
 SLOWEST_SCAN_FILES_PER_S = 200  # A disk that has to seek for each folder.
+
+_decode_assignment = msgspec.msgpack.Decoder(Assignment).decode
 
 
 def transfers_to_send(transfers: Sequence[Transfer], now_s: float) -> tuple[Transfer, ...]:
@@ -54,8 +58,11 @@ def _link_partners(roster: Roster) -> dict[str, tuple[str, ...]]:
 
 
 class Dispatcher:
-    def __init__(self, address: str, ledger: Ledger, roster: Roster, runs: ActiveRuns) -> None:
+    def __init__(
+        self, address: str, ledger: Ledger, roster: Roster, runs: ActiveRuns, containment: Containment
+    ) -> None:
         self._address, self._ledger, self._roster, self._runs = address, ledger, roster, runs
+        self._containment = containment
         self._sent: dict[str, tuple[float, object]] = {}  # By node: when orders last went, and their content.
 
     def orders(self, runs: Iterable[str], transfers: Mapping[str, list[Transfer]]) -> list[Send]:
@@ -66,15 +73,20 @@ class Dispatcher:
             for name, assignment in self._assignments(self._ledger.runs[run]):
                 assignments[name].append(assignment)
         for machine_name, machine in roster.machines.items():
-            machine.backlog_s = backlog_s(transfers.get(machine_name, ()))
-            self._find_dead_folders(machine)
+            # The fault may lie with a run or with the machine, and neither is harmed by a folder that stays.
+            with self._containment.tolerate("the tidying of folders"):
+                self._find_dead_folders(machine)
+            with self._containment.tolerate("the backlog of copies"):
+                machine.backlog_s = backlog_s(transfers.get(machine_name, ()))
 
         sequence_number, revoked = roster.next_sequence_number(), self._ledger.cluster.revoked
         report_every_s = max(SHORTEST_REPORT_S, len(roster.nodes) / REPORTS_PER_S)
         sends, partners = [], _link_partners(roster)
         for name, node in roster.nodes.items():
             identity, own = node.identity, tuple(assignments.get(name, ()))
-            file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
+            file_orders = None
+            with self._containment.guard_machine(identity.machine):
+                file_orders = self._file_orders(identity, transfers.get(identity.machine, ()))
             content = identity.incarnation, own, file_orders, revoked
             sent_s, sent_content = self._sent.get(name, (0.0, None))
             if content == sent_content and now_s - sent_s < HEARTBEAT_S:
@@ -113,7 +125,7 @@ class Dispatcher:
                 machine.dead_folders.pop(run, None)
 
     def _assignments(self, run: Run) -> list[tuple[str, Assignment]]:
-        with self._runs.guard(run.id):
+        with self._containment.guard(run.id):
             return list(self._assign(run))
         # Participants that were told nothing would drop their sites, while the attempt still counts on them.
         stand_still = Assignment(run.id, horizon=0, read_through=-1, patience_s=self._roster.grace_s)
@@ -131,6 +143,7 @@ class Dispatcher:
             brief = controller.assignment(run, saved)
         else:  # A new leader has yet to open the run. A horizon of 0 leaves each node's as it is.
             brief = Assignment(run.id, 0, saved.read_through, self._roster.grace_s)
+        _decode_assignment(msgspec.msgpack.encode(brief))  # Or its nodes would drop their other runs' too.
         with_plan = replace(brief, plan=plan, inputs=run.spec.inputs)
         for name, participant in plan.participants.items():
             if name in reports and reports[name].version == plan.version:

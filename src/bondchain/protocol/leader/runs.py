@@ -21,6 +21,7 @@ from bondchain.protocol.leader.reads import BackgroundRead
 from bondchain.protocol.leader.upkeep import Upkeep, copying_s
 from bondchain.protocol.ledger import Run, timeline_key
 from bondchain.protocol.placement.scheduler import Scheduler
+from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.batches import BatchController
 from bondchain.protocol.run.controller import Controller, RunController
@@ -33,6 +34,8 @@ from bondchain.results.members import MemberList
 OPENING_AT_ONCE = 64  # Runs whose programs are being brought to the leader's machine.
 CLOSE_AFTER_S = 10.0  # A run that has had no nodes for so long gives up its controller.
 
+_PLAIN_CLAIM = Claim("r0", "", 0, 0.0, None, useful_threads=1, state_bytes=1, state_bytes_bound=1, nodes=())
+
 
 class _Opening(Struct):
     reading: BackgroundRead
@@ -44,7 +47,7 @@ class ActiveRuns:
         self, elected: Elected, roster: Roster, upkeep: Upkeep, containment: Containment, emit: Emit
     ) -> None:
         self._ledger, self._roster, self._clock = elected.ledger, roster, roster.clock
-        self._upkeep, self.guard, self._emit = upkeep, containment.guard, emit
+        self._upkeep, self._containment, self.guard, self._emit = upkeep, containment, containment.guard, emit
         self._timelines = elected.timelines  # Of the runs that have no controller, by key in the store.
         self._scheduler = Scheduler()
         self._waiting = WaitingRuns()  # A run stays in it while it is opened.
@@ -98,11 +101,31 @@ class ActiveRuns:
         if workers:
             claims += self._waiting.heads(self._could_start)
         roster.quarantined = frozenset(claim.run for claim in claims if claim.quarantine)
-        grants = self._scheduler.grant(self._clock.now_s, claims, workers)
+        try:
+            grants = self._scheduler.grant(self._clock.now_s, claims, workers)
+        except Exception:
+            self._blame_for_scheduling(claims, workers)
+            raise
         for name in grants:
             if name not in self.controllers and len(self.opening) < OPENING_AT_ONCE:
-                self._begin_opening(runs[name])
+                with self.guard(name):
+                    self._begin_opening(runs[name])
         return grants
+
+    def _blame_for_scheduling(self, claims: list[Claim], workers: list[Worker]) -> None:
+        """Find the machines that make a scheduler raise by themselves, or else the first run that does."""
+        self._scheduler = Scheduler()
+        for worker in workers:
+            with self._containment.guard_machine(worker.machine):
+                Scheduler().grant(0.0, [_PLAIN_CLAIM], [worker])
+        if any(worker.name not in self._roster.nodes for worker in workers):
+            return
+        for count, claim in enumerate(claims, 1):
+            try:
+                Scheduler().grant(0.0, claims[:count], workers)
+            except Exception as error:
+                self._containment.blame(claim.run, error)
+                return
 
     def decide(self, draft: Draft, workers: list[Worker]) -> None:
         name = draft.run.id
@@ -123,7 +146,11 @@ class ActiveRuns:
         """Nodes are not set aside for a run whose program is out of reach."""
         if opening := self.opening.get(name):
             return self._clock.now_s < opening.overdue_s
-        return self._can_get_program(self._ledger.runs[name])
+        try:
+            return self._can_get_program(self._ledger.runs[name])
+        except Exception as error:
+            self._containment.blame(name, error)
+            return False
 
     def _can_get_program(self, run: Run) -> bool:
         roster, copies = self._roster, self._ledger.saved[job_of(run.id)].copies

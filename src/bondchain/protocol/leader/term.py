@@ -27,7 +27,7 @@ A tick touches only the runs that are being confirmed, opened, controlled or rep
 it is to have their files looked over. A *broken* job is one that has raised an exception (containment.py).
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterable
 
 from bondchain.protocol.cluster.roster import Roster
@@ -35,7 +35,7 @@ from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.effects import Commit, Elected, Emit
 from bondchain.protocol.files import Transfer, job_of
 from bondchain.protocol.leader.commands import Ask, Submit, carry_out, job_named_by
-from bondchain.protocol.leader.containment import Containment, check_readable
+from bondchain.protocol.leader.containment import COMMIT_BYTES, Containment, checked, size_of_commit
 from bondchain.protocol.leader.handover import Handover
 from bondchain.protocol.leader.jobs import JobController, follow_runs
 from bondchain.protocol.leader.orders import Dispatcher
@@ -46,18 +46,16 @@ from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.tasks import OpenProgram, TaskDone
 from bondchain.schemas.refusals import NotFound, NotLeader, Refused
 
-COMMIT_BYTES = 2**20  # Beyond this, further jobs wait for the next commit.
-
 
 class Term:
     def __init__(self, elected: Elected, roster: Roster, handover: Handover, emit: Emit) -> None:
         self.number, self.ledger = elected.term, elected.ledger
         self._roster, self._clock, self._handover, self._emit = roster, roster.clock, handover, emit
-        self._containment = Containment(roster.clock, emit)
+        self._containment = Containment(roster, emit)
         self._upkeep = Upkeep(roster)
         self._runs = ActiveRuns(elected, roster, self._upkeep, self._containment, emit)
         self.controllers = self._runs.controllers
-        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs)
+        self._dispatcher = Dispatcher(handover.address, self.ledger, roster, self._runs, self._containment)
         self._job_controllers: dict[str, JobController] = {}
         self.unfinished: dict[str, None] = {}  # The jobs, as an ordered set.
 
@@ -66,10 +64,14 @@ class Term:
         self._answers: list[tuple[Ask, str | Exception]] = []  # To be given once that commit is through.
         self._asks_go_first = False
         self._last_to_fill_a_commit = ""  # This job now goes last, or it could starve the others.
+        self._last_runs_to_fill_a_commit: dict[str, str] = {}  # The same among the runs of each job.
 
         roster.begin_term(self.number)
-        jobs = (name for name in self.ledger.job_ids() if self.ledger.job(name).phase in UNFINISHED)
-        self._note_changes(run.id for name in jobs for run in self.ledger.runs_in(name))
+        roster.declare(self.ledger.cluster.machines)
+        for job in self.ledger.job_ids():
+            if self.ledger.job(job).phase in UNFINISHED:
+                with self._containment.guard(job):
+                    self._note_changes(run.id for run in self.ledger.runs_in(job))
 
     def end(self) -> None:
         """Whoever waits for an answer must ask again. A commit under way may or may not have happened."""
@@ -78,26 +80,47 @@ class Term:
         self._roster.begin_term(0)
 
     def tick(self) -> None:
-        self._roster.appoint_keepers()
+        tolerate = self._containment.tolerate
+        with tolerate("the file keepers"):
+            self._roster.appoint_keepers()
         self._runs.observe()
         if self.committing is None and (changes := self._draft_commit()):
             self.committing = changes
             self._emit(Commit(self.number, changes))
-        under_way = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
-        for order in self._dispatcher.orders(under_way, self._transfers()):
-            self._emit(order)
+        with tolerate("the orders"):
+            under_way = dict.fromkeys([*self.controllers, *self._runs.opening, *self._runs_of_broken_jobs()])
+            for order in self._dispatcher.orders(under_way, self._transfers()):
+                self._emit(order)
 
     def committed(self) -> None:
         """Only now do the changes take effect, and do people get their answers."""
         assert self.committing is not None
         self.ledger.apply(self.committing)
         changed = runs_changed_by(self.committing)
-        self._note_changes(changed)
+        self._roster.declare(self.ledger.cluster.machines)
+        for name in changed:
+            with self._containment.guard(name):
+                self._note_changes([name])
         for machine in self._roster.machines.values():
             machine.runs_to_tidy |= {name: None for name in changed if machine.files.of_run(name)}
         answers, self._answers, self.committing = self._answers, [], None
         for ask, value in answers:
             ask.answer(value)
+
+    def rejected(self, why: str) -> None:
+        """Nothing of the commit has happened. The job that made most of it is to blame."""
+        assert self.committing is not None
+        sizes: Counter[str] = Counter()
+        for key, value in self.committing.items():
+            for run in runs_changed_by({key: value}):
+                sizes[job_of(run)] += len(value or b"")
+        for job, _ in sizes.most_common(1):
+            self._containment.blame(job, Refused(f"the store refuses its changes: {why}"))
+        for job in sizes:  # Their controllers have gone on as if their drafts were committed.
+            self._containment.start_afresh(job, "the store refused a commit that it shared with another job")
+        answers, self._answers, self.committing = self._answers, [], None
+        for ask, _ in answers:
+            ask.answer(Refused(f"the store refused the change: {why}"))
 
     def finish_read(self, done: TaskDone) -> None:
         task = done.task
@@ -109,7 +132,6 @@ class Term:
     def _note_changes(self, runs: Iterable[str]) -> None:
         """These runs are new or changed. Tell upkeep and the queue, and track their unfinished jobs."""
         ledger = self.ledger
-        self._roster.declare(ledger.cluster.machines)
         for name in runs:
             self._upkeep.note_change(name, ledger.runs.get(name))
             self._runs.note_change(name, ledger.runs.get(name))
@@ -132,12 +154,12 @@ class Term:
         changes: Changes = {}
         named = (job_named_by(ask.command, self.ledger) for ask in self.asks)
         ledger = self.ledger.excerpt(filter(None, named))
-        while self.asks and _size(changes) <= COMMIT_BYTES:
+        while self.asks and size_of_commit(changes) <= COMMIT_BYTES:
             ask = self.asks.popleft()
             answer: str | Exception
             try:
                 own, answer = carry_out(ask.command, ledger, self._clock.wall_s, self._roster.is_listed)
-                check_readable(own)
+                checked(own)
             except (NotFound, Refused) as refusal:
                 own, answer = {}, refusal
             except Exception as error:
@@ -154,17 +176,19 @@ class Term:
 
     def _decide(self) -> Changes:
         """Draft what should change in each job on the agenda, until the commit is full."""
-        if first_things := self._welcome_machines_back() or self._settle_broken_jobs():
-            return first_things
-        grants = self._runs.grant_nodes()
+        agenda: dict[str, set[str]] = {}
+        with self._containment.tolerate("the agenda"):
+            if first_things := self._welcome_machines_back() or self._settle_broken_jobs():
+                return first_things
+            grants = self._runs.grant_nodes()
+            agenda = self._agenda()
         changes: Changes = {}
         size = 0
-        for job, runs in self._agenda().items():
+        for job, runs in agenda.items():
             with self._containment.guard(job):
-                own = self._decide_about_job(job, runs, grants)
-                check_readable(own)
+                own = checked(self._decide_about_job(job, runs, grants))
                 changes |= own
-                size += _size(own)
+                size += size_of_commit(own)
             if size > COMMIT_BYTES:
                 self._last_to_fill_a_commit = job
                 break
@@ -194,14 +218,19 @@ class Term:
         for name in self._upkeep.agenda(self.ledger, [*self._runs.opening, *self.controllers]):
             agenda[job_of(name)].add(name)
         jobs = list(dict.fromkeys([*agenda, *self._job_controllers]))
-        first = jobs.index(self._last_to_fill_a_commit) + 1 if self._last_to_fill_a_commit in jobs else 0
-        return {job: agenda[job] for job in jobs[first:] + jobs[:first]}
+        return {job: agenda[job] for job in _ending_with(self._last_to_fill_a_commit, jobs)}
 
     def _decide_about_job(self, name: str, runs: set[str], grants: dict[str, list[Worker]]) -> Changes:
         job = draft_job(self.ledger, name, self._clock.wall_s)
-        for draft in job.runs:
-            if draft.run.id in runs:
-                self._decide_about_run(draft, grants.get(draft.run.id, []))
+        drafts = {draft.run.id: draft for draft in job.runs if draft.run.id in runs}
+        for run in _ending_with(self._last_runs_to_fill_a_commit.pop(name, ""), list(drafts)):
+            draft = drafts[run]
+            before = draft.run, draft.saved
+            self._decide_about_run(draft, grants.get(run, []))
+            has_changed = draft.run is not before[0] or draft.saved is not before[1]
+            if has_changed and isinstance(job, JobDraft) and job.is_full:
+                self._last_runs_to_fill_a_commit[name] = run
+                break
         if isinstance(job, JobDraft):
             follow_runs(job)
             self._consult_policy(job)
@@ -250,5 +279,6 @@ class Term:
         return transfers
 
 
-def _size(changes: Changes) -> int:
-    return sum(len(key) + len(value or b"") for key, value in changes.items())
+def _ending_with(last: str, names: list[str]) -> list[str]:
+    first = names.index(last) + 1 if last in names else 0
+    return names[first:] + names[:first]

@@ -11,6 +11,7 @@ from collections import Counter
 import numpy as np
 
 from bondchain.mps.cost import gate_cost_s
+from bondchain.protocol.bounds import MOST_LAYERS
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
 from bondchain.protocol.messages import Identity, Retention
@@ -45,7 +46,7 @@ class RunAhead:
         if not nodes:
             return
         layers_per_s = progress.possible_layers_per_s
-        self._catch_up_layers = max(1, int(layers_per_s * self._catch_up_s))
+        self._catch_up_layers = max(1, int(min(layers_per_s * self._catch_up_s, MOST_LAYERS)))
         # Values must be retained before a hot spot shows, so plan for every bond to jump to the cap.
         threads = sum(node.threads for node in nodes)
         slowest_layer_s = self._dearest_gate_s * max(1.0, self._site_count / 2 / threads)

@@ -17,13 +17,14 @@ from collections import deque
 from collections.abc import Callable, Iterator
 
 from bondchain.config.certificates import Holder
-from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report
+from bondchain.protocol.messages import Envelope, Message, Orders, Ping, Report, admit
 from bondchain.runtime.net.encoding import FrameReader, FrameWriter
 from bondchain.runtime.net.stream import HandshakeError, Stream, Trust, call, has_hung_up
 from bondchain.system.supervisor import start_thread
 
 SERVICE = b"messages"
 LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
+LARGEST_GUEST_REPORT_BYTES = 2**24  # A guest keeps no saved files, which are most of a large report.
 QUEUED_PACKETS = 8192  # More than the sites that a migration sends at once.
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
@@ -77,7 +78,8 @@ class Inbox:
         """The service. It takes the socket over, since the listener closes its own once this returns."""
         stream.set_patience(0)
         stream.socket = socket.socket(fileno=stream.socket.detach())
-        reader = FrameReader(stream, LARGEST_REPORT_BYTES)
+        is_guest = stream.peer.role == "guest"
+        reader = FrameReader(stream, LARGEST_GUEST_REPORT_BYTES if is_guest else LARGEST_REPORT_BYTES)
         self._selector.register(stream.socket, selectors.EVENT_READ, reader)
 
     def receive(self, timeout_s: float) -> Iterator[Message]:
@@ -97,6 +99,7 @@ def _next_message(reader: FrameReader) -> Message:
     sender = reader.stream.peer
     try:
         message = reader.read()
+        message = admit(message) if isinstance(message, Report) else message
     except OSError:
         raise
     except Exception as error:
@@ -163,7 +166,7 @@ class Peer:
                 stream.set_patience(None)
                 self._send_queue(stream)
                 stream.set_patience(0)
-            except (OSError, MemoryError, ValueError, OverflowError) as error:  # The address may be nonsense.
+            except (OSError, MemoryError) as error:
                 if isinstance(error, HandshakeError) and not self._has_warned:
                     self._has_warned = True
                     log.warning("%s has other keys, or ours or its have expired: %s", self._address, error)

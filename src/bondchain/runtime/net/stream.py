@@ -190,7 +190,10 @@ def has_hung_up(connection: socket.socket) -> bool:
 def call(trust: Trust, address: str, service: bytes, patience_s: float = GREETING_S) -> Stream:
     """Open a stream to a service of another process."""
     host, _, port = address.rpartition(":")
-    connection = socket.create_connection((host.strip("[]"), int(port)), min(CONNECT_S, patience_s))
+    try:
+        connection = socket.create_connection((host.strip("[]"), int(port)), min(CONNECT_S, patience_s))
+    except (ValueError, OverflowError):  # Nodes give their own addresses, and may lie.
+        raise ConnectionError(f"{address!r} is no address") from None
     try:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MS)
         stream = Stream(trust, connection, is_caller=True)

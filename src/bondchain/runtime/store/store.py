@@ -28,6 +28,10 @@ class DamagedValue(StoreError):
     """A key or its value is not what was committed."""
 
 
+class CommitTooLarge(StoreError):
+    """No member of the store would take it, however often it was sent. So it has not happened."""
+
+
 class Store(Protocol):
     """Calls block for a bounded time, and may come from several threads."""
 

@@ -26,8 +26,8 @@ from typing import Any
 import msgspec
 
 from bondchain.config.cluster import Config, CoordinatorConfig
-from bondchain.runtime.store.etcd.client import EtcdClient
-from bondchain.runtime.store.store import DamagedValue, StoreError, seal, unseal
+from bondchain.runtime.store.etcd.client import EtcdClient, EtcdRefused
+from bondchain.runtime.store.store import CommitTooLarge, DamagedValue, StoreError, seal, unseal
 
 _LEADER, _PULSE, _STAMP, _NOTE, _DATA = b"leader", b"pulse", b"stamp", b"note/", b"data/"
 _TOKEN_BYTES = 16
@@ -37,6 +37,8 @@ _FEWEST_PAGE_KEYS, _MOST_PAGE_KEYS = 16, 4096
 _PAGE_BYTES = 2**23
 _GROUP_KEYS = 1000
 _READ_PATIENCE = {"slow_after_s": 1.5, "timeout_s": 15.0}
+# Other refusals, as for want of space, may come after an earlier copy of the request has gone through.
+_TOO_LARGE = "request is too large", "message larger than max", "too many operations"
 _PLAIN, _COMPRESSED = b"p", b"z"
 
 _Json = dict[str, Any]
@@ -212,7 +214,12 @@ class EtcdStore:
             is_newer = {"key": _STAMP, "target": "VALUE", "result": "LESS", "value": stamp}
             still_leads = _written_at(_LEADER, max(term, 1))  # Revision 0 would match a missing key.
             extra_s = size_bytes / _SLOWEST_BYTES_PER_S
-            revision = self._write_once([_put(_STAMP, stamp), *writes], [still_leads, is_newer], extra_s)
+            try:
+                revision = self._write_once([_put(_STAMP, stamp), *writes], [still_leads, is_newer], extra_s)
+            except EtcdRefused as refusal:
+                if any(words in str(refusal) for words in _TOO_LARGE):
+                    raise CommitTooLarge(str(refusal)) from None
+                raise
         if revision is None:
             raise StoreError(f"term {term} no longer leads")
         return revision
