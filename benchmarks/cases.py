@@ -57,7 +57,7 @@ CASES = {
     "large/lab": both_precisions("lab", 84, 16, 1024),
     # Small Trotter steps, with and without warm gates.
     "steps/64": both_updates("steps", 256, 2000, 64),
-    "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long: add `-- --update full`.
+    "steps/256": Case("steps", 64, 1800, 256, tolerance=1e-3),  # These two are long: add `-- --update auto`.
     "steps/1024": Case("wide_steps", 44, 44, 1024, tolerance=1e-4),
     "steps/z2": both_updates("steps_z2", 256, 4002, 64),
     "steps/u1-64": both_updates("steps_u1", 256, 4002, 64),

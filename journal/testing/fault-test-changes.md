@@ -282,3 +282,7 @@ and may have no work left. The scene now runs both ways.
 
 Each restored seed then ran once, with no breach: 72001 with its six researchers (29 faults), and 82200 with its first limits (7 faults). In the second, three submissions
 ran into their 20 s, and the next try to the same leader was answered within 4 s.
+
+## Warm gates are no longer the default
+
+The scenes, the campaign and the simulator now ask for `update="auto"`, which they had by default. So their workloads are what they were.

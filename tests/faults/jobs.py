@@ -42,6 +42,11 @@ class Job(NamedTuple):
     points: int = 0  # With these, the workload is "sweep": one circuit with parameters, at so many values.
 
     @property
+    def truncation(self) -> Truncation:
+        """With warm gates, whose counters must survive a fault too."""
+        return Truncation(self.max_bond, 1e-14, update="auto")
+
+    @property
     def is_in_batches(self) -> bool:
         return bool(self.shots or self.points)
 
@@ -142,17 +147,15 @@ def reference(job: Job) -> Reference:
                 request = Request(seed=job.seed)
             if job.shots:
                 shots = (Request(seed=job.seed, shots=1, trajectory=number) for number in range(job.shots))
-                result = average(
-                    run_reference(program, Truncation(job.max_bond, 1e-14), shot)[0] for shot in shots
-                )
+                result = average(run_reference(program, job.truncation, shot)[0] for shot in shots)
                 return Reference(json.loads(msgspec.json.encode(result)), {})
             if job.tolerance:
                 ladder = Ladder((job.max_bond,), job.tolerance)
-                result, _ = run_job(program, policy_for(ladder, Truncation(job.max_bond, 1e-14)), request)
+                result, _ = run_job(program, policy_for(ladder, job.truncation), request)
                 return Reference(json.loads(msgspec.json.encode(result)), {})
             starts = set(program.layer_starts.tolist())
             found = {0: digests([zero_site(index) for index in range(program.site_count)])}
-            result, _ = run_reference(program, Truncation(job.max_bond, 1e-14), request, on_gate=on_gate)
+            result, _ = run_reference(program, job.truncation, request, on_gate=on_gate)
     return Reference(json.loads(msgspec.json.encode(result)), found)
 
 
@@ -163,7 +166,7 @@ def _result_at(sweep: Job, angles: Sequence[float]) -> dict[str, Any]:
         source.write_text(sweep.kicked_ising(angles))
         compile_circuit(source, compiled, CompileOptions(max_bond=sweep.max_bond))
         with compiled.open("rb") as file:
-            result, _ = run_reference(Program(file), Truncation(sweep.max_bond, 1e-14), Request())
+            result, _ = run_reference(Program(file), sweep.truncation, Request())
     return json.loads(msgspec.json.encode(result))
 
 
@@ -172,7 +175,7 @@ def digest_until(job: Job, gate_index: int) -> str:
     with tempfile.TemporaryDirectory() as scratch:
         source, out = Path(scratch) / "circuit.qasm", Path(scratch) / "result.json"
         source.write_bytes(job.source())
-        options = [f"--max-bond={job.max_bond}", f"--until={gate_index}", f"--out={out}"]
+        options = [f"--max-bond={job.max_bond}", "--update=auto", f"--until={gate_index}", f"--out={out}"]
         options += [f"--every-layers={job.every_layers}"] * (job.every_layers is not None)
         options += [f"--seed={job.seed}"] * job.is_trajectory
         subprocess.run([*BONDCHAIN, "reference", source, *options], check=True, capture_output=True)

@@ -68,7 +68,7 @@ def test_a_shard_with_the_field_that_was_dropped_still_loads() -> None:
     arrays = dict(np.load(io.BytesIO(shard_of(zero_site(0)).getvalue())))
     fields = arrays["sites"].dtype.descr
     at = [name for name, _ in fields].index("blurred")
-    table = np.zeros(1, [*fields[:at], ("same_from_cap", "<f8"), *fields[at:]])
+    table = np.zeros(1, [*fields[:at], ("same_from_cap", "<f8"), *fields[at : at + 3]])
     table["same_from_cap"], table["blurred"] = np.inf, 0.5
     np.savez(file := io.BytesIO(), **arrays | {"sites": table})
     assert [site.blurred for site in read_sites(file)] == [0.5]

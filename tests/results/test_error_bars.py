@@ -223,6 +223,6 @@ def test_warm_gates_are_not_mistaken_for_a_lost_branch():
     circuit = QuantumCircuit(40)
     circuit.x(range(0, 40, 2))
     hopping(circuit, 60, np.full(40, 0.04))
-    warm, full = run(circuit, 64), run(circuit, 64, update="full")
+    warm, full = run(circuit, 64, update="auto"), run(circuit, 64, update="full")
     assert warm.counts.warm_gates > 0
     assert np.median(warm.errors) < 3 * np.median(full.errors)

@@ -41,7 +41,7 @@ ACCURACY = [
     ),
     JobOption("cutoff", float, 1e-14, "The share of the squared weight that each gate may discard."),
     JobOption("precision", str, "auto", "auto: single precision where truncation hides it. double: never."),
-    JobOption("update", str, "auto", "auto: a weak gate may start from its bond's old basis. full: never."),
+    JobOption("update", str, "full", "auto: a weak gate may start from its bond's old basis. full: never."),
     JobOption("error_bars", bool, False, "Also run half the cap, for an error bar on each observable."),
     JobOption(
         "tolerance", float, None, "Raise the cap, to 1,024 or as given, until all bars are below this."

@@ -54,7 +54,10 @@ def workspace_bytes(left_bond: int, right_bond: int, cutoff: float = GRAM_RESOLU
     Blocks need far less, but the next gate may be one that breaks the symmetry.
     """
     side = 2 * max(left_bond, right_bond)
-    return 16 * side * (side * (6 if cutoff >= GRAM_RESOLUTION else 11) + 1024)
+    scratch_doubles = (
+        11 if cutoff >= GRAM_RESOLUTION else 17
+    )  # For each entry of the pair: see kernel/gate.c.
+    return 8 * side * (side * (scratch_doubles + 4) + 2048)
 
 
 def site_bytes(left_bond: T, right_bond: T, fill: T | float = 1.0) -> T:

@@ -44,7 +44,7 @@ class Truncation(Struct, frozen=True, forbid_unknown_fields=True):
     max_bond: int
     cutoff: float = 1e-14
     precision: str = "auto"  # One of PRECISIONS.
-    update: str = "auto"  # One of UPDATES.
+    update: str = "full"  # One of UPDATES.
 
 
 def apply_gate(

@@ -40,6 +40,8 @@ class Site(Struct, frozen=True, eq=False, gc=False):
     blurred: float = 0.0  # The amplitude that rounding in single precision may have added: see update.py.
     warm_gates: float = 0.0  # How many gates started from the old basis.
     warm_caution: float = 0.0  # Failed tries at that raise it. Gates stronger than its inverse do not try.
+    earlier_gates: float = 0.0  # The clocks of the runs that this one continues,
+    earlier_warm_gates: float = 0.0  # and their warm gates. The kernel's choices go by the sums.
     bits: tuple[int, ...] = ()  # Those of the classical bits here that are 1: see dynamic/recipes.py.
 
 
@@ -47,6 +49,16 @@ def zero_site(index: int, start_bits: str = "") -> Site:
     """The qubit before any gate: in |0>, unless its character of `start_bits` is 1."""
     amplitudes = [0, 1] if start_bits[index : index + 1] == "1" else [1, 0]
     return Site(index, BlockTensor.from_dense(np.reshape(amplitudes, (1, 2, 1))), np.ones(1))
+
+
+def steering_of(site: Site) -> dict[str, float]:
+    """What a run that starts from this site takes over, to do each gate as an unbroken run would."""
+    return {
+        "single_precision_misses": site.single_precision_misses,
+        "warm_caution": site.warm_caution,
+        "earlier_gates": site.earlier_gates + site.clock,
+        "earlier_warm_gates": site.earlier_warm_gates + site.warm_gates,
+    }
 
 
 _STORED_AS = {int: "<u8", float: "<f8"}

@@ -33,6 +33,10 @@ into the head, and rotates more of them.
 
 The SVD loses nothing that lies along a left vector which it keeps. What a warm gate loses there is its *lag*:
 another half step would win that weight back. The gate stands only if the lag is a small share of its loss.
+The lag says nothing of new states that are orthogonal to all old ones. So the loss must also be well below
+the lightest Schmidt weight of what is kept: then the SVD would not have kept any of them either.
+
+Runs have warm gates only on request, as their checks have had gaps again and again (journal/bugs/gates/).
 
 Rounding is in proportion to each row of the pair, and most rows are *light*. A warm gate multiplies those in
 single precision, and only the heavy ones in double. That moves the state by far less than the loss does. The
@@ -57,6 +61,7 @@ LONGEST_PERIOD = 16  # From one thorough warm gate to the next.
 ALL_HEAD_UNTIL = 128  # The weights of a smaller sector can fall steeply, and then all need the half step.
 LEAST_ROTATED, MOST_ROTATED = 32, 128
 LAG_PER_LOST = 0.15
+LOST_PER_LIGHTEST = 0.5
 LIGHT_PER_LOST, LIGHTER_PER_LOST = 3e7, 2e5  # The Schmidt weight of such rows, over the expected loss.
 
 
@@ -116,7 +121,7 @@ def may_suit_single(outer_bonds: tuple[int, int], right: Site, matrix: Array, ma
     weights = right.schmidt**2
     can_overflow = 2 * min(outer_bonds) > max_bond
     fills_registers = right.tensor.data.size >= 2 * 32 * len(weights)
-    has_failed_often = (right.single_precision_misses - 1) * 32 > right.clock
+    has_failed_often = (right.single_precision_misses - 1) * 32 > right.earlier_gates + right.clock
     has_overflowed = np.sum(weights > 1e-10) >= max_bond and to_discard_for_single(right) <= 0
 
     will_overflow = np.sum(weights > 2e-4 / max_bond) * effective_rank(matrix) > 1.1 * max_bond
@@ -142,15 +147,19 @@ def may_be_warm(right: Site, matrix: Array, max_bond: int) -> bool:
     return is_weak and 8 <= len(right.schmidt) <= max_bond and not is_cautious
 
 
+def warm_age(right: Site) -> float:
+    return right.earlier_warm_gates + right.warm_gates
+
+
 def is_thorough(right: Site, matrix: Array) -> bool:
     period = int(min(LONGEST_PERIOD, STRONGEST_WARM / strength(matrix)))
     has_failed_lately = 0.96 * right.warm_caution * strength(matrix) > 0.1
-    return right.warm_gates % period == 0 or has_failed_lately
+    return warm_age(right) % period == 0 or has_failed_lately
 
 
 def head_count(right: Site, matrix: Array, count: int) -> int:
     """Of a sector of `count` states."""
-    is_all_head = count < ALL_HEAD_UNTIL or right.warm_gates % 2 == 0 or is_thorough(right, matrix)
+    is_all_head = count < ALL_HEAD_UNTIL or warm_age(right) % 2 == 0 or is_thorough(right, matrix)
     return count if is_all_head else count // 3
 
 
@@ -166,8 +175,11 @@ def expected_loss(right: Site, matrix: Array, cutoff: float) -> float:
     A gate loses in proportion to its strength, whether the cap cuts its bond or the cutoff does. The mean
     so far keeps all rounding small beside what the bond has really lost.
     """
+    if right.discarded < DISCARDED_PER_BLUR * SINGLE_BLUR:
+        return 0.0  # Too little to hide any rounding.
     by_strength = (effective_rank(matrix) - 1) * max(20 * right.schmidt.min() ** 2, 2e3 * cutoff)
-    mean_so_far = 2 * right.discarded / (right.clock + 2)  # About half of a site's gates are on this bond.
+    age = right.earlier_gates + right.clock
+    mean_so_far = 2 * right.discarded / (age + 2)  # About half of a site's gates are on this bond.
     lost = float(min(by_strength, mean_so_far))
     return lost if lost > 1e-15 else 0.0  # Less than that may be only rounding.
 
@@ -177,6 +189,7 @@ class WarmSplit(NamedTuple):
     weights: Array
     lost: float
     lag: float
+    lightest: float  # The least Schmidt weight of what is kept. It can be far below all of `weights`.
 
 
 def split_warm(
@@ -202,11 +215,13 @@ def split_warm(
 
     left = weighted @ vectors
     lost = weighted - left @ vectors.conj().T
-    lag = np.sum(abs(lost.conj().T @ left) ** 2 / weights)  # The kernel estimates this from one probe.
-    return WarmSplit(vectors.conj().T, weights, np.sum(abs(lost) ** 2), lag)
+    directions, values, _ = np.linalg.svd(left, full_matrices=False)
+    lag = np.sum(abs(lost.conj().T @ directions) ** 2)  # The kernel estimates this from one probe.
+    return WarmSplit(vectors.conj().T, weights, np.sum(abs(lost) ** 2), lag, values[-1] ** 2)
 
 
 def stands_warm(found: WarmSplit, max_bond: int, cutoff: float) -> bool:
     """If not, the gate is done again in full. This is for a pair of weight 1 that is one component."""
     is_at_cap = len(found.weights) >= max_bond
-    return bool(found.lost <= cutoff or (is_at_cap and found.lag <= LAG_PER_LOST * found.lost))
+    has_lost_no_better_state = is_at_cap and found.lost <= LOST_PER_LIGHTEST * found.lightest
+    return bool(found.lost <= cutoff or (has_lost_no_better_state and found.lag <= LAG_PER_LOST * found.lost))

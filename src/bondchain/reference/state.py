@@ -21,7 +21,7 @@ from bondchain.errors import BadInput
 from bondchain.mps.basis import USERS_AXIS, Axis, StartOutline, axis_of, in_basis
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.program import Header, is_order
-from bondchain.mps.site import ERRORS, Site, read_order, read_sites, write_sites
+from bondchain.mps.site import ERRORS, Site, read_order, read_sites, steering_of, write_sites
 from bondchain.mps.tensor import Array
 from bondchain.system.files import sync
 from bondchain.system.memory import ensure_room
@@ -31,6 +31,7 @@ _LARGEST_DIRECTORY_BYTES = 20 * 2**20  # Two arrays for each of 100,000 sites, a
 _LARGEST_TABLE_BYTES = 2**19 + 128  # Enough for a header, and a bond of 16,384 in sectors of size 1.
 _LARGEST_ORDER_BYTES = 2**20  # Enough for 100,000 sites.
 _LARGEST_ENTRY = 1e30  # Entries are about 1 at most. Far larger ones would overflow in a product.
+_LARGEST_COUNT = 2**53  # The kernel counts gates in doubles.
 _OUTER_BOND: tuple[int, ...] = (1,)  # One sector, of size 1.
 _FIX = "give the folder that a run saved, unchanged; docs/formats.md describes it."
 _CANONICAL_FIX = (
@@ -178,15 +179,18 @@ def _as_start(site: Site) -> Site:
     index, tensor, schmidt = site.index, site.tensor, site.schmidt
     if tensor.fill < 1 and (dense_bytes := tensor.nbytes / tensor.fill) > SHARD_BYTES:
         ensure_room(int(4 * dense_bytes))  # A few small blocks can claim any shape, and checks unpack it.
-    errors = {name: getattr(site, name) for name in ERRORS}
+    errors, steering = {name: getattr(site, name) for name in ERRORS}, steering_of(site)
     losses = np.array([-value if name == "log_fidelity" else value for name, value in errors.items()])
-    if not all(np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor.data), schmidt, losses)):
+    is_in_range = all(0 <= count < _LARGEST_COUNT for count in steering.values()) and all(
+        np.all((part >= 0) & (part < _LARGEST_ENTRY)) for part in (abs(tensor.data), schmidt, losses)
+    )
+    if not is_in_range:
         raise ValueError(f"site {index} holds a number that is not finite, or is out of range")
     # Every gate leaves both of these at 1, however hard it truncates, and the next gate relies on them.
     norms = np.sum(schmidt**2), np.sum(schmidt**2 * np.sum(abs(tensor.dense()) ** 2, axis=(1, 2)))
     if not np.allclose(norms, 1, rtol=0, atol=1e-4 if tensor.data.dtype == np.complex64 else 1e-6):
         raise BadInput(f"site {index} is not normalised as the right-canonical form has it.", _CANONICAL_FIX)
-    return Site(index, tensor, schmidt, **errors)
+    return Site(index, tensor, schmidt, **errors, **steering)
 
 
 class ChainCheck:

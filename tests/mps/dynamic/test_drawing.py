@@ -24,7 +24,7 @@ PACE = TilePace(1, 1, 1, 1, 0)
 
 def run(program, number=0, max_bond=64, start_bits=""):
     sites = [zero_site(index, start_bits) for index in range(program.site_count)]
-    return run_to_end(program.for_trajectory(1, number), sites, Truncation(max_bond), PACE)
+    return run_to_end(program.for_trajectory(1, number), sites, Truncation(max_bond, update="auto"), PACE)
 
 
 def ones_of(sites):

@@ -1,5 +1,7 @@
 """Warm gates: how good they are, when they give way to the full update, and that their bits are fixed."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -27,11 +29,14 @@ from bondchain.mps.update import (
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state, save_state
+from tests.mps.kernel.structured import after, try_seed
 from tests.mps.oracles import PAULIS, dense, program_of
 from tests.mps.pairs import bits, canonical_sites, dense_site, matmul, noise
 
+with_warm_gates = partial(Truncation, update="auto")
 X, Y, Z = (PAULIS[letter] for letter in "XYZ")
 QUBITS = 12
+SEEDS_THAT_ONCE_FAILED = 29, 315, 357, 479, 644, 693, 797, 960, 2402
 MODELS = {  # A coupling, the axis of the random fields, and the start.
     "dense": (np.kron(Z, Z) + np.kron(X, np.eye(2)), Z, ""),
     "Z2": (np.kron(X, X), Z, ""),
@@ -51,13 +56,6 @@ def small_steps(model, layers, step=0.015):
 def run(model, layers, truncation, **request):
     program = program_of(QUBITS, small_steps(model, layers))
     return run_reference(program, truncation, Request(start_bits=MODELS[model][2], **request))
-
-
-def after(left, right, matrix):
-    """The weighted pair after the gate, as a matrix of norm 1."""
-    pair = np.tensordot(left.schmidt[:, None, None] * left.tensor.dense(), right.tensor.dense(), 1)
-    pair = (matrix @ pair.reshape(len(pair), 4, -1)).reshape(2 * len(pair), -1)
-    return pair / np.linalg.norm(pair)
 
 
 def infidelity(left, right, matrix, new_left, new_right):
@@ -94,7 +92,7 @@ def test_the_kernel_follows_the_rule(bond, angle, earlier):
     counts = head_count(right, matrix, bond), rotated_count(right, matrix, bond, bond)
     expected = split_warm(after(left, right, matrix), old_left, old_right, *counts, spare=0)
 
-    _, new = apply_gate(left, right, matrix, 0, Truncation(bond, precision="double"))
+    _, new = apply_gate(left, right, matrix, 0, with_warm_gates(bond, precision="double"))
     assert new.warm_gates - earlier == stands_warm(expected, bond, 1e-14) == 1
     assert new.discarded == pytest.approx(expected.lost, abs=4e-15)
     assert new.schmidt**2 * (1 - expected.lost) == pytest.approx(expected.weights, rel=1e-4, abs=0)
@@ -106,7 +104,7 @@ def test_every_gate_reports_what_it_lost_and_loses_little_more_than_it_must(mode
     sites, lost, least = [zero_site(index, MODELS[model][2]) for index in range(QUBITS)], 0, 0
     for layer, bond, matrix in small_steps(model, 500):
         left, right = sites[bond : bond + 2]
-        sites[bond : bond + 2] = new = apply_gate(left, right, matrix, layer, Truncation(cap, cutoff))
+        sites[bond : bond + 2] = new = apply_gate(left, right, matrix, layer, with_warm_gates(cap, cutoff))
         if new[1].warm_gates == right.warm_gates:
             continue
         assert may_be_warm(right, matrix, cap)
@@ -141,7 +139,7 @@ def test_any_pattern_of_blocks_in_any_gauge_gets_a_true_projection(seed, room, c
     matrix = expm(-1j * rng.choice([0, 1e-6, 0.01]) * coupling) @ np.kron(
         *(PAULIS[p] for p in rng.choice([*"XZ"], 2))
     )
-    new = apply_gate(left, right, matrix, 0, Truncation(cap, cutoff, "double"), threads=2)
+    new = apply_gate(left, right, matrix, 0, with_warm_gates(cap, cutoff, "double"), threads=2)
     assert new[1].discarded == pytest.approx(infidelity(left, right, matrix, *new), abs=1e-14)
     assert len(new[1].schmidt) == cap or new[1].discarded <= cutoff + 1e-14
 
@@ -154,7 +152,7 @@ def lossy(left, right, matrix):
 @pytest.mark.parametrize(("bond", "decay"), [(57, 8), (64, 5), (130, 8), (131, 10), (300, 8)])
 def test_light_rows_in_single_precision_hardly_move_the_state_or_the_lost_weight(bond, decay):
     left, right, matrix = case = lossy(*weak_gate(bond, 0.01, decay))
-    mixed, double = (apply_gate(*case, 0, Truncation(bond, precision=how)) for how in ("auto", "double"))
+    mixed, double = (apply_gate(*case, 0, with_warm_gates(bond, precision=how)) for how in ("auto", "double"))
     assert mixed[1].warm_gates == double[1].warm_gates == 1
     assert np.sum(left.schmidt**2 < LIGHTER_PER_LOST * expected_loss(right, matrix, 1e-14)) > 16
     assert bits(mixed) != bits(double)
@@ -167,7 +165,7 @@ def test_light_rows_in_single_precision_hardly_move_the_state_or_the_lost_weight
 def test_a_bond_that_has_lost_nothing_stays_in_double_precision():
     case = weak_gate(130, 0.01)
     assert expected_loss(*case[1:], 1e-14) == 0
-    mixed, double = (apply_gate(*case, 0, Truncation(130, precision=how)) for how in ("auto", "double"))
+    mixed, double = (apply_gate(*case, 0, with_warm_gates(130, precision=how)) for how in ("auto", "double"))
     assert bits(mixed) == bits(double)
 
 
@@ -182,14 +180,73 @@ def test_a_gate_that_would_bring_in_new_directions_is_done_in_full():
     right, tries = tried[1], 0
     for _ in range(100):  # A bond that keeps trying in vain tries seldom.
         _, new = apply_gate(
-            case[0], replace(case[1], warm_caution=right.warm_caution), matrix, 0, Truncation(40)
+            case[0], replace(case[1], warm_caution=right.warm_caution), matrix, 0, with_warm_gates(40)
         )
         tries, right = tries + (new.warm_caution > right.warm_caution), new
     assert 0 < tries < 8
 
 
+def test_a_bond_that_has_lost_little_stays_in_double_precision():
+    left, right, matrix = weak_gate(130, 0.01)
+    case = left, replace(right, discarded=3e-6), matrix
+    mixed, double = (apply_gate(*case, 0, with_warm_gates(130, precision=how)) for how in ("auto", "double"))
+    assert mixed[1].warm_gates == 1 and bits(mixed) == bits(double)
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_a_spare_vector_that_is_only_rounding_never_doubles_a_state(seed):
+    """Eight bit strings in superposition. A diagonal gate leaves their rank as it is."""
+    rng = np.random.default_rng(seed)
+    tensors = np.zeros((2, 8, 2, 8), complex)
+    for tensor in tensors:
+        tensor[range(8), rng.integers(2, size=8), range(8)] = 1
+    left, right = (dense_site(index, tensor, np.full(8, 8**-0.5)) for index, tensor in enumerate(tensors))
+    matrix = expm(-0.025j * rng.random() * np.kron(Z, Z))
+    new = apply_gate(left, right, matrix, 0, with_warm_gates(64))
+    assert infidelity(left, right, matrix, *new) < 1e-14
+
+
+def idle_pair(weights):
+    """Two qubits in a product state, across which these Schmidt weights pass."""
+    values, eye = np.sqrt(weights / np.sum(weights)), np.eye(len(weights))
+    left, right = (np.einsum("ab,s->asb", eye, [np.cos(angle), np.sin(angle)]) for angle in (0.35, 0.2))
+    turn = unitary_group.rvs(len(weights), 1, 0)  # So that the bond is one sector.
+    return dense_site(0, left + 1e-30, values), dense_site(1, right @ turn, values)
+
+
+@pytest.mark.parametrize("earlier", [0, 1], ids=["with a spare vector", "with none"])
+@pytest.mark.parametrize("heavy", [2, 4, 6])
+def test_heavy_new_states_are_not_dropped_for_light_old_ones(heavy, earlier):
+    left, right = idle_pair(np.array([1.0] * heavy + [1e-8] * (8 - heavy)))
+    case = left, replace(right, warm_gates=earlier), expm(-0.01j * np.kron(X, X))
+    warm, full = (apply_gate(*case, 0, Truncation(8, update=how)) for how in ("auto", "full"))
+    assert infidelity(*case, *warm) < 1.5 * infidelity(*case, *full)
+
+
+@pytest.mark.parametrize("seed", [*range(20), *SEEDS_THAT_ONCE_FAILED])
+def test_circuits_with_much_structure(seed):
+    assert try_seed(seed).faults == []
+
+
+@pytest.mark.parametrize("update", ["auto", "full"])
+def test_a_run_that_is_continued_makes_the_choices_of_an_unbroken_one(update, tmp_path):
+    truncation, gates = Truncation(12, update=update), small_steps("dense", 502)
+    unbroken = run_reference(program_of(QUBITS, gates), truncation, Request())[1]
+    sites = None
+    for first, stop in (0, 202), (202, 354), (354, 502):
+        part = [(layer - first, *rest) for layer, *rest in gates if first <= layer < stop]
+        sites = run_reference(program_of(QUBITS, part), truncation, Request(), start=sites)[1]
+        save_state(tmp_path / str(stop), sites)
+        sites = load_state(tmp_path / str(stop))
+    assert abs(dense(sites) - dense(unbroken)).max() < 1e-12
+
+
+def test_runs_have_no_warm_gates_unless_asked():
+    assert run("dense", 300, Truncation(16))[0].counts.warm_gates == 0
+
+
 def test_strong_gates_are_never_tried():
-    _, right = apply_gate(*weak_gate(40, 0.5), 0, Truncation(40))
+    _, right = apply_gate(*weak_gate(40, 0.5), 0, with_warm_gates(40))
     assert right.warm_gates == right.warm_caution == 0
 
 
@@ -200,7 +257,7 @@ def test_bits_depend_on_no_thread_register_or_scratch_memory(cap, monkeypatch):
     for threads, build in zip((1, 3, 8), builds * 3, strict=False):
         monkeypatch.setattr(gate, "kernel", Kernel(build))
         matmul(poison, poison.T)
-        found.append(apply_gate(*case, 0, Truncation(cap, 1e-8), threads))
+        found.append(apply_gate(*case, 0, with_warm_gates(cap, 1e-8), threads))
     assert found[0][1].warm_gates == 1
     assert bits(found[0]) == bits(found[1]) == bits(found[2])
 
@@ -227,7 +284,7 @@ def test_a_run_is_as_right_as_with_the_full_update(model, tmp_path):
 @pytest.mark.parametrize("model", MODELS)
 def test_a_run_that_nothing_cuts_is_right_to_rounding_and_can_be_continued(model, tmp_path):
     exact = dense(run(model, 600, Truncation(64, 0, "double", "full"))[1]).ravel()
-    result, sites = run(model, 600, Truncation(64, 0))
+    result, sites = run(model, 600, with_warm_gates(64, 0))
     found = dense(sites).ravel()
     assert result.counts.warm_gates > 0 and np.linalg.norm(found - exact * np.vdot(exact, found)) < 1e-11
     save_state(tmp_path / "state", sites)
@@ -246,7 +303,7 @@ def test_a_state_can_be_continued_after_the_strongest_warm_gates_among_strong_on
         for layer in range(40)
         for bond in range(layer % 2, 7, 2)
     ]
-    result, sites = run_reference(program_of(8, gates), Truncation(16, 0))
+    result, sites = run_reference(program_of(8, gates), with_warm_gates(16, 0))
     save_state(tmp_path / "state", sites)
     assert result.counts.warm_gates > 0 and len(load_state(tmp_path / "state")) == 8
 

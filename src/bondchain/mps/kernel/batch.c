@@ -25,8 +25,12 @@ typedef struct {
     uint64_t clock, layer, history;
     double discarded, log_fidelity, cpu_s, path_s, discarded_amplitude, wipeouts;
     double block_gates, last_block_layer, single_gates, single_misses, blurred;
-    double warm_gates, warm_caution;
+    double warm_gates, warm_caution, earlier_gates, earlier_warm_gates;
 } Record;
+
+/* These two count the runs that this one continues as well, so that it chooses as an unbroken run would. */
+INLINE double age(const Record *bond) { return bond->earlier_gates + bond->clock; }
+INLINE Size warm_age(const Record *bond) { return bond->earlier_warm_gates + bond->warm_gates; }
 
 typedef enum { ABSENT, WAITING, CLAIMED, LEAVING } State; /* Of a site in the loop of tiles.c. */
 
@@ -88,9 +92,10 @@ static bool may_suit_single(Tensor left, Tensor right, const void *matrix, Size 
 
 /* A low guess at the weight that a warm gate will lose. update.py explains it. */
 static double expected_loss(Tensor right, const void *matrix, const Record *bond, double cutoff) {
+    if (bond->discarded < DISCARDED_PER_BLUR * SINGLE_BLUR) return 0; /* Too little to hide any rounding. */
     double strength = effective_rank(matrix) - 1, least = 1;
     for (Size i = 0; i < right.left; i++) least = MIN(least, right.schmidt[i] * right.schmidt[i]);
-    double lost = MIN(strength * MAX(20 * least, 2e3 * cutoff), 2 * bond->discarded / (bond->clock + 2));
+    double lost = MIN(strength * MAX(20 * least, 2e3 * cutoff), 2 * bond->discarded / (age(bond) + 2));
     return lost > 1e-15 ? lost : 0; /* Less than that may be only rounding. */
 }
 
@@ -105,8 +110,8 @@ static Outcome try_warm(Tensor left, Tensor right, const void *matrix, const Bat
     Settings settings = {b->max_bond, b->cutoff, b->threads};
     settings.is_warm = true;
     settings.light = LIGHT_PER_LOST * lost, settings.lighter = LIGHTER_PER_LOST * lost;
-    settings.is_thorough = (Size)bond->warm_gates % period == 0 || strength * *caution > 0.1;
-    settings.is_all_head = settings.is_thorough || (Size)bond->warm_gates % 2 == 0;
+    settings.is_thorough = warm_age(bond) % period == 0 || strength * *caution > 0.1;
+    settings.is_all_head = settings.is_thorough || warm_age(bond) % 2 == 0;
     Outcome out = apply_gate(left, right, matrix, settings);
     *caution = out.route == NO_ROUTE_PASSED ? 2 * MAX(*caution, 0.4 / strength) : 0.9 * *caution;
     return out;
@@ -120,7 +125,7 @@ static Outcome apply_to_pair(Tensor left, Tensor right, const void *matrix, cons
         if (out.route != NO_ROUTE_PASSED) return out;
     }
     settings.least_discarded = DISCARDED_PER_BLUR * (bond->blurred + SINGLE_BLUR) - bond->discarded;
-    if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= bond->clock &&
+    if (b->allows_single && (bond->single_misses - 1) * CLOCKS_PER_MISS <= age(bond) &&
         may_suit_single(left, right, matrix, settings.max_bond, settings.least_discarded)) {
         Outcome out = apply_gate_in_single(left, right, matrix, settings);
         if (out.route != NO_ROUTE_PASSED) return out;

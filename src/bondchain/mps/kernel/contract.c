@@ -90,6 +90,40 @@ static Route draw(Real *closed, Real *branches, Size shots, Size n, double *chan
     return SUCCESS;
 }
 
+typedef struct {
+    const Contraction *c;
+    const Tensor *first, *second;
+    Bond rows, columns;
+    Tensor out; /* A trace has none. */
+    double *numbers;
+    Route route;
+} Job;
+
+static void contract_task(Work work, void *input, Size unused) {
+    Job *job = input;
+    const Contraction *c = job->c;
+    Tensor *out = &job->out;
+    View *a = view_blocks(&work, job->first, c->how & ADJOINT_A);
+    View *b = view_blocks(&work, job->second, c->how & ADJOINT_B);
+    job->route = SUCCESS;
+    if (c->how & TRACED) {
+        FOR_EACH_TERM(0, true) {
+            if (x->place.left == y->place.right) add_trace(work, c, x, y, job->rows, job->numbers);
+        }
+        return;
+    }
+    if (!lay_out_product(work, c, a, b, job->rows, job->columns, out)) {
+        job->route = OUT_OF_MEMORY;
+        return;
+    }
+    double trace = 0;
+    for (View *z = view_blocks(&work, out, false); z->matrix.rows; z++)
+        trace += fill_block(work, c, a, b, z->place, z->matrix);
+    /* The limit is LEAST_WEIGHT in environment.py. */
+    Real *reals = out->data, factor = job->numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
+    for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
+}
+
 Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double *numbers, bool may_share) {
     if (!IS_SINGLE && c->how & SINGLE) return contract_in_single(c, tensors, out, numbers, may_share);
     const Tensor *first = tensors + c->a, *second = tensors + c->b;
@@ -104,17 +138,9 @@ Route contract(const Contraction *c, const Tensor *tensors, Tensor *out, double 
     Work work;
     if (!begin_work(&work, 2 * entries + 24 * blocks + first->left + second->left + 256, 0, may_share))
         return OUT_OF_MEMORY;
-    View *a = view_blocks(&work, first, turns_a), *b = view_blocks(&work, second, turns_b);
-    if (c->how & TRACED) {
-        FOR_EACH_TERM(0, true) if (x->place.left == y->place.right) add_trace(work, c, x, y, rows, numbers);
-        return end_work(), SUCCESS;
-    }
-    if (!lay_out_product(work, c, a, b, rows, columns, out)) return end_work(), OUT_OF_MEMORY;
-    double trace = 0;
-    for (View *z = view_blocks(&work, out, false); z->matrix.rows; z++)
-        trace += fill_block(work, c, a, b, z->place, z->matrix);
-    /* The limit is LEAST_WEIGHT in environment.py. */
-    Real *reals = out->data, factor = numbers[0] = (Real)(trace > 1e-12 ? 1 / trace : 0);
-    for (Size i = 0; c->how & RESCALED && i < 2 * out->entry_count; i++) reals[i] *= factor;
-    return end_work(), SUCCESS;
+    Job job = {c, first, second, rows, columns, .numbers = numbers};
+    Route route = fits(work, contract_task, &job, 0) ? job.route : OUT_OF_MEMORY;
+    end_work();
+    if (route != SUCCESS) return free(job.out.data), route;
+    return *out = job.out, SUCCESS;
 }

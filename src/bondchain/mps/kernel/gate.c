@@ -49,10 +49,10 @@ typedef struct Gate {
     Settings settings;
     Plan plan;
     Part *parts;
-    bool is_shared;
+    bool is_shared, has_new_sites;
     bool (*step)(Work *work, struct Gate *gate, Size index);
     Size tiles_down, tiles_across;
-    double kept_weight, lag_limit; /* The second is for warm_split_stands. */
+    double kept_weight, capped_weight; /* The second is what is lost, unless that is within the cutoff. */
     Outcome out;
     const Real *left_reals, *right_reals, *matrix_reals;
 } Gate;
@@ -228,10 +228,12 @@ static bool choose_kept(Gate *g) {
         return kept == g->settings.max_bond && last > LEAST_SINGLE_WEIGHT * total &&
                g->out.discarded >= g->settings.least_discarded;
 
-    /* A warm split can add only a few states. So it must be within the cutoff, or have no room for more. */
+    /* A warm split sees only a few new states. So it must be within the cutoff, or have no room for more, and
+     * then none of those that it has not seen may be able to outweigh one that it keeps. */
     bool is_within_cutoff = tail <= cutoff * total;
-    if (g->settings.is_warm && !is_within_cutoff && kept < largest_bond(g)) return false;
-    g->lag_limit = is_within_cutoff ? INFINITY : LAG_PER_LOST * tail;
+    bool has_lost_no_better_state = kept >= largest_bond(g) && tail <= LOST_PER_LIGHTEST * last;
+    if (g->settings.is_warm && !is_within_cutoff && !has_lost_no_better_state) return false;
+    g->capped_weight = is_within_cutoff ? 0 : tail;
 
     /* A cutoff within the blur needs a finer route, unless the cap cuts far above it. */
     bool is_clear = kept == most && (last > CLEAR_SHARE * total || g->out.discarded > GRAM_RESOLUTION);
@@ -245,7 +247,7 @@ static bool write_component(Work *room, Gate *g, Size k) {
     Work work = *room;
     Matrix left = s->left;
     if (!c->kept) return true;
-    if (left.rows && !warm_split_stands(work, s, c->kept, g->lag_limit)) return false;
+    if (left.rows && !warm_split_stands(work, s, c->kept, g->capped_weight)) return false;
     if (!left.rows) {
         if (!find_vectors(&work, s, g->out.route, c->kept)) return false;
         multiply(work, left = take_matrix(&work, c->rows, c->kept), SET, s->matrix, conjugated(s->vectors));
@@ -274,10 +276,11 @@ static bool for_each_component(Work *work, Gate *g, bool (*step)(Work *, Gate *,
     return true;
 }
 
-/* The doubles that a component keeps or needs for a while, and what it needs besides as a task. */
+/* The doubles that a component keeps or needs for a while, and what it needs besides as a task. In units of
+ * side², at full rank: 9 by the Gram matrix, 9.4 by that of a wide matrix, 10.7 if warm, and 12 by levels. */
 static Size doubles_for(Component c, Route route, bool is_task) {
     Size side = MAX(c.rows, c.columns) + 2 * LANES;
-    return side * side * (route == BY_GRAM ? 9 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
+    return side * side * (route == BY_GRAM ? 11 : 17) + (is_task ? 1088 * side + (1 << 17) : 0);
 }
 
 /* Returns the route in `g->out` if it has made the new sites. */
@@ -287,21 +290,26 @@ static Route try_route(Work work, Gate *g) {
     if (!isfinite(weight) || (out->is_wiped_out = weight < LEAST_WEIGHT)) return NO_ROUTE_PASSED;
     for (Size k = 0; g->is_shared && k < g->plan.count; k++) {
         Component c = g->plan.components[k];
-        double *room = take_doubles(&work, doubles_for(c, out->route, true) - 2 * c.rows * c.columns);
+        Size doubles = reserve_share * doubles_for(c, out->route, true) - 2 * c.rows * c.columns;
+        double *room = take_doubles(&work, MAX(0, doubles));
         g->parts[k].room = (Work){room, work.next, work.may_share};
     }
     if (!for_each_component(&work, g, weigh_component) || !choose_kept(g)) return NO_ROUTE_PASSED;
     for (Size k = 0; k < g->plan.count; k++) out->is_warm |= g->parts[k].split.left.rows > 0;
-    if (!lay_out_sites(&g->plan, &out->left, &out->right)) return OUT_OF_MEMORY;
+    if (!(g->has_new_sites = lay_out_sites(&g->plan, &out->left, &out->right))) return OUT_OF_MEMORY;
     memcpy(out->left.schmidt, g->left.schmidt, g->left.left * sizeof(double));
-    if (!for_each_component(&work, g, write_component))
-        return free(out->left.data), free(out->right.data), NO_ROUTE_PASSED;
+    if (!for_each_component(&work, g, write_component)) return NO_ROUTE_PASSED;
 
     for (Size k = 0; k < g->plan.count; k++)
         for (Size j = 0; j < g->plan.components[k].kept; j++)
             out->right.schmidt[g->plan.components[k].first_state + j] =
                 sqrt(g->parts[k].split.weights[j] / g->kept_weight);
     return out->route;
+}
+
+static void route_task(Work work, void *input, Size unused) {
+    Gate *g = input;
+    g->out.route = try_route(work, g);
 }
 
 static Route run_route(Gate *g, Route route) {
@@ -317,9 +325,10 @@ static Route run_route(Gate *g, Route route) {
     Work work;
     Size task_doubles = MAX(64 * side + 32768, 8 * MIN(g->left.left, MERGE_ROWS) * (MERGE_COLUMNS + LANES));
     if (!begin_work(&work, doubles + 1024 * side, task_doubles, threads > 1)) return OUT_OF_MEMORY;
-    g->out.route = route;
-    route = try_route(work, g);
+    g->out.route = route, g->has_new_sites = false;
+    route = fits(work, route_task, g, 0) ? g->out.route : OUT_OF_MEMORY;
     end_work();
+    if (route >= NO_ROUTE_PASSED && g->has_new_sites) free(g->out.left.data), free(g->out.right.data);
     return route;
 }
 

@@ -27,9 +27,12 @@ typedef struct {
 /* Each task may take `task_doubles`, and run a product besides. Returns false if memory ran out. */
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share);
 void end_work(void);
+bool fits(Work work, Task *task, void *input, Size index); /* Runs it. False if it overran its memory. */
+_Noreturn void overrun(void);                              /* Returns from the innermost `fits`. */
+EXPORT extern double reserve_share;                        /* For tests: it scales a gate's reserve. */
 void share(Work work, Size count, Task *task, void *input);    /* Tasks start in order, on any threads. */
 Size piece_size(Work work, Size total, Size least, Size most); /* So that each free core gets a piece. */
-void await(_Atomic Size *progress, Size least);                /* Of an earlier task, which shares nothing. */
+void await(_Atomic Size *progress, Size least);                /* Of an earlier task that only computes. */
 EXPORT void take_core(int cores); /* Before anything is shared. Not for a thread that holds one. */
 EXPORT void drop_core(void);
 EXPORT Times thread_times(void);
@@ -37,8 +40,8 @@ double monotonic_s(void);
 
 INLINE double *take_doubles(Work *work, Size count) {
     double *start = work->next;
-    work->next += ROUND_UP(count, 8);    /* Whole cache lines. */
-    if (work->next > work->end) abort(); /* The bound given to begin_work is wrong: our bug. */
+    work->next += ROUND_UP(count, 8);      /* Whole cache lines. */
+    if (work->next > work->end) overrun(); /* The bound given to begin_work is wrong: our bug. */
     return start;
 }
 INLINE Real *take(Work *work, Size count) { return (Real *)take_doubles(work, DIVIDE_UP(count, LANES) * 8); }

@@ -8,8 +8,11 @@
 #define MOST_ROTATED 128    /* and at most so many, */
 #define ROTATED_WEIGHT 1e-3 /* if the sector has this much of the weight. */
 #define LAG_PER_LOST 0.15
+#define LOST_PER_LIGHTEST 0.5
+#define PANEL 32 /* Rows of a Cholesky factor that are found between two products. */
 
-/* Gram-Schmidt in which nearly all is large products. A projection is repeated where it cancels too much. */
+/* Gram-Schmidt in which nearly all is large products. A projection is repeated where it cancels too much.
+ * It can fail on rows that are only rounding. That does no harm unless they are kept, which is checked. */
 static void orthonormalise_by_halves(Work work, Matrix rows) {
     if (rows.rows <= 8) return (void)orthonormalise(work, rows, NULL, 0, 0, rows.rows);
     Size half = ROUND_UP(rows.rows / 2, 8), n = rows.columns;
@@ -50,33 +53,64 @@ static void split_warm(Work *room, Split *s, Size old_count, Settings settings) 
     s->rest = s->weight - s->rest;
 }
 
-/* Take the span of the first `count` vectors out of x. Returns the weight that this took. */
-static double take_out(const Split *s, Size count, Row x) {
-    double weight = 0;
-    for (Size j = 0; j < count; j++) {
-        Complex overlap = dot(s->matrix.columns, at(s->vectors, 0, j), x);
-        add_to(s->matrix.columns, x, scaled(overlap, -1), at(s->vectors, 0, j));
-        weight += squared_size(overlap);
-    }
-    return weight;
+/* Subtract V V† x from x, for the first `count` vectors. Returns the weight of V† x. All overlaps are taken
+ * first: in turn, a vector that is there twice would find nothing left of itself, and pass for orthogonal. */
+static double take_out(Work work, const Split *s, Size count, Row x) {
+    Size n = s->matrix.columns;
+    Row overlaps = take_row(&work, count);
+    for (Size j = 0; j < count; j++) set(overlaps, j, dot(n, at(s->vectors, 0, j), x));
+    for (Size j = 0; j < count; j++) add_to(n, x, scaled(get(overlaps, j), -1), at(s->vectors, 0, j));
+    return squared_norm(count, overlaps);
 }
 
-/* Are the kept vectors orthonormal, and is the lag at most `limit`? One mixture of the lost directions shows
- * what share of the lost weight lies along the new left vectors. */
-static bool warm_split_stands(Work work, const Split *s, Size kept, double limit) {
+/* Cholesky's R† R of the square part of `m`, in its upper half. Further columns x become the solutions of
+ * R† y = x. Returns false unless the square is positive definite. */
+static bool factorise(Work work, Matrix m) {
+    for (Size top = 0; top < m.rows; top += PANEL) {
+        Size end = MIN(top + PANEL, m.rows);
+        for (Size i = top; i < end; i++) {
+            Row row = at(m, i, i);
+            if (!(*row.re > 0)) return false;
+            scale_into(m.columns - i, row, 1 / sqrt(*row.re), row);
+            for (Size j = i + 1; j < end; j++)
+                add_to(m.columns - j, at(m, j, j), scaled(bar(get(row, j - i)), -1), at(m, i, j));
+        }
+        if (end == m.rows) break;
+        Matrix panel = block(m, top, end, PANEL, m.columns - end);
+        multiply(work, block(m, end, end, m.rows - end, m.columns - end), SUBTRACT,
+                 adjoint(block(panel, 0, 0, PANEL, m.rows - end)), panel);
+    }
+    return true;
+}
+
+/* Are the kept vectors orthonormal? And unless the gate is within its cutoff, is it nearly an SVD's choice?
+ * `tail` is what the whole gate loses, or 0 within the cutoff.
+ *
+ * Every mixture of the kept states must well outweigh the tail. Their own weights do not show that, as they
+ * are not quite Schmidt vectors, but the Gram matrix of the new left vectors does. And the lag must be small:
+ * one mixture of the lost directions shows what share of the lost weight lies along those vectors. */
+static bool warm_split_stands(Work work, const Split *s, Size kept, double tail) {
     Size n = s->matrix.columns;
     Row probe = take_row(&work, n), overlaps = take_row(&work, kept);
     for (Size j = 0; j < n; j++) set(probe, j, noise(j));
-    double inside = take_out(s, kept, probe), lost = s->rest, image_weight = 0, along_left = 0;
-    if (!(take_out(s, kept, probe) < PROBE_TOLERANCE * PROBE_TOLERANCE * inside)) return false;
-    for (Size j = s->count - 1; j >= kept; j--) lost += s->weights[j];
-    if (lost <= limit) return true;
+    double inside = take_out(work, s, kept, probe), lost = s->rest, image_weight = 0, along_left = 0;
+    if (!(take_out(work, s, kept, probe) < PROBE_TOLERANCE * PROBE_TOLERANCE * inside)) return false;
+    if (!tail) return true;
+
     clear(kept, overlaps);
     for (Size i = 0; i < s->matrix.rows; i++) {
         Complex image = dot(n, at(s->matrix, i, 0), probe);
         add_to(kept, overlaps, scaled(image, s->row_weights[i]), at(s->left, i, 0));
         image_weight += s->row_weights[i] * squared_size(image);
     }
-    for (Size j = 0; j < kept; j++) along_left += squared_size(get(overlaps, j)) / s->weights[j];
-    return along_left * lost <= limit * image_weight;
+    Matrix left = block(s->left, 0, 0, s->left.rows, kept), gram = take_zeros(&work, kept, kept + 1);
+    run(work, block(gram, 0, 0, kept, kept), UPPER, adjoint(left), left, s->row_weights);
+    for (Size j = 0; j < kept; j++) {
+        *at(gram, j, j).re -= tail / LOST_PER_LIGHTEST;
+        set(at(gram, j, 0), kept, bar(get(overlaps, j)));
+    }
+    if (!factorise(work, gram)) return false;
+    for (Size j = 0; j < kept; j++) along_left += squared_size(get(at(gram, j, 0), kept));
+    for (Size j = s->count - 1; j >= kept; j--) lost += s->weights[j];
+    return lost <= LAG_PER_LOST * tail || along_left * lost <= LAG_PER_LOST * tail * image_weight;
 }

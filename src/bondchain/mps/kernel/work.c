@@ -7,6 +7,7 @@
 #define _GNU_SOURCE
 #include <pthread.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <sys/mman.h>
 #include <time.h>
 
@@ -25,6 +26,7 @@ typedef struct Claim {
     void *input;
     Size count, task_doubles, started, done;
     double helped_s;
+    bool has_overrun;
 } Claim;
 
 typedef struct Thread {
@@ -33,6 +35,7 @@ typedef struct Thread {
     bool is_in_task;
     double *scratch;
     Size scratch_bytes, task_doubles;
+    jmp_buf *escape; /* Where `overrun` returns to. */
     unsigned long float_mode;
     double spun_s, helped_s, spared_s; /* CPU time: in waiting, of its helpers, and off the critical path. */
     struct Thread *next_idle;          /* Helpers only: which one rests below it, and what it is to do. */
@@ -51,6 +54,7 @@ static struct Pool {
 } pool;
 static __thread Thread self = {PTHREAD_COND_INITIALIZER};
 static pthread_key_t scratch_key; /* Frees the scratch of a thread that ends. */
+double reserve_share = 1;
 
 /* A forked child has none of the helpers, and the lock may have been held by one. */
 static void reset_pool(void) { pool = (struct Pool){PTHREAD_MUTEX_INITIALIZER}, self.has_core = false; }
@@ -94,6 +98,17 @@ static bool make_room(Thread *thread, Size doubles) {
     thread->scratch_bytes = bytes;
     return true;
 }
+
+/* A task owns nothing but scratch memory, so it can be left at any point. */
+bool fits(Work work, Task *task, void *input, Size index) {
+    jmp_buf here, *outer = self.escape;
+    self.escape = &here;
+    if (_setjmp(here)) return self.escape = outer, false;
+    task(work, input, index);
+    return self.escape = outer, true;
+}
+
+void overrun(void) { _longjmp(*self.escape, 1); }
 
 /* ---- The line. These functions are called, and return, with the lock held. ---- */
 
@@ -161,10 +176,11 @@ static void *help(void *unused) {
         self.task_doubles = claim->task_doubles;
         pthread_mutex_unlock(&pool.lock);
         double began_s = thread_times().cpu_s;
-        claim->task((Work){self.scratch, self.scratch + self.task_doubles}, claim->input, self.index);
+        Work work = {self.scratch, self.scratch + self.task_doubles};
+        bool has_fitted = fits(work, claim->task, claim->input, self.index);
         double took_s = thread_times().cpu_s - began_s;
         pthread_mutex_lock(&pool.lock);
-        claim->helped_s += took_s;
+        claim->helped_s += took_s, claim->has_overrun |= !has_fitted;
         if (++claim->done > claim->count) claim->task = NULL, join_line(claim);
     }
     return NULL;
@@ -187,14 +203,16 @@ void share(Work work, Size count, Task *task, void *input) {
         Size index = next_index(&claim);
         hand_out_cores();
         pthread_mutex_unlock(&pool.lock);
-        task(alone, input, index);
+        bool has_fitted = fits(alone, task, input, index);
         pthread_mutex_lock(&pool.lock);
+        claim.has_overrun |= !has_fitted;
     }
     /* This wait counts as one more task. The helper that ends the last one puts this thread in line. */
     if (++claim.done <= count) wait_for_core();
     pthread_mutex_unlock(&pool.lock);
     self.helped_s += claim.helped_s, self.is_in_task = !is_outermost;
     if (is_outermost) self.spared_s += (thread_times().cpu_s - began_s) * (1 - 1.0 / pool.cores);
+    if (claim.has_overrun) overrun(); /* Only now, when no helper uses the claim any more. */
 }
 
 Size piece_size(Work work, Size total, Size least, Size most) {
@@ -242,7 +260,8 @@ static void swap_with_spare(int count_change) {
 }
 
 bool begin_work(Work *work, Size doubles, Size task_doubles, bool may_share) {
-    self.task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES, doubles += self.task_doubles;
+    self.task_doubles = ROUND_UP(task_doubles, LANES) + PRODUCT_DOUBLES;
+    doubles = reserve_share * doubles + self.task_doubles;
     bool is_large = doubles * (Size)sizeof(double) > KEPT_BYTES;
     if (is_large) swap_with_spare(1);
     bool has_room = make_room(&self, doubles);
