@@ -28,6 +28,7 @@ MAX_WALK_STEPS = 2**20  # The sites of all walks together. A full table of 1,500
 class ReadoutPlan:
     def __init__(self, program: Program, request: Request, quantities: Quantities, is_final: bool) -> None:
         self._program, self._is_final = program, is_final
+        self._probed_totals = SITE_TOTALS if request.probes else ()
         order = program.header.qubit_order
         request, quantities = request_on_sites(request, order), quantities_on_sites(quantities, order)
         self.site_count, self.is_exact = program.site_count, request.exact_readout
@@ -88,7 +89,7 @@ class ReadoutPlan:
             bits=self.local.bits(found[Topic.BITS]),
             probed=pack(probed),
             least_weights=pack(np.square(of_bonds["least_schmidt"] if len(probed) else [])),
-            site_totals=pack([of_sites[name][:held_count] for name in SITE_TOTALS] if len(probed) else []),
+            site_totals=pack([of_sites[name][:held_count] for name in self._probed_totals]),
             state_digest=xxhash.xxh3_128_hexdigest(b"".join(found[Topic.DIGESTS])) if is_final else "",
             kernel_cpu_s=_total(of_sites["cpu_s"]) if is_final else 0.0,
             critical_path_s=max(of_sites["path_s"]) if is_final else 0.0,

@@ -56,7 +56,8 @@ class Reader:
         if self._series_layers:
             wanted[Purpose.SERIES] = replace(request, shots=0), quantities
         if self._least_fidelity is not None or request.probes:
-            wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = Request(), Quantities()
+            only_totals = Request(probes=request.probes), Quantities()
+            wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = only_totals
         self.readings = {purpose: Reading(purpose, program, *each) for purpose, each in wanted.items()}
         self.layers = reading_layers(request, program.header)
         self.memory_factor = self.readings[Purpose.FINAL].memory_factor

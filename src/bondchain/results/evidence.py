@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from bondchain.mps.fidelity import magnification_of
 from bondchain.mps.tensor import Array
 from bondchain.readout.numbering import quantities_on_sites
 from bondchain.readout.point import PAIR_LETTERS, PROBE_REACH, Probes, probed_bonds, unpack
@@ -146,7 +147,9 @@ class Comparison:
 
         # The cutoff can take no more than all that it may, once in every layer.
         by_cutoff = np.minimum(path, probes.layer * math.sqrt(self._cutoff))
-        inherited = np.full(len(first), site_total(probes, "inherited_amplitude").max())
+        # A saved state may be that of a trajectory, whose outcomes have magnified what it lost.
+        magnification = magnification_of(site_total(probes, "surprise").sum())
+        inherited = np.full(len(first), site_total(probes, "inherited_amplitude").max() * magnification**0.5)
         beyond_probes = (last - first > 1) * np.sqrt(largest_between(weights, first, last))
         ratios = weights / np.maximum(unpack(smaller.discarded_weights), weights + ROUNDING**2)
         across_a_block = largest_between(amplitudes * ratios**2, first, last)

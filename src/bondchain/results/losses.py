@@ -103,8 +103,8 @@ def site_total(probes: Probes, name: str) -> Array:
     if probes.site_totals:
         return np.asarray(unpack(probes.site_totals).reshape(len(SITE_TOTALS), -1)[SITE_TOTALS.index(name)])
     amplitudes = unpack(probes.discarded_amplitudes)
-    most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0, "inherited_amplitude": 0.0}
-    return np.full(len(amplitudes) + 1, most[name])
+    most = {"path_amplitude": amplitudes.sum(), "reweighted": 1.0}
+    return np.full(len(amplitudes) + 1, most.get(name, 0.0))
 
 
 def _carry(history: Sequence[Probes], totals: Iterable[Array], reach: float) -> Iterator[Carried]:
