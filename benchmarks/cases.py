@@ -29,7 +29,7 @@ RIVALS = ("aer", "quimb", "quimb-eig", "tenpy", "tenpy-qr")
 TIGHT = 1e-10  # The cutoff with which the uneven circuits hold their bonds still.
 
 both_precisions = partial(Case, variants=("", "--precision double"))
-both_updates = partial(Case, variants=("", "--update full"))
+both_updates = partial(Case, variants=("--update auto", "--update full"))
 both_shapes = partial(Case, variants=("", "--nodes {cores}"))
 four_nodes = partial(Case, variants=("", "--nodes 4 --threads {quarter}"))
 both_cuts = partial(Case, variants=("", "--no-balance"))

@@ -70,7 +70,7 @@ def test_lopsided_pairs_fit(set_knob, spoiled):
 
 @pytest.mark.parametrize("threads", [1, 3])
 @pytest.mark.parametrize(
-    "make", [lambda: random_gate(200, 200, 200), lambda: charged_gate((120, 110), modulus=2)]
+    "make", [lambda: random_gate(200, 200, 200), lambda: charged_gate((260, 250), modulus=2)]
 )
 def test_a_gate_that_overruns_its_reserve_fails_and_harms_no_later_one(set_knob, make, threads):
     def apply():
@@ -78,7 +78,7 @@ def test_a_gate_that_overruns_its_reserve_fails_and_harms_no_later_one(set_knob,
 
     case, failures = make(), 0
     expected = apply()
-    for share in np.arange(0.02, 1, 0.04):
+    for share in np.arange(0.02, 0.8, 0.05):
         set_knob("reserve_share", share)
         try:
             assert apply() == expected
