@@ -135,7 +135,5 @@ if __name__ == "__main__":
     for trial in sorted(worse, key=lambda trial: trial.full_error / trial.warm_error)[:20]:
         print(f"seed {trial.seed}: off by {trial.warm_error:.2g}, and by {trial.full_error:.2g} in full")
     warm_gates = sum(trial.warm_gates for trial in trials)
-    print(
-        f"{count} circuits, {warm_gates} warm gates: {len(faulty)} faulty, {len(worse)} far worse than in full"
-    )
+    print(f"{count} circuits, {warm_gates} warm gates: {len(faulty)} faulty, {len(worse)} far worse")
     sys.exit(bool(faulty or worse))
