@@ -51,7 +51,7 @@ def zero_site(index: int, start_bits: str = "") -> Site:
     return Site(index, BlockTensor.from_dense(np.reshape(amplitudes, (1, 2, 1))), np.ones(1))
 
 
-def steering_of(site: Site) -> dict[str, float]:
+def steering_of(site: Site) -> dict[str, Any]:
     """What a run that starts from this site takes over, to do each gate as an unbroken run would."""
     return {
         "single_precision_misses": site.single_precision_misses,
