@@ -32,6 +32,7 @@ from bondchain.errors import BadInput, NotSaved, RunFailed, Unreachable
 from bondchain.mps.basis import in_users_basis
 from bondchain.mps.site import Site, read_sites
 from bondchain.reference.state import save_state
+from bondchain.results.ladder import Ladder
 from bondchain.results.members import MemberList
 from bondchain.results.result import Frame, Result
 from bondchain.schemas import answers
@@ -61,6 +62,7 @@ class Client:
         if not re.fullmatch(r"[!-~]+", token):  # Printable ASCII, without spaces.
             fix = "copy it exactly as `bondchain token create` printed it."
             raise BadInput("the token is malformed.", fix)
+        self._wanted_ladders: dict[str, Ladder] = {}  # By run: what we have submitted, or are waiting for.
         self._heard_s: dict[str, float] = {}  # When each server last answered a probe.
         # The login that runs the cluster, if it speaks plain HTTP. Its tokens end in that login's number.
         self._owner_uid = int(ending[1]) if (ending := re.search(r"\.uid(\d+)$", token)) else None
@@ -131,7 +133,10 @@ class Client:
                         raise BadInput(f"{path}: cannot read it: {error.strerror}.") from None
                 return self._http.post(f"{server}/runs", files=files, timeout=LONGEST_CALL_S)
 
-        return msgspec.json.decode(self._insist(send), type=answers.Receipt).run
+        run = msgspec.json.decode(self._insist(send), type=answers.Receipt).run
+        if submission.ladder:
+            self._wanted_ladders[run] = submission.ladder
+        return run
 
     def status(self, run: str, wait_s: float = 0.0) -> Status:
         """Answers when the run ends or `wait_s` is up. If no leader is found, the status is marked stale."""
@@ -154,12 +159,22 @@ class Client:
         return self._get(Result, "runs", run, "result", params={"partial": partial}, timeout_s=LONGEST_CALL_S)
 
     def outcome(self, status: Status) -> Result | None:
-        """The result, once the leader says that the run has ended. Raises RunFailed if it left none."""
+        """The result, once the leader says that the run has ended. Raises RunFailed if it left none.
+
+        So too for whoever has asked or waited for an extension that has failed or was cancelled. The run is
+        then done again, but its result is that of the smaller job.
+        """
         if status.stale:
             return None
         if status.state in ("failed", "cancelled"):
             raise RunFailed(status.reason or f"run {status.run} was cancelled")
-        return self.result(status.run) if status.state == "done" else None
+        if status.state != "done":
+            if status.ladder:
+                self._wanted_ladders.setdefault(status.run, status.ladder)
+            return None
+        if self._wanted_ladders.pop(status.run, status.ladder) != status.ladder and status.reason:
+            raise RunFailed(f"run {status.run} has only its earlier result, as {status.reason}")
+        return self.result(status.run)
 
     def wait(
         self,
@@ -179,12 +194,19 @@ class Client:
                 on_outage(error)
                 time.sleep(SHOW_EVERY_S)
 
-    def state(self, run: str) -> Iterator[Site]:
+    def state(self, run: str, of: Result | None = None) -> Iterator[Site]:
         """The final state of a run that was submitted with `keep_state`, fetched a shard at a time.
 
-        The result's `qubit_order` says which qubit each site holds.
+        The result's `qubit_order` says which qubit each site holds. A ladder may be extended at any time, so
+        pass the result that the state must be `of`.
         """
-        shards, axes = self._get(list[Shard], "runs", run, "state"), self.result(run).final_axes
+        of = of or self.result(run)
+        shards, axes = self._get(list[Shard], "runs", run, "state"), of.final_axes
+        if self.result(run).state_digest != of.state_digest:
+            raise BadInput(
+                f"run {run} was extended meanwhile, and its state is no longer that of this result.",
+                "fetch its result and its state again.",
+            )
         for number, shard in enumerate(shards):
             for site in read_sites(self._fetch_shard(run, number, shard)):
                 yield in_users_basis(site, axes[site.index]) if axes else site
@@ -196,8 +218,9 @@ class Client:
                 return file
         raise Unreachable(f"{shard.file} keeps arriving damaged")
 
-    def save_state(self, run: str, folder: Path) -> None:
-        save_state(folder, self.state(run), self.result(run).qubit_order)
+    def save_state(self, run: str, folder: Path, of: Result | None = None) -> None:
+        of = of or self.result(run)
+        save_state(folder, self.state(run, of), of.qubit_order)
 
     def change(self, run: str, priority: int | None = None, suspended: bool | None = None) -> None:
         self._call("PATCH", "runs", run, body=answers.Change(priority, suspended))

@@ -86,12 +86,12 @@ def test_only_a_tolerance_does_without_a_bond_cap(circuit, tmp_path):
 
 def test_a_ladder_in_a_folder_is_extended_without_running_its_rungs_again(circuit, tmp_path):
     where = "--dir", tmp_path / "run", "--nodes", 2
-    alone = result_of("run", circuit, tmp_path, "--max-bond", 4, *where)
-    assert not alone["ladder"]
-    refused = bondchain("run", circuit, "--max-bond", 4, "--error-bars", *where)
+    assert not result_of("run", circuit, tmp_path, "--max-bond", 4, "--dir", tmp_path / "plain")["ladder"]
+    refused = bondchain("run", circuit, "--max-bond", 4, "--error-bars", "--dir", tmp_path / "plain")
     assert refused.returncode == 2 and "error bars need" in refused.stderr and "To fix" in refused.stderr
+    shorter = result_of("run", circuit, tmp_path, "--max-bond", "4,6", *where)
     longer = result_of("run", circuit, tmp_path, "--max-bond", "4,6,8", *where)
-    assert longer["ladder"][0]["timing"]["gates_s"] == alone["timing"]["gates_s"]
+    assert longer["ladder"][0]["timing"]["gates_s"] == shorter["ladder"][0]["timing"]["gates_s"]
     refused = bondchain("run", circuit, "--max-bond", "5,6,8", *where)
     assert refused.returncode == 2 and "other settings" in refused.stderr
 

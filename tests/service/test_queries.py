@@ -16,6 +16,7 @@ from bondchain.mps.program import Program
 from bondchain.readout.request import Request
 from bondchain.reference.loop import run_reference
 from bondchain.reference.state import load_state
+from bondchain.results.ladder import Ladder
 from bondchain.runtime.store.store import read_ledger
 from bondchain.schemas.submission import Tuning
 from bondchain.service.queries import Queries
@@ -148,3 +149,29 @@ def test_the_list_holds_the_newest_runs_in_order(cluster, tmp_path):
     for run in runs:
         client.wait(run)
     assert [each.run for each in client.runs(limit=11)] == runs[1:]
+
+
+def climb(*caps: int):
+    return submission(caps[-1], key="ladder", keep_state=True, ladder=Ladder(caps))
+
+
+def test_a_cancelled_extension_leaves_the_result_and_is_an_error_to_whoever_asked_for_it(cluster, tmp_path):
+    client, circuit = cluster.user().client, workload("lab", tmp_path, 30, 200)
+    before = client.wait(run := client.submit(circuit, climb(2, 4)))
+    client.submit(circuit, climb(2, 4, 1024))
+    for _ in range(2):  # A call may be repeated.
+        client.cancel(run)
+    with pytest.raises(RunFailed, match="its extension was cancelled"):
+        client.wait(run)
+    after = client.wait(client.submit(circuit, climb(2, 4)))
+    assert replace(after, counts=before.counts, ladder=()) == replace(before, ladder=())
+    client.save_state(run, tmp_path / "state", of=before)
+
+
+def test_a_result_is_not_paired_with_the_state_of_a_later_rung(cluster, tmp_path):
+    client, circuit = cluster.user().client, workload("lab", tmp_path, 10, 12)
+    before = client.wait(run := client.submit(circuit, climb(2, 4)))
+    client.wait(client.submit(circuit, climb(2, 4, 16)))
+    with pytest.raises(BadInput, match="extended meanwhile"):
+        client.save_state(run, tmp_path / "state", of=before)
+    assert not (tmp_path / "state").exists()

@@ -59,10 +59,13 @@ def result(
                 found = remote.follow(client, run, terminal, terminal.print_points)
             else:
                 found = client.result(run, partial)
+            if (status := client.status(run)).state == "done" and status.reason:
+                terminal.say(f"this is the earlier result of run {run}, as {status.reason}", "yellow")
             results[run] = remote.with_history(client, run, found)
     terminal.print_result(as_ladder(list(results.values())))
     if save_state:
-        client.save_state(max(runs, key=lambda run: results[run].max_bond), save_state)
+        largest = max(runs, key=lambda run: results[run].max_bond)
+        client.save_state(largest, save_state, of=results[largest])
 
 
 def runs(

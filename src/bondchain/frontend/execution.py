@@ -361,7 +361,7 @@ class Execution:
                 self._feed.follow(client, status)
                 if result := client.outcome(status):
                     if job.save_state:
-                        client.save_state(self._run, job.save_state)
+                        client.save_state(self._run, job.save_state, of=result)
                     return replace(result, timeline=tuple(client.timeline(self._run)))
             except Unreachable as error:
                 on_outage(error)

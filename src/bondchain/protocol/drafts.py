@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from bondchain.protocol.ledger import (
     AttemptPlan,
     Changes,
+    FinishedForm,
     Job,
     Ledger,
     LedgerEntry,
@@ -168,8 +169,39 @@ class JobDraft(_EntryDraft[Job]):
         self.members[member] = _MemberDraft(run, Saved(), self, member)
 
     def end(self, phase: Phase, reason: str = "") -> None:
-        self.end_runs(phase, reason)
-        super().end(phase, reason)
+        """Of a job that was done and is being extended, only the extension fails or is cancelled."""
+        finished_form = self.entry.finished_form
+        self.update(finished_form=None)
+        if finished_form and phase != "done":
+            self._go_back(finished_form, phase, reason)
+        else:
+            self.end_runs(phase, reason)
+            super().end(phase, reason)
+
+    def _go_back(self, form: FinishedForm, phase: Phase, reason: str) -> None:
+        """After a failure the further runs keep their checkpoints, so that extending again resumes them."""
+        self.record(f"extension_{phase}", **({"reason": reason} if reason else {}))
+        self.update(spec=form.spec, decision=form.decision, held=False)
+        for member, draft in self.members.items():
+            draft.update(held=False)
+            if member == form.decision.main:
+                continue
+            if phase == "cancelled" or member in form.decision.members:
+                draft.update(spec=replace(draft.run.spec, keep_state=False))
+                draft.save(manifests=())
+            if draft.run.phase in ("done", "cancelled"):
+                continue
+            if member not in form.decision.members:
+                draft.record(phase)
+                draft.update(phase="cancelled", reason="", plan=None, ended_at=self.wall_s)
+            elif draft.saved.is_read:  # It ran again only for its state.
+                draft.end("done")
+        if all(self.members[member].run.phase == "done" for member in form.decision.members):
+            outcome = f"failed: {reason}" if phase == "failed" else "was cancelled"
+            self.record("done")
+            self.update(phase="done", reason=f"its extension {outcome}", ended_at=form.ended_at)
+        else:  # It has lost a file meanwhile, and computes that again.
+            self.reopen()
 
     def end_runs(self, phase: Phase, reason: str = "") -> None:
         """End those that could still go on, and drop the checkpoints that nobody can want any more."""

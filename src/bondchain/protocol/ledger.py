@@ -204,18 +204,21 @@ class Run(LedgerEntry, frozen=True):
         return max(0, self.attempt - 1)
 
 
+class FinishedForm(Struct, frozen=True):
+    """A job as it was when it was last done."""
+
+    spec: Spec
+    decision: Decision
+    ended_at: float | None
+
+
 class Job(LedgerEntry, frozen=True, kw_only=True):
     """A job that may have several members: see results/policies.py and leader/jobs.py."""
 
     runs: dict[int, str]  # For each member that has ever been asked for, the id of its run.
     decision: Decision  # The last of its policy.
-
-    @classmethod
-    def of(cls, run: Run) -> "Job":
-        """A plain job as one whose first member is its run, with the history that it has had."""
-        shared = {name: getattr(run, name) for name in LedgerEntry.__struct_fields__}
-        job = cls(**shared, runs={run.max_bond: run.id}, decision=Decision((run.max_bond,)))
-        return replace(job, reason="")
+    # Only while a job that was done is being extended: what it goes back to if that fails or is cancelled.
+    finished_form: FinishedForm | None = None
 
 
 class SavedPoint(Struct, frozen=True):

@@ -69,14 +69,20 @@ def resubmit(*ladders: Ladder | None) -> Ledger:
     return ledger
 
 
-@pytest.mark.parametrize("ladder", [Ladder((4, 8)), Ladder((8, 16)), Ladder((8, 15, 16)), Ladder((64,), 0.1)])
+@pytest.mark.parametrize(
+    "ladder",
+    [
+        Ladder((4, 8)),
+        Ladder((8, 16)),
+        Ladder((8, 15, 16)),
+        Ladder((8, 16, 32)),
+        Ladder((4, 8, 16, 32)),
+        Ladder((64,), 0.1),
+    ],
+)
 def test_error_bars_cannot_rest_on_a_plain_run(ladder):
     with pytest.raises(Refused, match="readings that error bars need"):
         resubmit(None, ladder)
-
-
-def test_a_plain_run_may_be_a_rung_that_no_bar_rests_on():
-    assert resubmit(None, ladder := Ladder((8, 16, 32))).job("r1").spec.ladder == ladder
 
 
 def test_a_ladder_of_one_cap_may_be_repeated_without_the_ladder():

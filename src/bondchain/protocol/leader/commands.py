@@ -7,8 +7,17 @@ from msgspec.structs import replace
 
 from bondchain.protocol.drafts import Draft, JobDraft, draft_job, erase
 from bondchain.protocol.leader.jobs import member_spec
-from bondchain.protocol.ledger import UNFINISHED, Changes, Job, Ledger, Run, Saved, Spec, note_key
-from bondchain.results.error_bars import smaller_cap
+from bondchain.protocol.ledger import (
+    UNFINISHED,
+    Changes,
+    FinishedForm,
+    Job,
+    Ledger,
+    Run,
+    Saved,
+    Spec,
+    note_key,
+)
 from bondchain.results.ladder import Ladder
 from bondchain.schemas.refusals import NotFound, Refused
 from bondchain.schemas.shards import is_old_name
@@ -107,9 +116,11 @@ def _find(ledger: Ledger, name: str, wall_s: float) -> Draft | JobDraft:
 
 
 def _cancel(draft: Draft | JobDraft) -> None:
-    if draft.entry.phase == "done":
-        raise Refused(f"run {draft.entry.id} is already done")
-    if draft.entry.phase != "cancelled":
+    job = draft.entry
+    has_gone_back = job.phase == "done" and bool(job.reason)  # From an extension: this may be a repeat.
+    if job.phase == "done" and not has_gone_back:
+        raise Refused(f"run {job.id} is already done")
+    if job.phase not in ("done", "cancelled"):
         draft.end("cancelled")
 
 
@@ -158,13 +169,13 @@ def _submit_again(draft: Draft | JobDraft, spec: Spec) -> Draft | JobDraft:
 
 def _extend(draft: Draft | JobDraft, spec: Spec) -> JobDraft:
     """Give the job another policy. The runs that it has had serve that one too, as far as it needs them."""
-    if isinstance(draft, Draft):
-        draft = JobDraft(Job.of(draft.run), [(draft.run, draft.saved)], draft.wall_s)
-    assert spec.ladder is not None
+    assert isinstance(draft, JobDraft) and spec.ladder is not None
+    job = draft.entry
+    if job.phase == "done":
+        draft.update(finished_form=FinishedForm(job.spec, job.decision, job.ended_at))
+        draft.reopen()
     draft.update(spec=spec, decision=spec.policy.next({}))
     draft.record("extended", caps=spec.ladder.caps, tolerance=spec.ladder.tolerance)
-    if draft.entry.phase == "done":
-        draft.reopen()
     return draft
 
 
@@ -177,7 +188,7 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
         )
     is_same_circuit = _is_same_circuit_and_request(job.spec, spec)
     if is_same_circuit and spec.ladder:
-        _check_can_give_error_bars(draft.runs[0].run, spec.ladder)
+        _check_can_give_error_bars(draft.runs[0].run)
     if is_same_circuit and _asks_for_no_less(job.spec, spec):
         return
     how_to_extend = ""
@@ -190,11 +201,9 @@ def _check_is_same_job(draft: Draft | JobDraft, spec: Spec) -> None:
     )
 
 
-def _check_can_give_error_bars(first: Run, ladder: Ladder) -> None:
-    """A run that began as a plain job read no probes. It may join a ladder, but no bar can rest on it."""
-    compared_caps = ladder.max_bond, smaller_cap(ladder.caps, ladder.max_bond)
-    may_be_compared = first.max_bond in compared_caps or ladder.tolerance is not None
-    if may_be_compared and not first.spec.inputs.probes:
+def _check_can_give_error_bars(first: Run) -> None:
+    """A run that began as a plain job read no probes, and each rung of a ladder has bars or gives some."""
+    if not first.spec.inputs.probes:
         raise Refused(
             f"run {first.id} has the same key or folder, and ran bond cap {first.max_bond} without the "
             "readings that error bars need.\n"

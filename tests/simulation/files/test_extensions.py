@@ -1,0 +1,107 @@
+"""An extension that is cancelled or fails takes nothing from the job as it was when it was done."""
+
+from contextlib import contextmanager
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.protocol.leader.commands import Cancel, Retune, Submit
+from bondchain.protocol.ledger import Tuning
+from bondchain.protocol.run.controller import RunController
+from bondchain.readout.request import Request
+from bondchain.results.ladder import Ladder
+from tests.simulation.harness.people import Researcher, insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import LadderWorkload, brickwork
+from tests.simulation.promises.ending import finish
+
+FIRST_AND_EXTENDED = {
+    "a larger cap": (Ladder((2, 3)), Ladder((2, 3, 8))),
+    "a middle cap": (Ladder((2, 4)), Ladder((2, 3, 4))),
+    "a smaller tolerance": (Ladder((4,), 10.0), Ladder((16,), 1e-9)),
+}
+
+
+class Story:
+    """A ladder that keeps its state is done, and its extension has saved a checkpoint."""
+
+    def __init__(self, cluster, first, extended):
+        self.cluster, self.ledger, self._extended = cluster, cluster.observer.ledger, extended
+        workload = LadderWorkload(extended, 8, brickwork(8, 60), Request(), first_ladder=first)
+        tuning = Tuning(checkpoint_every_s=1.0, balance=False, run_ahead_layers=8)
+        cluster.world.spawn(Researcher(cluster, workload, tuning=tuning, keep_state=True)._submit())
+        cluster.until(lambda: "r1" in self.ledger.jobs and self.job.phase == "done", within_s=600)
+        self._finished, self._saved = self.job, dict(self.ledger.saved)
+        self.extend()
+        cluster.until(self.further_checkpoints, within_s=600)
+
+    @property
+    def job(self):
+        return self.ledger.job("r1")
+
+    def ask(self, command):
+        self.cluster.world.spawn(insist(self.cluster, command))
+
+    def extend(self):
+        spec = self._finished.spec
+        truncation = replace(spec.inputs.truncation, max_bond=self._extended.max_bond)
+        inputs = replace(spec.inputs, truncation=truncation)
+        self.ask(Submit(replace(spec, inputs=inputs, ladder=self._extended), ""))
+        self.cluster.until(lambda: self.job.phase == "active")
+
+    def further_checkpoints(self):
+        further = (saved for run, saved in self.ledger.saved.items() if run not in self._saved)
+        return [manifest for saved in further for manifest in saved.manifests]
+
+    def assert_is_back(self):
+        self.cluster.until(lambda: self.job.phase != "active")
+        finish(self.cluster, lambda: True)
+        job, finished = self.job, self._finished
+        assert (job.phase, job.spec, job.decision) == ("done", finished.spec, finished.decision)
+        for run in (job.runs[member] for member in job.decision.members):
+            now, before = self.ledger.saved[run], self._saved[run]
+            assert (now.points, now.manifests) == (before.points, before.manifests)
+
+    def assert_can_be_extended_again(self):
+        self.extend()
+        finish(self.cluster, lambda: True)  # The observer holds it against the reference.
+        assert (self.job.phase, self.job.spec.ladder, self.job.reason) == ("done", self._extended, "")
+
+
+@contextmanager
+def story(name):
+    with scene(machine_count=3, coordinator_count=3) as cluster:
+        yield Story(cluster, *FIRST_AND_EXTENDED[name])
+
+
+@pytest.mark.parametrize("name", FIRST_AND_EXTENDED)
+def test_a_cancelled_extension_goes_back_to_the_finished_job(name):
+    with story(name) as told:
+        told.ask(Retune("r1", held=True))
+        told.cluster.until(lambda: told.job.held)
+        told.cluster.crash(told.cluster.leader(), 1.0)
+        told.ask(Cancel("r1"))
+        told.assert_is_back()
+        assert not told.further_checkpoints()
+        told.assert_can_be_extended_again()
+
+
+@pytest.mark.parametrize("name", FIRST_AND_EXTENDED)
+def test_a_failed_extension_goes_back_too_and_keeps_its_checkpoints(name, monkeypatch):
+    with story(name) as told:
+        with monkeypatch.context() as failing:
+            failing.setattr(RunController, "decide", lambda _, draft, __: draft.end("failed", "too large"))
+            told.assert_is_back()
+        assert told.job.reason == "its extension failed: too large" and told.further_checkpoints()
+        told.assert_can_be_extended_again()
+
+
+def test_a_reading_that_was_lost_meanwhile_is_made_again():
+    with story("a larger cap") as told:
+        told.ask(Retune("r1", held=True))
+        for machine, name in told.cluster.files("r1_2/points/"):
+            machine.volume.rot(name)
+        told.cluster.until(lambda: told.ledger.runs["r1_2"].phase == "active")
+        told.ask(Cancel("r1"))
+        finish(told.cluster, lambda: True)
+        assert (told.job.phase, told.job.spec.ladder) == ("done", Ladder((2, 3)))
