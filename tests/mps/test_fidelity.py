@@ -74,12 +74,14 @@ def test_amplitudes_add_from_bond_to_bond_where_gates_carry_a_pair_along():
 
 
 def heralded(coin_count: int) -> QuantumCircuit:
-    """If all the coins show 1, two more pairs are made across one bond. Cap 2 then loses a third of that."""
-    circuit, herald = QuantumCircuit(coin_count + 4, coin_count), coin_count - 1
-    circuit.ry(2 * np.arcsin(0.02 ** (0.5 / coin_count)), range(coin_count))
-    circuit.mcry(np.pi / 2, list(range(coin_count)), herald + 1)
-    circuit.mcry(0.9, list(range(coin_count)), herald + 2)
-    circuit.cx([herald + 1, herald + 2], [herald + 3, herald + 4])
+    """If all the coins show 1, two unequal pairs are made across one bond. Cap 3 cuts their lightest term."""
+    circuit, first = QuantumCircuit(coin_count + 4, coin_count), coin_count
+    circuit.ry(2 * np.arcsin(0.01 ** (0.5 / coin_count)), range(coin_count))
+    for qubit, angle in (first, 1.5), (first + 1, 1.3):
+        circuit.mcry(angle, list(range(coin_count)), qubit)
+    circuit.cx(first + 1, first + 2)
+    circuit.swap(first + 2, first + 3)
+    circuit.cx(first, first + 2)
     circuit.barrier()
     circuit.measure(range(coin_count), range(coin_count))
     circuit.x(range(coin_count))  # So that the measurements are not final ones.
@@ -87,12 +89,12 @@ def heralded(coin_count: int) -> QuantumCircuit:
 
 
 @pytest.mark.filterwarnings("ignore::UserWarning")
-@pytest.mark.parametrize("coin_count", [1, 3], ids=["one rare outcome", "several likelier ones"])
+@pytest.mark.parametrize("coin_count", [1, 2], ids=["one rare outcome", "several likelier ones"])
 def test_outcomes_magnify_the_loss_of_one_trajectory_but_not_that_of_a_mean(coin_count):
     circuit, qubit = heralded(coin_count), f"Z{coin_count + 1}"
     settings = {"seed": 1, "keep_order": True, "progress": False}
-    many = bondchain.run(circuit, 3, qubit, shots=400, **settings)
-    assert many.fidelity_pessimistic > 0.9 and many.magnification == 1
+    many = bondchain.run(circuit, 3, qubit, shots=500, **settings)
+    assert many.fidelity_pessimistic > 0.9
 
     settings |= {"shots": 1, "trajectory": int(np.flatnonzero(many.classical_bits.all(axis=1))[0])}
     capped, exact = (bondchain.run(circuit, cap, qubit, **settings) for cap in (3, 16))

@@ -54,11 +54,12 @@ def test_a_lost_branch_is_known_where_the_schmidt_vectors_mix_the_branches():
     """The far qubits are idle, and their bonds hold the sum and the difference of the two branches."""
     patch = QuantumCircuit(16)
     hopping(patch, 30, np.full(16, 0.6))
-    circuit = cat_with_a_patch(120, 16)
-    circuit.h(range(16, 120))
-    for first in 16, 17:
-        circuit.rxx(0.3, range(first, 119, 2), range(first + 1, 120, 2))
+    circuit = QuantumCircuit(120)
+    circuit.h(range(119))
+    circuit.cx(range(118, -1, -1), range(119, 0, -1))  # All bit strings of even parity: all + and all −.
     circuit.barrier()
+    circuit.h(range(16))
+    circuit.cx(range(1, 16, 2), range(0, 16, 2))
     assert_not_confident(run(circuit.compose(patch, range(16)), [2, 4], "X119"), 0, least_error=0.5)
 
 
@@ -116,6 +117,9 @@ def test_the_error_of_a_saved_start_state_is_in_the_bar_wherever_it_had_travelle
     block = QuantumCircuit(8)
     for seed, left in enumerate(4 * [0, 2, 4, 6, 1, 3, 5]):
         block.unitary(random_unitary(4, seed=seed), [left, left + 1])
+    for _ in range(12):  # Weak gates erase the reweighting that the cuts have left.
+        block.rxx(1e-3, range(0, 7, 2), range(1, 8, 2))
+        block.ryy(1e-3, range(1, 7, 2), range(2, 8, 2))
     first, second = QuantumCircuit(70).compose(block, range(8)), QuantumCircuit(70)
     first.iswap(range(7, 69), range(8, 70))
     second.rzz(0.3, 68, 69)
@@ -130,16 +134,12 @@ def test_a_saved_start_state_that_had_lost_nothing_costs_no_bar(tmp_path):
     assert run(nested_pairs(), 64, "Z0", start_state=tmp_path / "state", tolerance=1e-9).tolerance_met
 
 
-def test_close_caps_are_no_evidence():
-    """Both keep the same three of four equal states, and differ only in a far lighter one."""
-    circuit = QuantumCircuit(12)
-    for layer in range(8):
-        for left in range(layer % 2, 11, 2):
-            circuit.unitary(random_unitary(4, seed=12 * layer + left), [left, left + 1])
-    state, names = Statevector(circuit), [f"{letter}{qubit}" for qubit in range(12) for letter in "XYZ"]
-    result = run(circuit, [31, 32], names)
-    errors = np.abs(result.values - [mean(state, name[0], [int(name[1:])]) for name in names])
-    assert not np.any(errors > result.errors)
+def test_the_step_between_close_caps_is_no_evidence():
+    circuit = QuantumCircuit(14)
+    circuit.x(range(0, 14, 2))
+    exact = 1 - 2 * hopping(circuit, 8, np.full(14, 0.5))[:, ::2].sum(axis=1)
+    result = run(circuit, [31, 32], None)
+    assert np.isfinite(result.errors).any() and not np.any(np.abs(result.values - exact) > result.errors)
 
 
 def test_one_chain_of_swaps_among_many_weak_gates_counts_for_how_far_errors_travel():
