@@ -118,10 +118,11 @@ fuzz: dev $(SANITISED)/.built  ## Ten minutes of fuzzing, with the C code under 
 accuracy: dev  ## Hold each shortcut against exact answers, at 4,000 layers and at 1,500 qubits. About two hours of one core.
 	$(BIN)/python -m benchmarks.shortcuts $(ACCURACY)
 
-calibration: dev  ## Score the error bars against exact answers. About an hour of one core, shared among all.
+calibration: dev  ## Score the error bars against exact answers, and try to fool them. Two hours of one core, shared among all.
 	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration collect held-out out/calibration
 	$(BIN)/python -m benchmarks.calibration score held-out out/calibration \
 		--out benchmarks/calibration/held-out.json --plot docs/images/calibration.png
+	OMP_NUM_THREADS=1 $(BIN)/python -m benchmarks.calibration.search
 
 # The groups of benchmarks/cases.py that need only this host, and then the benchmarks that have scripts of their own.
 ROWS ?= small large steps shapes hot readings peers tenpy whole balancing gates recovery leader queue

@@ -5,10 +5,11 @@
     python -m benchmarks.calibration fit tuning FOLDER          print the constants that suit those ladders
 
 The constants are fitted to the `tuning` families only. The `held-out` families were scored once, afterwards;
-a rule that is changed after looking at them needs new ones. So four earlier test sets
+constants that are changed after looking at them need new ones. So four earlier test sets
 have become part of `tuning`.
 
 The circuits are in families.py, hard_families.py and later_families.py, and exact.py solves them.
+search.py is a command of its own, which tries to fool the bars with the small circuits of traps.py.
 """
 
 import argparse

@@ -1,5 +1,7 @@
 # A second fidelity, in which amplitudes add
 
+Amplitudes now add [from bond to bond](../bugs/error-bars/fidelity-of-a-carried-pair.md) too, and [outcomes magnify them](../bugs/error-bars/fidelity-of-a-trajectory.md).
+
 ## The problem
 
 On a Heisenberg quench in small steps, release 0.1 reported a fidelity of 0.982 where the truth was 0.150, with ⟨Z⟩ off by

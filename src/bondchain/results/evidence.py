@@ -112,8 +112,6 @@ class Comparison:
 
         is_unmoved = _are_unmoved(paulis, smaller_paulis, smaller_losses.weight, losses.reweighted)
         has_no_step = self._are_caps_close | is_unmoved[terms.first] | is_unmoved[terms.last]
-        carried_branch = largest_between(losses.reweighted, terms.first, terms.last + 1)
-        branch = np.maximum(self._lost_branch(larger.probes, reweightings), has_no_step * carried_branch)
         return Evidence(
             step=step,
             probe=terms.probe_step(paulis - smaller_paulis),
@@ -125,15 +123,17 @@ class Comparison:
             carried_amplitude=terms.mean(losses.amplitude(*ends)),
             carried_ratio=ratio(losses.weight, smaller_losses.weight),
             least_weight=terms.mean_at_ends(least_weights),
-            reweighting=terms.mean(branch),
+            reweighting=terms.mean(self._lost_branch(larger, reweightings)),
             unseen_amplitude=terms.mean(self._unseen_amplitude(larger.probes, smaller.probes, has_no_step)),
             scale=terms.scale,
             lost=terms.lost(losses.weight),
         )
 
-    def _lost_branch(self, probes: Probes, reweightings: Array) -> Array:
-        """By term: what its gates and the reading have seen move, and all that a saved start had lost."""
+    def _lost_branch(self, run: _RunAtPoint, reweightings: Array) -> Array:
+        """By term: what gates and the reading have seen move, and all that a saved start had lost."""
+        probes = run.probes
         seen = unexplained(site_total(probes, "reweighted") + reweightings, probes)
+        seen = np.maximum(seen, run.losses.reweighted)
         inherited = site_total(probes, "inherited_amplitude")[1:] ** 2
         inherited_weight = np.minimum(inherited, unpack(probes.discarded_weights)).sum()
         return np.asarray(largest_between(seen, self.terms.first, self.terms.last + 1) + inherited_weight)

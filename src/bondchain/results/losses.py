@@ -9,6 +9,9 @@ Each bond sums the shares ε that its gates discard, which is its *weight*, and 
 
 That is not enough. Where a weak link stops a flow of particles, nothing is discarded downstream, and yet all
 is wrong there. So each loss is also `Carried` along the chain, as fast as the gates can carry anything.
+
+Nor is that enough. A loss takes weight at once from whatever it is correlated with, however far away. That
+shows as a *reweighting* (readout/point.py), which is carried in the same way.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
