@@ -15,19 +15,26 @@ class Corrupt(OSError):
 class OutOfMemory(MemoryError):
     """A node's memory budget refused a job."""
 
-    def __init__(self, needed_bytes: int, room_bytes: int, limit_bytes: int, is_low_on_memory: bool) -> None:
-        """`limit_bytes` is what the node may use. `is_low_on_memory`: other programs have taken most of
-        that.
+    def __init__(
+        self,
+        needed_bytes: int,
+        room_bytes: int,
+        limit_bytes: int,
+        is_low_on_memory: bool,
+        is_squeezed: bool = False,
+    ) -> None:
+        """`limit_bytes` is what the node may use.
+
+        `is_low_on_memory`: other programs have taken most of that. `is_squeezed`: they have taken enough of
+        it to be the reason.
         """
         super().__init__(
             f"out of memory: going on needs {needed_bytes / 2**20:,.0f} MiB more, "
             f"and {max(0, room_bytes) / 2**20:,.0f} MiB can be had"
+            + (" while other programs hold the machine's memory" if is_squeezed else "")
         )
-        self.needed_bytes, self.limit_bytes, self.is_low_on_memory = (
-            needed_bytes,
-            limit_bytes,
-            is_low_on_memory,
-        )
+        self.needed_bytes, self.limit_bytes = needed_bytes, limit_bytes
+        self.is_low_on_memory, self.is_squeezed = is_low_on_memory, is_squeezed
 
 
 class RunFailed(Exception):

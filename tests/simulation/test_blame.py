@@ -90,24 +90,26 @@ def test_a_new_leader_knows_which_run_is_suspected():
         assert record_of(cluster, poisoner).attempt == 3
 
 
+@pytest.mark.parametrize("cause", ["SIGKILL", "the OOM killer", "SIGSEGV"])
 @pytest.mark.parametrize("machine_count", [1, 3])
-def test_a_run_whose_nodes_are_killed_at_random_finishes(machine_count):
+def test_a_run_whose_nodes_are_killed_at_random_finishes(machine_count, cause):
     with scene(machine_count=machine_count) as cluster:
         cluster.submit(depth=400)
         for _ in range(30):
             cluster.world.run_for(cluster.world.between(0.2, 3))
             cluster.until(lambda: computing_nodes(cluster) or cluster.run.phase == "done")
             if busy := computing_nodes(cluster):
-                cluster.crash(cluster.world.pick(*busy))
+                cluster.crash(cluster.world.pick(*busy), cause=cause)
         cluster.finish()
 
 
-def test_kills_that_come_faster_than_one_gate_are_not_blamed_on_that_gate():
+@pytest.mark.parametrize("cause", ["SIGKILL", "the OOM killer", "SIGSEGV"])
+def test_kills_that_come_faster_than_one_gate_are_not_blamed_on_that_gate(cause):
     with scene(machine_count=1, gate_s=30.0, grace_s=60.0) as cluster:
         cluster.submit(qubit_count=2, depth=2)
         for _ in range(20):
             cluster.world.run_for(8)
-            cluster.crash(cluster.processes["n0"])
+            cluster.crash(cluster.processes["n0"], cause=cause)
         assert cluster.run.attempt > 10
         cluster.finish()
 
@@ -124,7 +126,7 @@ def test_a_run_that_takes_whole_machines_down_is_quarantined_but_not_failed():
 
 
 @pytest.mark.parametrize("sickness", ["raises", *DEATHS, "finds no memory"])
-@pytest.mark.parametrize(("machine_count", "sick_count"), [(2, 1), (3, 2)])
+@pytest.mark.parametrize(("machine_count", "sick_count"), [(2, 1), (3, 2), (12, 11)])
 def test_machines_that_stay_sick_cost_only_time(sickness, machine_count, sick_count):
     with scene(machine_count=machine_count) as cluster:
         for number in range(sick_count):
@@ -133,15 +135,41 @@ def test_machines_that_stay_sick_cost_only_time(sickness, machine_count, sick_co
         cluster.finish()
 
 
-def test_a_few_exceptions_at_one_place_that_then_stop_cost_only_time():
+@pytest.mark.parametrize("count", [4, 5, 12])
+def test_exceptions_at_one_place_that_then_stop_cost_only_time(count):
     with scene(machine_count=2) as cluster:
         for machine in cluster.machines.values():
             machine.sickness = "raises"
         cluster.submit(qubit_count=2, depth=1)
-        cluster.until(lambda: cluster.run and cluster.run.failure_history.lost_attempts == 4)
+        cluster.until(lambda: cluster.run and cluster.run.failure_history.lost_attempts == count)
         for machine in cluster.machines.values():
             machine.sickness = None
         cluster.finish()
+
+
+@pytest.mark.parametrize("sickness", ["raises", *DEATHS])
+@pytest.mark.parametrize("machine_count", [1, 2, 3])
+def test_a_run_waits_while_all_machines_are_sick_and_goes_on_once_any_is_well(sickness, machine_count):
+    with scene(machine_count=machine_count) as cluster:
+        cluster.submit(depth=200)
+        cluster.until(lambda: cluster.saved and cluster.saved.manifests)
+        for machine in cluster.machines.values():
+            machine.sickness = sickness
+        cluster.world.run_for(120)
+        if sickness != "is killed":
+            cluster.until(
+                lambda: cluster.status().state == "paused" and "at fault" in cluster.status().reason
+            )
+        cluster.machines["m0"].sickness = None
+        cluster.finish()
+
+
+@pytest.mark.parametrize("harm", ["crashes", "raises"])
+def test_a_sick_machine_does_not_shield_a_harmful_run(harm):
+    with scene(machine_count=3) as cluster:
+        cluster.machines["m1"].sickness = "raises"
+        poisoner = begin(cluster, Poisoner(cluster, Poison(harm)))
+        cluster.until(lambda: poisoner.is_content)
 
 
 def test_a_run_waits_while_other_programs_have_the_memory_of_its_only_node():

@@ -14,7 +14,7 @@ from bondchain.errors import BadInput, OutOfMemory
 
 Kind = Literal[
     "disk",  # A file could not be read. The machine's fault.
-    "crowded",  # Something other than the run has the node's memory. The machine's fault.
+    "crowded",  # Something other than the run has most of the node's memory. The machine's fault.
     "bad input",  # The run asks for what cannot be done. Its own fault, on any machine.
     "too large",  # The run needs more memory than this node has. It may fit elsewhere.
     "error",  # Our code raised an exception: a bug that the run brings out, or a sick machine.
@@ -22,9 +22,12 @@ Kind = Literal[
     "oom kill",  # The kernel killed the process during a task, when it held much memory.
     "killed",  # Something else killed it during a task. Anybody can do that, so it proves nothing.
 ]
+# The failures that a run may bring about at the same place each time.
+EVIDENCE = "error", "crash", "oom kill"
 
 # A run that holds less than this share of a node's memory is not the reason why the memory is full.
 NEGLIGIBLE_SHARE = 0.1
+NOWHERE = -1  # The sites and layers of a control (node/control.py), which is no part of the run.
 
 
 class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
@@ -36,6 +39,10 @@ class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
     last_site: int
     first_layer: int
     last_layer: int
+
+    @property
+    def is_control(self) -> bool:
+        return self.first_site == NOWHERE
 
     @property
     def is_batch(self) -> bool:
@@ -52,6 +59,8 @@ class ProgramPlace(Struct, frozen=True, array_like=True, gc=False):
         return self.work == other.work and shares_site and shares_layer
 
     def __str__(self) -> str:
+        if self.is_control:
+            return "a control that is no part of the run, so the machine is at fault"
         if self.work == "member":
             return f"member {self.first_layer} of the list"
         if self.work == "load":
@@ -68,6 +77,13 @@ class Failure(Struct, frozen=True):
     places: tuple[ProgramPlace, ...] = field(default=(), name="spots")
     held_bytes: int = 0  # For lack of memory: what the run had on the node,
     needed_bytes: int = 0  # and what one task needed beyond that.
+    is_squeezed: bool = (
+        False  # Other programs had some of the node's memory, so the run may fit without them.
+    )
+
+    @property
+    def is_of_control(self) -> bool:
+        return any(place.is_control for place in self.places)
 
 
 class Death(Struct, frozen=True):
@@ -90,7 +106,7 @@ def classify(error: Exception, place: ProgramPlace | None = None, held_bytes: in
     if isinstance(error, OutOfMemory):
         is_negligible = held_bytes + error.needed_bytes < NEGLIGIBLE_SHARE * error.limit_bytes
         kind: Kind = "crowded" if error.is_low_on_memory or is_negligible else "too large"
-        return Failure(kind, str(error), places, held_bytes, error.needed_bytes)
+        return Failure(kind, str(error), places, held_bytes, error.needed_bytes, error.is_squeezed)
     if isinstance(error, MemoryError):  # Outside any task, so nobody measured anything.
         return Failure("crowded", "out of memory", places)
     if isinstance(error, OSError):
@@ -126,3 +142,17 @@ class FailureHistory(Struct, frozen=True, omit_defaults=True):
     failures: tuple[FailureRecord, ...] = field(default=(), name="strikes")  # The last few, oldest first.
     least_threads: int = 0  # It ran out of memory on fewer threads' worth of nodes than this,
     too_small_bytes: int = 0  # and on a node with this much memory.
+
+    @property
+    def calls_for_control(self) -> bool:
+        """A single kill is too common to ask whether the machines are sick."""
+        failures = [record.failure for record in self.failures if record.failure.kind != "crowded"]
+        return len(failures) > 1 or any(each.kind != "killed" or each.is_of_control for each in failures)
+
+    @property
+    def has_run_out_of_memory(self) -> bool:
+        return any(
+            record.failure.kind in ("too large", "oom kill")
+            for record in self.failures
+            if not record.failure.is_of_control
+        )

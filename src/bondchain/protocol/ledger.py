@@ -137,6 +137,9 @@ class AttemptPlan(Struct, frozen=True):
     pending_checkpoint: PendingCheckpoint | None = field(default=None, name="mark")
     # Start and stop. Gates there run one at a time; see quarantine.py.
     suspect_layers: tuple[int, int] = (0, 0)
+    has_control: bool = False  # Each node first shows that it can compute: see node/control.py.
+    # What the walks of one reading may carry at once, where that is less than usual. See readout/reading.py.
+    walks_bytes: int | None = None
 
 
 Phase = Literal["staging", "active", "done", "failed", "cancelled"]

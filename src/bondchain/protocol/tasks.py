@@ -13,7 +13,7 @@ from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site
 from bondchain.mps.tiles import Spent, TileLoop, TilePace
-from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.failures import NOWHERE, ProgramPlace
 from bondchain.protocol.files import Listing, Transfer
 from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
@@ -78,6 +78,13 @@ class RunReadingStep(ComputeTask):
     threads: int
 
 
+class RunControl(ComputeTask):
+    """Run a harmless program from its first gate to its reading. Gives `Advanced`, with none of its sites."""
+
+    program: Program
+    number: int = NOWHERE  # In a list it stands in for a member, but is none of them.
+
+
 class OpenList(NamedTuple):
     """The inputs of a list of circuits. Like a `Program`, it is shared by all threads of the node."""
 
@@ -105,6 +112,7 @@ class LoadSites(Task):
     shards: tuple[Shard, ...]  # With none, the sites are those of the start.
     wanted: range
     layer: int
+    walks_bytes: int | None = None  # For the `Reader`.
 
 
 class Loaded(NamedTuple):

@@ -14,6 +14,7 @@ reading, of the fidelity alone. Its sites are kept until a `ReadingChoice` says 
 
 import math
 from collections import defaultdict
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import msgpack
@@ -31,7 +32,7 @@ from bondchain.readout.request import Quantities, Request, parse_request, readin
 from bondchain.readout.steps import LEFT, RIGHT, Pass, Piece, Purpose, Resting, Step, StepDone, WalkState
 
 WINDOW_SITES = 64  # No step takes more sites. The local reading begins anew in each such *window* of sites.
-SHORT_WALK_SITES = 32  # Walks no longer than this cannot pile up, and so need not wait their turn.
+SHORT_WALK_SITES = 32  # Walks no longer than this take turns only with those that begin as near to them.
 LONG_WALKS_BYTES = 2**30  # The most that the others carry between them, unless one alone carries more.
 # Guessing shortens the wait but adds arithmetic. Below these bonds the exact traversal is the better bargain:
 # it takes a fraction of a second, and the traversals of a series follow one another behind the gates.
@@ -40,13 +41,20 @@ LEAST_GUESSED_BOND = {Purpose.FINAL: 48, Purpose.SERIES: 256}
 _NOT_YET_CROSSED, _NEVER_CROSSED = steps.Crossed(), steps.Crossed(is_settled=True)
 
 
+class WalkRoom(NamedTuple):
+    """On a cluster, walks pile up wherever one node sends them faster than the next can take them on."""
+
+    size_bytes: int  # What those that take turns may carry between them, unless one alone carries more.
+    max_bond: int  # Short walks begin before the widest bond is known, so they go by the cap.
+
+
 class Reader:
     """The steps of every reading of one run. Immutable, so threads may share it.
 
     Raises BadInput if the request does not suit the program.
     """
 
-    def __init__(self, program: Program, request: Request) -> None:
+    def __init__(self, program: Program, request: Request, room: WalkRoom | None = None) -> None:
         self.request, self.site_count = request, program.site_count
         quantities = parse_request(request, program.header)
         self.start_bits = bits_on_sites(request.start_bits, program.header.start_order)
@@ -57,7 +65,7 @@ class Reader:
             wanted[Purpose.SERIES] = replace(request, shots=0), quantities
         if self._least_fidelity is not None or request.probes:
             wanted[Purpose.FIDELITY] = wanted[Purpose.UNDECIDED] = Request(), Quantities()
-        self.readings = {purpose: Reading(purpose, program, *each) for purpose, each in wanted.items()}
+        self.readings = {purpose: Reading(purpose, program, *each, room) for purpose, each in wanted.items()}
         self.layers = reading_layers(request, program.header)
         self.memory_factor = self.readings[Purpose.FINAL].memory_factor
 
@@ -66,6 +74,10 @@ class Reader:
         may_stop = self._least_fidelity is not None and layer < self._depth
         purpose = Purpose.UNDECIDED if may_stop else self._planned_purpose(layer)
         return self.readings[purpose].begin(layer, site)
+
+    def carried_bytes(self, widest_bond: int) -> int:
+        """About the most that the walks of one reading carry at once."""
+        return self.readings[Purpose.FINAL].carried_bytes(widest_bond)
 
     def run(self, step: Step, threads: int = 1) -> StepDone:
         """Run one step. It changes nothing, so it may be tried again. Its bits do not depend on `threads`."""
@@ -100,22 +112,39 @@ class Reader:
 class Reading:
     """The steps that carry out one plan, at any layer."""
 
-    def __init__(self, purpose: Purpose, program: Program, request: Request, quantities: Quantities) -> None:
+    def __init__(
+        self,
+        purpose: Purpose,
+        program: Program,
+        request: Request,
+        quantities: Quantities,
+        room: WalkRoom | None = None,
+    ) -> None:
         self.purpose, self._program, site_count = purpose, program, program.site_count
         self.plan = plan = ReadoutPlan(program, request, quantities, is_final=purpose == Purpose.FINAL)
         least_guessed_bond = LEAST_GUESSED_BOND.get(purpose, math.inf)
         self._traversals = [stretches.Traversal(side, plan, least_guessed_bond) for side in (LEFT, RIGHT)]
 
-        # Short walks begin at once. Long ones take turns, because each may carry much memory a long way.
+        # Walks take turns, because each may carry much memory. All long ones wait in one line, and short
+        # ones in a line for each part of the chain.
         self._long_walks: list[int] = []
-        self._short_walks_from: dict[int, list[int]] = defaultdict(list)
+        short_lines: dict[int, list[int]] = defaultdict(list)
         # A site is kept until it has had all its *visits*: from the local reading, and from each walk.
         visits = np.array([plan.local.visits(index) for index in range(site_count)])
         for number, walk in enumerate(plan.walks):
             is_long = len(walk.sites) > SHORT_WALK_SITES or len(walk.sites) == site_count
-            (self._long_walks if is_long else self._short_walks_from[walk.sites[0]]).append(number)
+            (self._long_walks if is_long else short_lines[walk.sites[0] // SHORT_WALK_SITES]).append(number)
             visits[walk.sites.start : walk.sites.stop] += 1
-        self._turns = {number: turn for turn, number in enumerate(self._long_walks)}
+        lines = [self._long_walks, *short_lines.values()]
+        self._turns = {number: (line, turn) for line in lines for turn, number in enumerate(line)}
+        self._room = room
+        self._short_walks_from: dict[int, list[WalkState]] = defaultdict(list)  # The first of each line.
+        for line in short_lines.values():
+            # In a single process, each walk ends before the next begins.
+            at_once = self._at_once(line, room.max_bond) if room else len(line)
+            for number in line[:at_once]:
+                self._short_walks_from[plan.walks[number].sites[0]].append(WalkState(number, at_once))
+        self._carried_bytes: dict[int, int] = {}  # By the widest bond.
         self._visits = (visits + (purpose == Purpose.UNDECIDED)).tolist()  # The choice is one more visit.
 
         # The point can be made once the partial results have so many items. A traversal reports its mismatch.
@@ -135,7 +164,7 @@ class Reading:
         crossed = [_NOT_YET_CROSSED if index in each.sites else _NEVER_CROSSED for each in self._traversals]
         bodies: list[steps.PieceBody] = [Resting(site, axis, self._visits[index], crossed, [None, None])]
         bodies += [first for traversal in self._traversals if (first := traversal.first_pass(site))]
-        bodies += map(WalkState, self._short_walks_from.get(index, ()))
+        bodies += self._short_walks_from.get(index, ())
         if index % WINDOW_SITES == 0:
             bodies.append(steps.LocalReading())
         return [Piece(layer, self.purpose, index, body) for body in bodies]
@@ -186,9 +215,22 @@ class Reading:
 
     def _start_long_walks(self, widest_bond: int) -> list[tuple[int, steps.PieceBody]]:
         """Start as many as would fit in one node's memory. Each that ends starts the one `at_once` later."""
-        sizes = (self.plan.walks[number].state_bytes(widest_bond) for number in self._long_walks)
-        at_once = max(1, LONG_WALKS_BYTES // max(sizes, default=1))
+        at_once = self._at_once(self._long_walks, widest_bond)
         return [self._start_walk(number, at_once) for number in self._long_walks[:at_once]]
+
+    @property
+    def _room_bytes(self) -> int:
+        return min(LONG_WALKS_BYTES, self._room.size_bytes) if self._room else LONG_WALKS_BYTES
+
+    def _at_once(self, line: list[int], widest_bond: int) -> int:
+        sizes = (self.plan.walks[number].state_bytes(widest_bond) for number in line)
+        return max(1, self._room_bytes // max(sizes, default=1))
+
+    def carried_bytes(self, widest_bond: int) -> int:
+        if widest_bond not in self._carried_bytes:
+            sizes = [walk.state_bytes(widest_bond) for walk in self.plan.walks]
+            self._carried_bytes[widest_bond] = max([min(sum(sizes), self._room_bytes), *sizes])
+        return self._carried_bytes[widest_bond]
 
     def _start_walk(self, number: int, stride: int) -> tuple[int, steps.PieceBody]:
         return self.plan.walks[number].sites[0], WalkState(number, stride)
@@ -200,8 +242,9 @@ class Reading:
             done.onward.append((following, state))
             return done
         done.found.append(steps.PartialResult(steps.Topic.WALK, state.walk, 1, walk.finish(state)))
-        if state.stride and (turn := self._turns[state.walk] + state.stride) < len(self._long_walks):
-            done.onward.append(self._start_walk(self._long_walks[turn], state.stride))
+        line, turn = self._turns[state.walk]
+        if state.stride and turn + state.stride < len(line):
+            done.onward.append(self._start_walk(line[turn + state.stride], state.stride))
         return done
 
     def cost_s(self, step: Step) -> float:

@@ -131,7 +131,7 @@ class WalkState(_Body):
     """What a walk carries from site to site. Empty before its first. See walks.py."""
 
     walk: int
-    stride: int = 0  # A long walk that ends starts the one whose turn is this much later.
+    stride: int = 0  # A walk that ends starts the one whose turn is this much later.
     arrays: tuple[Array, ...] = ()
     environments: tuple[Environment | None, ...] = ()
 

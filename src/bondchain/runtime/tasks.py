@@ -10,15 +10,16 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from bondchain.mps.cost import pair_cost_s
-from bondchain.mps.gate import advance
+from bondchain.mps.gate import Truncation, advance
 from bondchain.mps.program import Program
 from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import Listing, checkpoint_folder, input_name, work_name
 from bondchain.protocol.ledger import Inputs
+from bondchain.readout import step_queue
 from bondchain.readout.point import Point
-from bondchain.readout.reading import Reader
+from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner
 from bondchain.results.members import MemberList
@@ -42,6 +43,9 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return reader.run(step, threads)
         case tasks.RunMember(opened, number):
             return opened.run_member(number)
+        case tasks.RunControl(program):
+            _run_control(program)
+            return tasks.Advanced([], Spent())
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
@@ -71,6 +75,13 @@ def perform(task: tasks.Task, disk: Disk) -> object:
         case _:
             raise NotImplementedError(type(task).__name__)
     return None
+
+
+def _run_control(program: Program) -> None:
+    """Each kind of work for which a run can be blamed: a gate, a load and a reading."""
+    shard = io.BytesIO()
+    write_sites(shard, advance(program, zero_site(0), zero_site(1), Truncation(2), 1))
+    step_queue.read(Reader(program, Request()), program.depth, read_sites(shard))
 
 
 def _read_list(name: str, disk: Disk) -> MemberList:
@@ -128,7 +139,8 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
         return _open_list(*names, task, disk)
     program, request = _open_program(names, task.inputs, disk)
     program = program.for_trajectory(request.seed, request.trajectory)
-    reader = Reader(program, request)
+    room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
+    reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]
     for shard in task.shards:
         with disk.open(shard.file) as file:

@@ -13,6 +13,7 @@ import resource
 import threading
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -22,6 +23,8 @@ from bondchain.errors import BadInput, OutOfMemory
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
+# No machine is empty. While the system and other programs hold no more than this share, they are not blamed.
+USUAL_OTHERS_SHARE = 0.06
 # Other programs may take memory meanwhile. So measure again once tasks have been granted this many bytes or,
 # if that is more, this share of what the node could still have; and in any case after this long.
 UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
@@ -37,12 +40,17 @@ class _CgroupFiles(NamedTuple):
     mount: str
     limit: str
     use: str
-    cache_key: str  # In memory.stat: the cache that counts as used, but can be dropped.
+    cache_keys: tuple[
+        str, ...
+    ]  # In memory.stat: the cache of files, which counts as used but can be dropped.
 
 
-_CGROUP_V2 = _CgroupFiles("sys/fs/cgroup", "memory.max", "memory.current", "inactive_file")
+_CGROUP_V2 = _CgroupFiles("sys/fs/cgroup", "memory.max", "memory.current", ("inactive_file", "active_file"))
 _CGROUP_V1 = _CgroupFiles(
-    "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_inactive_file"
+    "sys/fs/cgroup/memory",
+    "memory.limit_in_bytes",
+    "memory.usage_in_bytes",
+    ("total_inactive_file", "total_active_file"),
 )
 
 
@@ -130,8 +138,11 @@ class Budget:
         return bool(self._low_below_bytes)
 
     def is_half_used(self) -> bool:
-        """If the machine runs out of memory before the node has used half of its own, others took it."""
-        return self._used_bytes() >= self.limit_bytes() // 2
+        """Has the node used half of its memory, while other programs have left it the rest?
+
+        If the machine runs out of memory at any other time, it is others that took it.
+        """
+        return self._used_bytes() >= self.limit_bytes() // 2 and not self._is_squeezed(room_bytes())
 
     def refusal(self, needed_bytes: int) -> OutOfMemory:
         """Say why a task cannot have its memory: other programs have taken it, or our own runs have."""
@@ -142,7 +153,24 @@ class Budget:
         if is_low_on_memory:
             self._low_below_bytes = min(fair_bytes, used + needed_bytes + RESERVE_BYTES)
         self._allowance_bytes = 0
-        return OutOfMemory(needed_bytes, room, limit, is_low_on_memory)
+        return OutOfMemory(
+            needed_bytes, room, limit, is_low_on_memory, self._is_squeezed(max(room, needed_bytes))
+        )
+
+    def _is_squeezed(self, more_bytes: int) -> bool:
+        """Should the node be able to have more than this beyond what it uses, were it not for other programs?
+
+        The nodes of a machine borrow from each other. If one of them is over its share, it is our own runs
+        that have filled the machine.
+        """
+        if _address_room() - RESERVE_BYTES <= more_bytes:
+            return False
+        share_bytes = min(self._share_bytes, total_bytes())
+        due_bytes = (1 - RESERVE_SHARE - USUAL_OTHERS_SHARE) * share_bytes - RESERVE_BYTES
+        own_bytes = self._idle_bytes + self._used_bytes() + more_bytes
+        return own_bytes < due_bytes and (
+            share_bytes == total_bytes() or _largest_sibling_bytes() < due_bytes
+        )
 
     def _make_room(self, needed_bytes: int) -> int:
         """No other task runs, so all that can help is to free garbage and wait a little."""
@@ -191,6 +219,16 @@ def _resident_bytes() -> int:
     return int(psutil.Process().memory_info().rss)
 
 
+def _largest_sibling_bytes() -> int:
+    """The most that is held by any process that was forked from the same parent, as a machine's nodes are."""
+    own, sizes = psutil.Process(), [0]
+    for sibling in parent.children() if (parent := own.parent()) else ():
+        with suppress(psutil.Error):
+            if sibling.cmdline() == own.cmdline():
+                sizes.append(sibling.memory_info().rss)
+    return int(max(sizes))
+
+
 def _address_room() -> int:
     limit, _ = resource.getrlimit(resource.RLIMIT_AS)
     return 2**62 if limit == resource.RLIM_INFINITY else int(limit - psutil.Process().memory_info().vms)
@@ -211,8 +249,8 @@ def _cgroups(root: Path) -> Iterator[tuple[int, int]]:
             limit = _read(folder / version.limit).strip()
             if limit.isdigit() and int(limit) < 2**60:  # Version 1 says "no limit" with a huge number.
                 counts = dict(row.split() for row in _read(folder / "memory.stat").splitlines())
-                used = int(_read(folder / version.use) or 0) - int(counts.get(version.cache_key, 0))
-                yield int(limit), used
+                cache = sum(int(counts.get(key, 0)) for key in version.cache_keys)
+                yield int(limit), int(_read(folder / version.use) or 0) - cache
 
 
 def _read(path: Path) -> str:

@@ -125,15 +125,18 @@ class Faults:
         return None if machine.sickness else self._set(machine, "sickness", "finds no memory", None)
 
     def sick_machine(self):
-        """Every task there raises or takes its node down. If all machines did, the run would be blamed."""
-        machine, machines = self._machine(), self._cluster.machines.values()
-        has_peer = any(each is not machine and each.arithmetic == machine.arithmetic for each in machines)
-        if has_peer and not any(each.sickness for each in machines):
-            sickness = self._world.pick("raises", "crashes", "is killed")
-            # Only the kernel's kills could be held against a run. A draw here would shift all later ones.
-            if sickness == "is killed" and self._world.seed % 3:
-                sickness = "is killed for its memory"
-            yield from self._set(machine, "sickness", sickness, None)
+        """Every task there raises or takes its node down. In every other seed, all machines fall sick."""
+        machine, sickness = self._machine(), self._world.pick("raises", "crashes", "is killed")
+        # Only the kernel's kills could be held against a run. A draw here would shift all later ones.
+        if sickness == "is killed" and self._world.seed % 3:
+            sickness = "is killed for its memory"
+        struck = self._cluster.machines.values() if self._world.seed % 2 else [machine]
+        struck = [each for each in struck if not each.sickness]
+        for each in struck:
+            each.sickness = sickness
+        yield from self._a_while()
+        for each in struck:
+            each.sickness = None
 
     def harmful_run(self):
         """Somebody submits a run that harms whichever node gets to a certain gate, or to its reading."""

@@ -166,6 +166,10 @@ class Roster:
         """Of those of these nodes that have been heard from."""
         return [self.nodes[name].identity for name in names if name in self.nodes]
 
+    def as_workers(self, names: Iterable[str]) -> list[Worker]:
+        """Likewise, with the memory that they have last measured."""
+        return [self.nodes[name].as_worker() for name in names if name in self.nodes]
+
     def silence_s(self, name: str) -> float:
         node = self.nodes.get(name)
         return self.clock.now_s - (node.answered_s if node else self.led_since_s)

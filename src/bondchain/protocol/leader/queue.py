@@ -14,9 +14,9 @@ from bondchain.mps.cost import gate_cost_s
 from bondchain.protocol.files import size_of
 from bondchain.protocol.ledger import Run, Saved
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH
+from bondchain.protocol.placement.memory import most_state_bytes
 from bondchain.protocol.placement.options import LEAST_WORK_S
 from bondchain.protocol.placement.shares import Claim, Quarantine, queue_order
-from bondchain.protocol.run.controller import most_state_bytes
 
 HEAD_OF_LINE = 8  # So many of an owner's runs can start at one tick, or pass one that does not fit.
 ROUND_TRIP_S = 1e-3  # Of a small site over a cut. Large ones spend far longer in their gates.

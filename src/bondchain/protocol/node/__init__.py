@@ -8,6 +8,7 @@ to a site, at a cut and elsewhere.
     ├─ FileKeeper       file_keeper.py  fetches, checks and deletes the machine's files
     ├─ BatchShare       batches.py      in place of the next, for the small members of a list
     └─ RunShare         share.py        one for each run: loads the node's sites, and describes them
+       ├─ Control       control.py      after a failure, shows that the machine can compute
        ├─ Links         link.py         deliver to other nodes exactly once
        └─ NodeSites     sites.py        decides where each site stops, and where it goes next
           ├─ GateQueue  gates.py        makes the tasks that apply gates

@@ -9,6 +9,7 @@ from bondchain.protocol.ledger import AttemptPlan, Inputs
 class NodeContext(Struct):
     name: str
     threads: int
+    memory_bytes: int = 2**62  # What it may use, as last measured.
     clock: Clock = field(default_factory=Clock)
     effects: list[NodeEffect] = []  # Of the event that is being handled.
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.

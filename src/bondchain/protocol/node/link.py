@@ -5,7 +5,8 @@ has, and *echoes* the newest transmission that it has seen. A payload is sent ag
 has seen a later transmission, but lacks this payload. A timer could not tell a lost site from half a gigabyte
 on its way. When the peer is quiet, an empty packet asks for that evidence.
 
-Nothing limits how much may wait in a link. No limit is needed, as each site is in at most one link, once.
+Nothing here limits how much may wait in a link. Each site is in at most one link, once, and the walks of a
+reading take turns (readout/reading.py).
 """
 
 from collections import defaultdict

@@ -26,7 +26,7 @@ class Node:
         self, identity: Identity, coordinators: Sequence[str], last_death: Death | None = None
     ) -> None:
         self.identity, self._coordinators, self._last_death = identity, coordinators, last_death
-        self._context = NodeContext(identity.name, identity.threads)
+        self._context = NodeContext(identity.name, identity.threads, identity.memory_bytes)
         self._clock = self._context.clock
         # The newest orders. Until the first come, these stand in, and no leader is known.
         self.orders = Orders((0, 0), identity.name, "", TELL_ALL_EVERY_S, (), None)
@@ -133,7 +133,9 @@ class Node:
         threads = self.identity.threads
         may_wait = threads > 1 and len(self.run_shares) == 1  # A waiting thread would keep other runs out.
         while len(self._running) < threads:
-            ready = [share for share in self.run_shares.values() if share.ready_count]
+            ready = [
+                share for share in self.run_shares.values() if share.ready_count or share.control.is_ready
+            ]
             if not ready:
                 return
             self._turn += 1
@@ -144,7 +146,7 @@ class Node:
                 share.sites.call_back_threads()
 
     def _give_thread(self, share: RunShare, may_wait: bool) -> None:
-        if task := share.next_task(may_wait):
+        if task := share.control.next_task() if share.control.is_ready else share.next_task(may_wait):
             self._start(task)
 
     def _start(self, task: Task) -> None:
@@ -199,6 +201,8 @@ class Node:
         before_s, used_cpu_s = self._clock.now_s, tick.task_cpu_s - self._last_tick.task_cpu_s
         self._clock.advance(tick)
         now_s, self._last_tick = self._clock.now_s, tick
+        if tick.memory_bytes is not None:
+            self._context.memory_bytes = tick.memory_bytes
         if self._running:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         if used_cpu_s > 0:

@@ -1,13 +1,21 @@
 """The readings of one attempt on one node. Their steps become tasks, and their pieces cross the links.
 
 A piece goes to the owner of its site. The step queue decides all the rest, as it does for the reference.
+
+A reading keeps its own copy of each site, and more beside. Where gates are quicker than readings, those would
+pile up. So once the readings behind the oldest have taken their share of the node's memory, the node begins
+no further one, and its gates wait. The oldest is never held up, so all go on in the end.
 """
 
 import math
+from bisect import bisect_right
+from collections import Counter
 from collections.abc import Iterable
 
 from bondchain.mps.program import Program
+from bondchain.mps.site import Site
 from bondchain.protocol.failures import ProgramPlace
+from bondchain.protocol.layout import NEVER
 from bondchain.protocol.messages import PieceMessage, TrackedSite
 from bondchain.protocol.node.context import AttemptContext
 from bondchain.protocol.node.link import Links
@@ -19,6 +27,7 @@ from bondchain.readout.steps import Piece, Purpose, Step, StepDone
 # Of the threads, while gates are ready too. More would mostly queue for the interpreter. If readings fall
 # behind, the horizon stops the gates, and then readings get all threads.
 READINGS_SHARE = 0.25
+LATER_READINGS_MEMORY_SHARE = 0.1  # Of the node's memory, for the readings behind the oldest.
 
 
 class Readings:
@@ -28,6 +37,11 @@ class Readings:
         self._suspect_layers = range(*attempt.plan.suspect_layers)
         self.queue = StepQueue(reader, range(0))
         self._running_tasks = 0
+        self._saved_count = 0  # How many of `layers` are saved.
+        # By layer, for the readings behind the oldest that is not saved: the memory that each may come to
+        # take here, and the widest bond that it has been given.
+        self._later_bytes, self._widest_bonds = Counter[int](), Counter[int]()
+        self._later_total_bytes = 0
         self.done_share = 0.0  # How much of the final reading has been done on this node.
 
     @property
@@ -36,20 +50,53 @@ class Readings:
         share = math.ceil(READINGS_SHARE * self._attempt.node.threads)
         return min(self.queue.ready_count, max(0, share - self._running_tasks))
 
+    @property
+    def last_layer_with_room(self) -> int:
+        """No site should go beyond this for now. It is never below the oldest reading that is not saved."""
+        is_full = self._later_total_bytes > LATER_READINGS_MEMORY_SHARE * self._attempt.node.memory_bytes
+        return self.layers[self._saved_count + 1] - 1 if is_full else NEVER
+
+    def see_saved(self, read_through: int) -> bool:
+        """Returns whether that is news."""
+        saved_count = bisect_right(self.layers, read_through)
+        if saved_count <= self._saved_count:
+            return False
+        for layer in self.layers[self._saved_count : saved_count + 1]:
+            self._later_total_bytes -= self._later_bytes[layer]
+            del self._later_bytes[layer], self._widest_bonds[layer]
+        self._saved_count = saved_count
+        return True
+
     def adopt_plan(self) -> None:
         self.queue.adopt(self._attempt.owned_sites)
         self._send_off()
 
-    def offer(self, tracked: TrackedSite, horizon: int) -> None:
-        """Give the site's present value to each reading that it stands at, whichever node owns the site."""
+    def offer(self, tracked: TrackedSite, horizon: int) -> int:
+        """Give the site's present value to each reading that it stands at, whichever node owns the site.
+
+        Returns the horizon, or a lower one if there is no room for the readings up to that.
+        """
         site = tracked.site
+        horizon = min(horizon, self.last_layer_with_room)
         while tracked.read_count < len(self.layers):
             layer = self.layers[tracked.read_count]
             if layer > tracked.layer or layer > horizon:
                 break
+            if tracked.read_count > self._saved_count:
+                self._count_memory(layer, site)
             tracked.read_count += 1
             assert self._program.is_at(site, layer), f"site {site.index} is not at layer {layer}"
             self.add(self._reader.begin(layer, site))
+        return horizon
+
+    def _count_memory(self, layer: int, site: Site) -> None:
+        reader, bond, widest_bond = self._reader, max(site.tensor.shape), self._widest_bonds[layer]
+        size_bytes = int((1 + reader.memory_factor) * site.tensor.nbytes)
+        if bond > widest_bond:
+            self._widest_bonds[layer] = bond
+            size_bytes += reader.carried_bytes(bond) - reader.carried_bytes(widest_bond)
+        self._later_bytes[layer] += size_bytes
+        self._later_total_bytes += size_bytes
 
     def add(self, pieces: Iterable[Piece]) -> None:
         self.queue.add(pieces)

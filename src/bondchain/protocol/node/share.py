@@ -2,6 +2,8 @@
 
 loading ──> computing ──> closed, when the orders no longer name this attempt
    └────────────┴──> failed: the sites are let go, and reports say why until the leader ends the attempt
+
+If the plan asks for a control (control.py), that comes before the load.
 """
 
 import math
@@ -16,9 +18,10 @@ from bondchain.protocol.failures import Failure, ProgramPlace, classify
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import Assignment, Envelope, RunReport, TrackedSite
 from bondchain.protocol.node.context import AttemptContext, NodeContext
+from bondchain.protocol.node.control import Control
 from bondchain.protocol.node.link import Links
 from bondchain.protocol.node.sites import NodeSites
-from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, Task
+from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, RunControl, Task
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
 NARROW_SITES = 256  # Up to so many sites are described afresh in every report.
@@ -31,7 +34,7 @@ class RunShare:
         self._node, self.assignment, self._shards = node, assignment, assignment.shards
         self.attempt = AttemptContext(node, assignment.run, assignment.inputs, assignment.plan)
         self.joined = assignment.plan.participants[node.name].joined
-        self.links = Links(self.attempt)
+        self.control, self.links = Control(self.attempt), Links(self.attempt)
         self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
         self._site_table = SiteTable()
@@ -84,6 +87,9 @@ class RunShare:
                 self._load_at_s = self._node.clock.now_s + RETRY_LOAD_S
             case _, Exception() as error if task.place:  # A write has no place, and may fail without harm.
                 self.fail(error, task.place)
+            case RunControl(), _:
+                self.control.see_round_passed()
+                self._try_to_load()
             case _ if self.sites:
                 self.sites.finish(task, result)
 
@@ -108,6 +114,7 @@ class RunShare:
         report.traffic, report.unanswered_s = self.links.traffic(), self.links.unanswered_s()
         report.settled_epoch = plan.epoch if self.links.has_move_arrived else 0
         if sites is None:
+            report.busy = not (self.control.has_passed or self.failure)
             return report
         report.loaded, report.horizon = True, sites.horizon
         report.finished_tasks, report.busy = sites.finished_tasks, sites.is_busy
@@ -118,12 +125,12 @@ class RunShare:
         return report
 
     def _try_to_load(self) -> None:
-        if self._node.clock.now_s < self._load_at_s:
+        if self._node.clock.now_s < self._load_at_s or not self.control.has_passed:
             return
         self._load_at_s = math.inf
         run, plan, layer = self.attempt.run, self.attempt.plan, self.attempt.plan.start_layer
         wanted = range(*plan.participants[self._node.name].loads)
-        load = LoadSites(self.attempt.inputs, self._shards, wanted, layer, run=run)
+        load = LoadSites(self.attempt.inputs, self._shards, wanted, layer, plan.walks_bytes, run=run)
         load.place = ProgramPlace(run, "load", 0, plan.layout.ranges[-1].stop - 1, layer, layer)
         for shard in self._shards:
             wanted_count = sum(site in wanted for site in shard.sites)

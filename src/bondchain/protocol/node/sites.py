@@ -14,7 +14,7 @@ A cut that swings, a migration and a node that leaves need nothing more. They on
 Whenever a site is loaded, arrives or comes back from its gates, `_place` looks up its next gate. Any
 checkpoint or reading that is due there keeps the site's present value. The site then goes to exactly one of
 three places: a link to another node (link.py), the queue for gates here (gates.py), or the *parked* sites,
-which wait for the leader to raise the horizon.
+which wait for the leader to raise the horizon, or for a reading to be saved and so make room for the next.
 
 While the node handles an event it answers nobody. So an event that concerns very many sites, such as a load
 or a new plan, places the first few, and leaves the rest in a *backlog* that the following ticks work off.
@@ -93,10 +93,10 @@ class NodeSites:
             assert index not in self._parked and index not in self.gates, f"site {index} is here twice"
             tracked.layer, tracked.bond = self._program.next_step(tracked.site)
             self.saver.offer(tracked, self.horizon)
-            self.readings.offer(tracked, self.horizon)
+            horizon = self.readings.offer(tracked, self.horizon)
             if (node := self._destination(tracked)) != self._node.name:
                 leaving[node].append(tracked)
-            elif tracked.layer >= self.horizon:
+            elif tracked.layer >= horizon:
                 self._parked[index] = tracked
             else:
                 going_on.append(tracked)
@@ -162,8 +162,9 @@ class NodeSites:
     def follow(self, assignment: Assignment) -> None:
         if assignment.retention:  # It must be known before sites may run further ahead.
             self.saver.retained.follow(assignment.retention)
-        if assignment.horizon > self.horizon:
-            self.horizon, parked, self._parked = assignment.horizon, self._parked, {}
+        has_more_room = self.readings.see_saved(assignment.read_through)
+        if assignment.horizon > self.horizon or has_more_room:
+            self.horizon, parked, self._parked = max(self.horizon, assignment.horizon), self._parked, {}
             self._place_all([parked[index] for index in sorted(parked)])
         self.points.forget_through(assignment.read_through)
 

@@ -7,6 +7,7 @@
     balancer.py    when a run's cuts should move
     options.py     the layouts that it chooses from
     partition.py   dividing a chain among unequal nodes
+    memory.py      what a node has room for
     forecast.py    where the work will be
     speeds.py      how fast each node is
     crossing.py    what a cut costs

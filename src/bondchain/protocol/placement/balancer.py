@@ -24,6 +24,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, UNMEASURED_LINK, is_far_worse, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast, Forecaster, Fronts
+from bondchain.protocol.placement.memory import even_cuts, in_order_of, is_even
 from bondchain.protocol.placement.options import LEAST_WORK_S, NOISE, LayoutOption, LayoutOptions, lay_out
 from bondchain.protocol.placement.speeds import Speeds, Worker, room_for_state_bytes, total_threads
 from bondchain.schemas.link_speed import LinkSpeed
@@ -43,6 +44,8 @@ SLOW = 0.6  # Of the typical speed. The history then names the node's speed as t
 SLOW_LINK_PATIENCE = 1.1  # A node with a slow link is not moved off to gain less than this factor.
 NOTICEABLE = 0.1  # The last reading counts once it is this share of the work that is left.
 
+_BALANCING_IS_OFF = "balancing is off, so it uses all the nodes that it is given"
+
 
 class Move(Struct, frozen=True):
     layout: Layout
@@ -57,7 +60,7 @@ class Balancer:
         self._site_count, self._depth, self._balance = program.site_count, program.depth, balance
         # That of the attempt before. A new one begins near it, so that machines load their own files.
         self.previous_layout: Layout | None = None
-        self.nodes_reason = "" if balance else "balancing is off, so it uses all the nodes that it is given"
+        self.nodes_reason = "" if balance else _BALANCING_IS_OFF
         self.work_left_s = math.inf  # On one core, as `useful_threads` last found.
         self._speeds, self._fronts = Speeds(), Fronts()
         self._forecaster = Forecaster(program, truncation.max_bond, self._speeds.real_s)
@@ -65,6 +68,16 @@ class Balancer:
         self._first_plan_s, self._last_plan_s = math.inf, -math.inf
         self._last_size = 0.0  # See `_size`.
         self._regret_s = 0.0
+        self.is_spread = False  # Its cuts are even in bytes, and not in work: see memory.py.
+        self._sizes_at_shortage: Array | float = 0.0  # By site, when the run has run out of memory.
+
+    def see_shortage(self, chain: ChainState, workers: Sequence[Worker], layout: Layout) -> bool:
+        """The run has run out of memory. Say whether other cuts would have been of no use.
+
+        The next attempt begins from a checkpoint, in which the sites may be far smaller. It goes by these.
+        """
+        self._sizes_at_shortage = sizes = np.maximum(self._sizes_at_shortage, chain.sizes_bytes)
+        return len(workers) == 1 or (bool(workers) and is_even(layout, workers, sizes))
 
     def is_reading(self, chain: ChainState) -> bool:
         """Is nothing left but the last reading? Its state then stays where it is, unless a node goes."""
@@ -100,6 +113,9 @@ class Balancer:
         self._first_plan_s = min(self._first_plan_s, now_s)
         self._last_plan_s, self._last_size = now_s, _size(chain, workers)
         workers = sorted(workers, key=Worker.place_in_line)  # A first layout has this order.
+        if self.is_spread:
+            return self._spread(chain, workers, current, forced_by)
+        self._sizes_at_shortage = 0.0
         if self._balance:
             return self._plan(elapsed_s, chain, workers, current, forced_by)
         return self._even_cuts(workers, current, forced_by)
@@ -133,14 +149,16 @@ class Balancer:
         if left_out:
             self.nodes_reason += f"; left out for a slow link: {', '.join(left_out)}"
 
+        if old and options.present.is_short_of_memory:
+            forced_by = forced_by or "a node is short of memory"
         if options.would_hold_up_reading:
             return Move(options.for_reading().layout, forced_by) if forced_by else None
         if old is None:
             return Move(options.best.layout, forced_by)
-        if forced_by or options.present.is_short_of_memory:
+        if forced_by:
             self._regret_s, spans = 0.0, min(STOPGAP_S, forecast.left_s) / options.best.pace_s
             stopgap = min(options.all(), key=lambda option: spans * option.pace_s + option.travel_s)
-            return Move(stopgap.layout, forced_by or "a node is short of memory")
+            return Move(stopgap.layout, forced_by)
 
         self._regret_s = max(0.0, self._regret_s + _gain(options) * elapsed_s)
         better = self._worth_moving_to(options, forecast, len(old.ranges))
@@ -215,7 +233,18 @@ class Balancer:
         choice = max(options.all(), key=saving_s)
         return choice if saving_s(choice) > 0 else None
 
+    def _spread(
+        self, chain: ChainState, workers: list[Worker], old: Layout | None, forced_by: str
+    ) -> Move | None:
+        self.nodes_reason = "it has run out of memory, so it fills all the nodes that it is given alike"
+        sizes, workers = np.maximum(self._sizes_at_shortage, chain.sizes_bytes), in_order_of(old, workers)
+        if old and not forced_by and is_even(old, workers, sizes):
+            return None
+        layout = lay_out([worker.name for worker in workers], even_cuts(workers, sizes))
+        return Move(layout, forced_by or "a node is short of memory")
+
     def _even_cuts(self, workers: list[Worker], old: Layout | None, forced_by: str) -> Move | None:
+        self.nodes_reason = _BALANCING_IS_OFF
         count = min(len(workers), self._site_count - 1)  # The last site runs no gates.
         cuts = [self._site_count * index // count for index in range(count + 1)]
         layout = lay_out([worker.name for worker in workers], cuts)

@@ -46,6 +46,7 @@ class ChainState(Struct, frozen=True):
     fills: Array | float = 1.0  # By site: the share of its tensor that its blocks take up (mps/cost.py).
     precision_costs: Array | float = 1.0  # By site: what its gates cost, beside those in double precision.
     first_fill: float = 1.0  # The fill to expect while all sites are still too small to tell.
+    footprint: float = 2.0  # The memory that the run takes for each byte of its sites: see memory.py.
 
     @property
     def sizes_bytes(self) -> Array:

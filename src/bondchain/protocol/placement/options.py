@@ -20,13 +20,13 @@ from functools import cached_property
 import numpy as np
 from msgspec import Struct
 
-from bondchain.mps.cost import workspace_bytes
 from bondchain.mps.tensor import Array
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.crossing import BUSY_ENOUGH, CPU_S_PER_BYTE, SITE_CPU_S, typical_link
 from bondchain.protocol.placement.forecast import ChainState, Forecast
+from bondchain.protocol.placement.memory import rooms_bytes
 from bondchain.protocol.placement.partition import Partitioner, range_sums
-from bondchain.protocol.placement.speeds import STATE_SHARE, Worker
+from bondchain.protocol.placement.speeds import Worker
 
 OVERFULL = 1.25  # A node that holds this many times its room is relieved at once.
 LEAST_WORK_S = 0.25  # A core that would get less than this is not worth starting.
@@ -63,7 +63,7 @@ class LayoutOptions:
         """`cores` says how many typical cores each worker is worth. The layout `now` may name others."""
         self._chain, self._forecast, self._workers, self._cores = chain, forecast, workers, cores
         self._sizes = chain.sizes_bytes  # By site.
-        self._rooms = _rooms(workers, chain, self._sizes)  # By worker.
+        self._rooms = rooms_bytes(workers, self._sizes, int(chain.bonds.max()), chain.footprint)  # By worker.
         self._send_cpu_s = SITE_CPU_S + CPU_S_PER_BYTE * self._sizes  # By site.
         self._on_link_s = self._sizes / typical_link(each.link for each in workers).bytes_per_s  # By site.
         self._cut_costs_s = 2 * forecast.gates * self._send_cpu_s[1:]  # By bond: two crossings for a gate.
@@ -223,14 +223,3 @@ class LayoutOptions:
 def lay_out(names: Sequence[str], cuts: Sequence[int], swings: Sequence[int] = ()) -> Layout:
     ranges = tuple(each for each in map(Range, names, cuts, cuts[1:]) if each.start < each.stop)
     return Layout(ranges, tuple(swings))
-
-
-def _rooms(workers: Sequence[Worker], chain: ChainState, sizes: Array) -> Array:
-    """The bytes of sites that each node may hold. If the state does not fit, all are overfilled alike.
-
-    Each also gets room for one more site, so that whole sites can always be fitted in.
-    """
-    memory, threads = np.array([(worker.memory_bytes, worker.threads) for worker in workers], float).T
-    largest = int(chain.bonds.max())
-    rooms = STATE_SHARE * np.maximum(memory - threads * workspace_bytes(largest, largest), memory / 4) + 1
-    return np.asarray(rooms * max(1.0, 1.1 * sizes.sum() / rooms.sum()) + sizes.max())

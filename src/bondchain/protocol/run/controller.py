@@ -13,7 +13,6 @@ the controller holds in memory may be lost at any time: a new one begins from th
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 
-import numpy as np
 from msgspec.structs import replace
 
 from bondchain.mps.program import Program
@@ -22,9 +21,11 @@ from bondchain.protocol.cluster.replication import Replicator
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.files import work_name
+from bondchain.protocol.layout import Layout
 from bondchain.protocol.ledger import AttemptPlan, Manifest, Run, Saved, starting_shards, timeline_key
 from bondchain.protocol.messages import Assignment
 from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.protocol.placement.memory import footprint_of, most_state_bytes, walks_bytes
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run import participants
@@ -149,7 +150,8 @@ class Controller(ABC):
     def _try_to_start(self, draft: Draft, workers: list[Worker]) -> Stall | None:
         run, roster = draft.run, self._roster
         if roster.backoff.holds(run.id, Why.MAY_FAIL_AGAIN):
-            return Stall(f"waiting to try again, after {why_quarantined(run.failure_history)}")
+            hint = roster.backoff.details(Why.MAY_FAIL_AGAIN)[run.id]
+            return Stall(f"waiting to try again, after {why_quarantined(run.failure_history)}{hint}")
         lacks_nodes = run.failure_history.is_quarantined and len(workers) < len(self._granted)
         if lacks_nodes and not can_begin_quarantined(run, workers, self.progress.state_bytes):
             return None  # Other runs have yet to leave some of its nodes.
@@ -224,7 +226,7 @@ class RunController(Controller):
         self, run: Run, saved: Saved, program: Program, request: Request, timeline: Timeline, roster: Roster
     ) -> None:
         super().__init__(run, timeline, roster)
-        self._program = program
+        self._program, self._footprint = program, footprint_of(program, request)
         self.balancer = Balancer(program, run.spec.inputs.truncation, run.spec.tuning.balance)
         self._run_ahead = RunAhead(run.spec, roster)
         self._checkpoints = Checkpoints(program, request, roster, self.replicator, self._run_ahead)
@@ -251,12 +253,13 @@ class RunController(Controller):
             progress.measure_pace()
             self._time_left.observe()
 
-        owners = self._roster.identities(plan.layout.by_node)
+        owners = self._roster.as_workers(plan.layout.by_node)
         self._run_ahead.revise(plan, owners, progress, saved.newest_layer)
         if self.state is not RunState.SUSPENDING:
+            readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
-                unsaved_readings=self._checkpoints.unsaved_readings(saved) or [self._program.depth],
+                unsaved_readings=readings[:1] if run.failure_history.has_run_out_of_memory else readings,
                 core_count=sum(node.threads for node in owners),
                 most_layers=self._run_ahead.most_lead_layers,
             )
@@ -331,7 +334,7 @@ class RunController(Controller):
         self._track(attempt, start.layer, shards, start.computed_s)
         self._run_ahead.retention = None  # It was about the layers of the last attempt.
 
-        move = self.balancer.propose(roster.clock.now_s, self.progress.chain(), workers, None)
+        move = self._propose(run, workers, None)
         assert move is not None
         plan = AttemptPlan(
             attempt,
@@ -343,6 +346,8 @@ class RunController(Controller):
             layout=move.layout,
             participants=participants.at_start(move.layout, version, roster),
             suspect_layers=suspect_layers(run.failure_history),
+            has_control=run.failure_history.calls_for_control,
+            walks_bytes=walks_bytes(workers, self.balancer.is_spread),
         )
         draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
         draft.update(arithmetic=arithmetic, computed_s=start.computed_s)
@@ -357,6 +362,7 @@ class RunController(Controller):
         """Begin to follow the progress of this attempt. The ledger has the one before until the commit."""
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
         self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
+        self.progress.footprint = self._footprint
         self._time_left = TimeLeft(self._program.step_counts, self.progress)
 
     # While an attempt is under way.
@@ -383,6 +389,9 @@ class RunController(Controller):
             stall = Stall("the checkpoint that it was loading is gone", give_up=True)
         stall = stall or self.health.check_loading(plan, reports, progress, workers)
         if stall and stall.give_up:
+            if stall.loss and stall.loss.is_for_memory:
+                was_even = self.balancer.see_shortage(progress.chain(), workers, plan.layout)
+                stall = replace(stall, loss=replace(stall.loss, was_even=was_even))
             self._give_up(draft, stall)
             return stall
         if stall and stall.unreachable:  # Only waiting can end this stall. Any other may end by steering.
@@ -428,12 +437,17 @@ class RunController(Controller):
         may_keep_its_nodes = plan.layout.by_node.keys() <= {worker.name for worker in workers}
         if may_keep_its_nodes and not participants.has_settled(plan, reports):
             return
-        move = self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, plan.layout)
-        if move:  # Unlike `plan`, the draft's lacks the participants that have just gone.
+        if move := self._propose(
+            draft.run, workers, plan.layout
+        ):  # Unlike `plan`, the draft's lacks the participants that have just gone.
             joined = participants.after_move(draft.plan, move.layout, draft.run.version + 1, self._roster)
             draft.update(epoch=draft.run.epoch + 1)
             draft.replan(epoch=draft.run.epoch, layout=move.layout, participants=joined)
             _record_layout(draft, move)
+
+    def _propose(self, run: Run, workers: list[Worker], layout: Layout | None) -> Move | None:
+        self.balancer.is_spread = run.failure_history.has_run_out_of_memory
+        return self.balancer.propose(self._roster.clock.now_s, self.progress.chain(), workers, layout)
 
     def _note_times(self, draft: Draft, reports: Reports) -> None:
         if self.progress.computed_s - draft.run.computed_s >= COMMIT_WORK_CLOCK_EVERY_S:
@@ -465,11 +479,3 @@ class RunController(Controller):
 def _record_layout(draft: Draft, move: Move) -> None:
     run, ranges = draft.run, move.layout.ranges
     draft.record("layout", epoch=run.epoch, attempt=run.attempt, ranges=ranges, reason=move.reason)
-
-
-def most_state_bytes(site_count: int, max_bond: int) -> int:
-    """A bond can at most double with each site from the nearer end of the chain."""
-    from_left = np.arange(site_count + 1)
-    from_nearer_end = np.minimum(from_left, from_left[::-1])
-    bonds = np.minimum(2.0 ** np.minimum(from_nearer_end, 30), max_bond)
-    return int(32 * bonds[:-1] @ bonds[1:])

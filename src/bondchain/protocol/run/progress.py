@@ -21,6 +21,7 @@ from bondchain.mps.tensor import Array
 from bondchain.protocol.files import size_of
 from bondchain.protocol.messages import RunReport
 from bondchain.protocol.placement.forecast import ChainState
+from bondchain.protocol.placement.memory import LEAST_FOOTPRINT
 from bondchain.schemas.shards import Shard
 from bondchain.schemas.status import WorkPhase
 from bondchain.system.rate import MovingRate
@@ -60,6 +61,7 @@ class Progress:
             bond_squared = size_of(shard.file) / len(shard.sites) / 32  # Two matrices of 16-byte entries.
             self.bonds[list(shard.sites)] = max(1, int(bond_squared**0.5))
         self.horizon = start_layer
+        self.footprint = LEAST_FOOTPRINT
         self._layer_rate = MovingRate(LAYER_RATE_WINDOW_S)
         self._absorbed: dict[str, RunReport] = {}
         self._reading_done: dict[str, float] = {}  # By node, including those that have left.
@@ -111,7 +113,8 @@ class Progress:
         self._layer_rate.add(self.computed_s, self.slowest)
 
     def chain(self) -> ChainState:
-        return ChainState(self._likely_layers(), self.bonds, self.horizon, self.fills, self.precision_costs)
+        layers, costs = self._likely_layers(), self.precision_costs
+        return ChainState(layers, self.bonds, self.horizon, self.fills, costs, footprint=self.footprint)
 
     def _likely_layers(self) -> Array:
         """A site that crosses a cut to and fro is often in no report, and would seem to lag.
@@ -152,7 +155,8 @@ class Progress:
     ) -> None:
         """Keep the horizon some way ahead of the slowest site. `run_ahead_layers` is the user's wish, if any.
 
-        Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory.
+        Running ahead hides hot spots, but delays checkpoints, and each reading under way holds memory. The
+        state may grow meanwhile, so each node also bounds its own readings (node/readings.py).
         """
         layers_per_s = self.layers_per_s * (UNHINDERED_SPEEDUP if self.slowest >= self.horizon else 1)
         useful_lead = int(np.clip(layers_per_s * RUN_AHEAD_S, *RUN_AHEAD_LAYERS))

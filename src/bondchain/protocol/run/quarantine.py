@@ -6,19 +6,23 @@ different standards of proof:
 
 - A run is *quarantined* on mere suspicion. It then shares no node with another run, which costs only time. It
   is released once it has got past the trouble and has run well for a while, longer each time.
-- A run is *failed* only on evidence. A run is deterministic, so one that is at fault fails at the same place
-  on every machine and never gets past it, while chance strikes anywhere. A run is too large only if it ran
-  out of memory alone, with all the nodes that could help.
+- A run is *failed* only on proof. A run is deterministic, so one that is at fault fails at the same place on
+  every machine and never gets past it, while chance strikes anywhere. But on a sick machine every attempt
+  fails at its first gate. So each further attempt begins with a control (node/control.py). A machine that
+  fails that is no witness, and the run waits for as long as all its machines do.
+- A run is too large only if it ran out of memory alone, with all the nodes that could help, in a layout that
+  was even in bytes (placement/memory.py), and while no other program held the memory that it lacked.
 
 Small gates run in batches, and a batch is a large target for chance. So the layers where a run has just
 failed are run again one gate at a time, and only failures at the very same gate add up.
 
 A kill is evidence only if the kernel says that it was for lack of memory, and the node had used half of its
-own (runtime/recorder.py). Any other kill may come from anybody, and one that comes a fixed time after each
-restart even hits the same gate every time. So those kills, like machines that fall silent or lose power, can
-quarantine a run but never fail it.
+own while other programs left it the rest (runtime/recorder.py). Any other kill may come from anybody, and one
+that comes a fixed time after each restart even hits the same gate every time. So those kills, like machines
+that fall silent or lose power, can quarantine a run but never fail it.
 """
 
+import math
 from collections import Counter
 
 from msgspec import Struct
@@ -27,22 +31,28 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.backoff import Why
 from bondchain.protocol.cluster.roster import KnownNode, Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.failures import Failure, FailureHistory, FailureRecord, ProgramPlace
+from bondchain.protocol.failures import (
+    EVIDENCE,
+    NEGLIGIBLE_SHARE,
+    Failure,
+    FailureHistory,
+    FailureRecord,
+    ProgramPlace,
+)
 from bondchain.protocol.ledger import Run
 from bondchain.protocol.placement.shares import Quarantine
-from bondchain.system.memory import HOW_TO_NEED_LESS
+from bondchain.system.memory import HOW_TO_NEED_LESS, RESERVE_BYTES
 
-FAILURES_KEPT = 8
-# The failures that a run may bring about at the same place each time.
-EVIDENCE = "error", "crash", "oom kill"
+FAILURES_KEPT = 8  # Beside the last control that each sick machine has failed.
 MACHINES_TO_FAIL_RUN = 3  # Or all that there are. Two sick machines are not unheard of.
 REPEATS_TO_FAIL_RUN = 3
 # Other programs may have taken the memory, a lone machine may be sick, and an exception's cause may pass.
 REPEATS_ON_WEAK_EVIDENCE = 5
 FIRST_QUARANTINE_S = 10.0  # It grows fourfold with each quarantine,
 LONGEST_QUARANTINE_S = 3600.0  # up to this.
-LONGEST_BACKOFF_S = 30.0
-AWAY_S = 120.0  # A node that has been silent for longer is not waited for by a run that needs more memory.
+LONGEST_BACKOFF_S = 16.0  # Well below the time in which work must resume once a fault has ended.
+CONTROL_EVERY_S = 4.0  # While there are only sick machines to try. A control costs next to nothing.
+AWAY_S = 120.0  # A node that has been silent for longer, while others of its machine compute, was removed.
 LARGER_BY = 1.1  # A node must have this much more memory than another to be worth a try.
 
 _WHAT_IS_KEPT = "Its checkpoints are kept: submitting it again resumes it."
@@ -53,6 +63,11 @@ class Loss(Struct, frozen=True):
 
     node: str
     failure: Failure | None = None  # None if nothing is known about what the node was doing.
+    was_even: bool = True  # No other cuts would have left the fullest node more memory.
+
+    @property
+    def is_for_memory(self) -> bool:
+        return self.failure is not None and self.failure.kind in ("too large", "oom kill")
 
 
 class LayersReached(Struct, frozen=True):
@@ -74,10 +89,11 @@ class FailureTracker:
         history = run.failure_history
         if not history.is_quarantined:
             return None
-        failed_machines = _machines_to_avoid(history.failures)
+        candidates = self._candidates(run)
+        failed_machines = self._machines_to_avoid(history.failures, candidates)
         avoided = frozenset(
             node.identity.name
-            for node in self._candidates(run)
+            for node in candidates
             if node.identity.machine in failed_machines or not _is_larger(node, history.too_small_bytes)
         )
         occupied = frozenset(name for name, node in self._roster.nodes.items() if node.runs.keys() - {run.id})
@@ -108,12 +124,15 @@ class FailureTracker:
             return
         history = self._with_loss(before, loss, reached)
         kind, reason_to_fail = failure.kind if failure else None, ""
-        if kind == "too large" and before.is_quarantined:  # Only then did it have its nodes to itself.
-            history, reason_to_fail = self._ask_for_more_memory(draft.run, history, granted)
+        if failure and _shows_sickness(history.failures[-1]):
+            if self._roster.machine_of(loss.node) in _sick_machines(before.failures):
+                self._roster.backoff.add(draft.run.id, Why.MAY_FAIL_AGAIN, CONTROL_EVERY_S)
+        elif kind == "too large" and before.has_run_out_of_memory:  # So it was spread, on nodes of its own.
+            history, reason_to_fail = self._ask_for_more_memory(draft.run, history, loss, granted)
         elif kind in EVIDENCE or kind == "crowded":
             repeats = _repeats(history)
             self._back_off(draft.run, len(repeats))
-            if kind in EVIDENCE and self._are_enough(draft.run, repeats):
+            if kind in EVIDENCE and self._are_enough(draft.run, history, repeats):
                 reason_to_fail = _reason_to_fail(repeats)
 
         may_be_the_runs_fault = kind not in (None, "crowded")
@@ -129,8 +148,7 @@ class FailureTracker:
         failures, layers = history.failures, [history.failed_layer, reached.front_layer]
         if loss.failure:
             machine = self._roster.nodes[loss.node].identity.machine
-            record = FailureRecord(loss.failure, loss.node, machine)
-            failures = (*failures, record)[-FAILURES_KEPT:]
+            failures = _with_record(failures, FailureRecord(loss.failure, loss.node, machine))
             layers += [place.last_layer for place in loss.failure.places]
         return replace(
             history,
@@ -140,47 +158,55 @@ class FailureTracker:
             failures=failures,
         )
 
-    def _are_enough(self, run: Run, repeats: list[FailureRecord]) -> bool:
+    def _are_enough(self, run: Run, history: FailureHistory, repeats: list[FailureRecord]) -> bool:
         """Do these failures at one place show that the machines are not the cause?"""
         if not repeats:
             return False
         machine_count = len({record.machine for record in repeats})
         is_weak = repeats[-1].failure.kind != "crash" or machine_count == 1
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_FAIL_RUN
-        return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)
+        return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run, history)
 
-    def _machines_to_fail_run(self, run: Run) -> int:
+    def _machines_to_fail_run(self, run: Run, history: FailureHistory) -> int:
         """On how many machines a run must fail before it is believed to be at fault.
 
-        Two, unless the cluster has only one. And three if that many are at work just now.
+        Two, unless the cluster has only one. And three if that many are at work just now. Sick ones do not
+        count.
         """
         candidates, working = self._candidates(run), {worker.name for worker in self._roster.workers()}
-        known = {node.identity.machine for node in candidates}
-        at_hand = {node.identity.machine for node in candidates if node.identity.name in working}
+        known = {node.identity.machine for node in candidates} - _sick_machines(history.failures)
+        at_hand = known & {node.identity.machine for node in candidates if node.identity.name in working}
         return max(min(2, len(known)), min(MACHINES_TO_FAIL_RUN, len(at_hand)))
 
     def _back_off(self, run: Run, repeat_count: int) -> None:
         """Give a machine that is sick or low on memory the time to recover."""
         if repeat_count > 1:
-            for_s = min(2.0 ** (repeat_count - 2), LONGEST_BACKOFF_S)
+            for_s = min(2.0 ** min(repeat_count - 2, 10), LONGEST_BACKOFF_S)
             self._roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, for_s)
 
     def _ask_for_more_memory(
-        self, run: Run, history: FailureHistory, granted: tuple[str, ...]
+        self, run: Run, history: FailureHistory, loss: Loss, granted: tuple[str, ...]
     ) -> tuple[FailureHistory, str]:
         """For a run that ran out of memory alone: ask for more nodes, and then for larger ones.
 
         Returns its new history and, if there is nothing left to ask for, the reason to fail it.
         """
         record, roster = history.failures[-1], self._roster
-        nodes = [node for node in self._candidates(run) if roster.silence_s(node.identity.name) < AWAY_S]
+        nodes = self._now_or_later(run)
         useful = [node for node in nodes if _is_larger(node, history.too_small_bytes)]
         threads = sum(node.identity.threads for node in nodes if node.identity.name in granted)
         failed_bytes = roster.nodes[record.node].memory_bytes
-        is_one_task = record.failure.needed_bytes > record.failure.held_bytes  # More nodes cannot share it.
+        is_one_task = _is_one_task(record.failure, failed_bytes)
         are_there_more = any(node.identity.name not in granted for node in useful)
         if are_there_more and not is_one_task:
             wider = replace(history, least_threads=max(2 * threads, history.least_threads))
+        elif not (loss.was_even or is_one_task):
+            return (
+                history,
+                "",
+            )  # The sites grew faster than the cuts moved. The next layout knows their sizes.
+        elif record.failure.is_squeezed:
+            wider = history
         elif any(_is_larger(node, failed_bytes) for node in nodes):
             wider = replace(history, too_small_bytes=max(failed_bytes, history.too_small_bytes))
         else:
@@ -190,8 +216,46 @@ class FailureTracker:
                 f"  To fix: {HOW_TO_NEED_LESS} {_WHAT_IS_KEPT}"
             )
         if wider == history:  # What it asked for last time is not to be had just now.
-            roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S)
+            absent = sorted({node.identity.machine for node in useful if node.identity.name not in granted})
+            hint = f". It may need the memory of {', '.join(absent[:8])}" if absent else ""
+            roster.backoff.add(run.id, Why.MAY_FAIL_AGAIN, LONGEST_BACKOFF_S, hint)
         return wider, ""
+
+    def _now_or_later(self, run: Run) -> list[KnownNode]:
+        """The nodes whose memory the run could have. A machine that is off or drained may come back."""
+        roster = self._roster
+        nodes = [
+            node
+            for node in roster.nodes.values()
+            if node.identity.threads
+            and node.identity.arithmetic == run.arithmetic
+            and roster.declared.get(node.identity.machine) not in ("gone", "revoked")
+        ]
+        present = {node.identity.machine for node in nodes if roster.responsive(node.identity.name)}
+        return [
+            node
+            for node in nodes
+            if node.identity.machine not in present or roster.silence_s(node.identity.name) < AWAY_S
+        ]
+
+    def _machines_to_avoid(
+        self, failures: tuple[FailureRecord, ...], candidates: list[KnownNode]
+    ) -> set[str]:
+        """Trying elsewhere tells a sick machine from a harmful run. A single kill is too common to count."""
+        kill_counts = Counter(record.machine for record in failures if record.failure.kind == "killed")
+        avoided = _sick_machines(failures) | {machine for machine, count in kill_counts.items() if count > 1}
+        for record in failures:
+            failure = record.failure
+            if failure.kind in EVIDENCE or (failure.is_squeezed and _is_one_task(failure)):
+                avoided.add(record.machine)
+        # If all that answer are avoided, the sick ones are tried in turn, since any may be the first to heal.
+        answering = {
+            each.identity.machine for each in candidates if self._roster.responsive(each.identity.name)
+        }
+        if answering <= avoided and failures and _shows_sickness(failures[-1]):
+            last_failed = {record.machine: place for place, record in enumerate(failures)}
+            avoided -= set(sorted(answering, key=last_failed.__getitem__)[:1])
+        return avoided
 
     def _candidates(self, run: Run) -> list[KnownNode]:
         """The nodes that could compute for the run, whether or not they answer just now."""
@@ -226,7 +290,8 @@ def why_quarantined(history: FailureHistory) -> str:
 
 def suspect_layers(history: FailureHistory) -> tuple[int, int]:
     """The start and stop of the layers whose gates and readings the next attempt must run one at a time."""
-    failures = [record.failure for record in history.failures if record.failure.kind != "killed"]
+    failures = [record.failure for record in history.failures if not record.failure.is_of_control]
+    failures = [failure for failure in failures if failure.kind != "killed"]
     places = [place for failure in failures[-1:] for place in failure.places if place.work != "load"]
     if not places:
         return 0, 0
@@ -236,7 +301,8 @@ def suspect_layers(history: FailureHistory) -> tuple[int, int]:
 def _repeats(history: FailureHistory) -> list[FailureRecord]:
     """The failures that are like the newest one, itself included."""
     newest = history.failures[-1].failure
-    alike = [record for record in history.failures if record.failure.kind == newest.kind]
+    of_run = (record for record in history.failures if not _shows_sickness(record))
+    alike = [record for record in of_run if record.failure.kind == newest.kind]
     if newest.kind == "crowded":
         return alike
     if not newest.places:
@@ -258,11 +324,33 @@ def _failures_at(place: ProgramPlace, records: list[FailureRecord]) -> list[Fail
     return batches[-1:] + exact
 
 
-def _machines_to_avoid(failures: tuple[FailureRecord, ...]) -> set[str]:
-    """Trying elsewhere tells a sick machine from a harmful run. A single kill is too common to count."""
-    kill_counts = Counter(record.machine for record in failures if record.failure.kind == "killed")
-    killed_again = {machine for machine, count in kill_counts.items() if count > 1}
-    return killed_again | {record.machine for record in failures if record.failure.kind in EVIDENCE}
+def _with_record(failures: tuple[FailureRecord, ...], new: FailureRecord) -> tuple[FailureRecord, ...]:
+    """A machine that fails a control takes back all that it has said against the run.
+
+    One that gets past the control, and then fails in the run's own work, is no longer known to be sick.
+    """
+
+    def still_counts(old: FailureRecord) -> bool:
+        is_taken_back = _shows_sickness(new) and old.failure.kind in EVIDENCE
+        return old.machine != new.machine or not (_shows_sickness(old) or is_taken_back)
+
+    records = [*filter(still_counts, failures), new]
+    too_old = [place for place, record in enumerate(records) if not _shows_sickness(record)][:-FAILURES_KEPT]
+    return tuple(record for place, record in enumerate(records) if place not in too_old)
+
+
+def _shows_sickness(record: FailureRecord) -> bool:
+    return record.failure.is_of_control and record.failure.kind in (*EVIDENCE, "killed")
+
+
+def _sick_machines(failures: tuple[FailureRecord, ...]) -> set[str]:
+    return {record.machine for record in failures if _shows_sickness(record)}
+
+
+def _is_one_task(failure: Failure, node_bytes: float = math.inf) -> bool:
+    """Is it a single task that does not fit? More nodes cannot share that."""
+    is_nearly_all = failure.held_bytes < NEGLIGIBLE_SHARE * failure.needed_bytes
+    return is_nearly_all or failure.needed_bytes + RESERVE_BYTES > node_bytes
 
 
 def _is_larger(node: KnownNode, size_bytes: int) -> bool:

@@ -13,7 +13,8 @@ import numpy as np
 from bondchain.mps.cost import gate_cost_s
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.ledger import AttemptPlan, PendingCheckpoint, Spec
-from bondchain.protocol.messages import Identity, Retention
+from bondchain.protocol.messages import Retention
+from bondchain.protocol.placement.speeds import Worker
 from bondchain.protocol.run.participants import Reports
 from bondchain.protocol.run.progress import Progress
 
@@ -39,7 +40,7 @@ class RunAhead:
         self.most_lead_layers = LEAST_LEAD_LAYERS  # For the horizon.
         self.failed_tries = 0  # Checkpoints in a row for which retained values were missing.
 
-    def revise(self, plan: AttemptPlan, nodes: list[Identity], progress: Progress, saved_layer: int) -> None:
+    def revise(self, plan: AttemptPlan, nodes: list[Worker], progress: Progress, saved_layer: int) -> None:
         """Choose the layers at which these nodes retain values, and how far sites may run ahead."""
         needed_from = self._lowest_needed_layer(plan, progress)
         if not nodes:

@@ -1,0 +1,92 @@
+"""How many bytes of a run's sites each node has room for, and the layout that is even in bytes.
+
+Beside its sites a node holds a checkpoint's copy of them, the readings under way (node/readings.py), the old
+values that it retains (node/retained.py), and the workspace of its tasks. A *footprint* is what the first
+three take for each byte of the sites.
+
+All that is a model. A run that has run out of memory all the same is *spread*: each of its nodes gets the
+same share of its memory filled, whatever that does to the speed. Only if that layout runs out too is the run
+too large for these nodes.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from bondchain.mps.cost import workspace_bytes
+from bondchain.mps.program import Program
+from bondchain.mps.tensor import Array
+from bondchain.protocol.layout import Layout
+from bondchain.protocol.placement.partition import Partitioner, range_sums
+from bondchain.protocol.placement.speeds import Worker
+from bondchain.readout.request import Request, reading_layers
+from bondchain.system.memory import RESERVE_BYTES
+
+LEAST_FOOTPRINT = 2.0  # The sites, and a checkpoint's copy of each.
+MOST_MEMORY_FACTOR = 3.0  # Of a reading with entropies; any other has 1 less. See `Reading.memory_factor`.
+PLANNED_SHARE = 0.8  # Of a node's memory. The rest is for retained values, further readings and their walks.
+WALKS_SHARE, SPREAD_WALKS_SHARE = 1 / 16, 1 / 128  # Of a node's memory.
+UNEVEN = 1.05  # A spread run's cuts move once a node is this many times as full as it need be.
+
+
+def footprint_of(program: Program, request: Request) -> float:
+    """The sites, and what a reading adds. One that is not the last keeps its copy while the gates go on.
+
+    Making the plan of the reading could take the leader seconds, so this goes by the most that one can add.
+    """
+    has_series = len(reading_layers(request, program.header)) > 1
+    return LEAST_FOOTPRINT + MOST_MEMORY_FACTOR - (not request.entropies) + has_series
+
+
+def walks_bytes(workers: Sequence[Worker], is_spread: bool) -> int:
+    """What the walks of a reading may carry at once. They may all come to wait on the smallest node."""
+    share = SPREAD_WALKS_SHARE if is_spread else WALKS_SHARE
+    return int(share * min(worker.memory_bytes for worker in workers))
+
+
+def most_state_bytes(site_count: int, max_bond: int) -> int:
+    """A bond can at most double with each site from the nearer end of the chain."""
+    from_left = np.arange(site_count + 1)
+    from_nearer_end = np.minimum(from_left, from_left[::-1])
+    bonds = np.minimum(2.0 ** np.minimum(from_nearer_end, 30), max_bond)
+    return int(32 * bonds[:-1] @ bonds[1:])
+
+
+def rooms_bytes(workers: Sequence[Worker], sizes: Array, widest_bond: int, footprint: float) -> Array:
+    """By worker: the bytes of sites that it may hold. If the state does not fit, all are overfilled alike.
+
+    Each also gets room for one more site, so that whole sites can always be fitted in.
+    """
+    memory, threads = np.array([(worker.memory_bytes, worker.threads) for worker in workers], float).T
+    free = memory - RESERVE_BYTES - threads * workspace_bytes(widest_bond, widest_bond)
+    rooms = PLANNED_SHARE / footprint * np.maximum(free, memory / 4) + 1
+    return np.asarray(rooms * max(1.0, 1.1 * sizes.sum() / rooms.sum()) + sizes.max())
+
+
+def even_cuts(workers: Sequence[Worker], sizes: Array) -> list[int]:
+    """The cuts that leave the fullest of these nodes as empty as can be."""
+    unlimited = np.full(len(workers), np.inf)
+    return Partitioner(sizes, np.zeros(len(sizes) - 1), sizes, _memory_bytes(workers), unlimited).best()
+
+
+def is_even(layout: Layout, workers: Sequence[Worker], sizes: Array) -> bool:
+    """Could the fullest node be little emptier? A worker that the layout leaves out counts as empty."""
+    workers = in_order_of(layout, workers)
+    if not layout.by_node.keys() <= {worker.name for worker in workers}:
+        return False
+    cuts = [0, *(each.stop for each in layout.ranges)]
+    cuts += cuts[-1:] * (len(workers) - len(layout.ranges))
+    present, best = (
+        range_sums(sizes, each) / _memory_bytes(workers) for each in (cuts, even_cuts(workers, sizes))
+    )
+    return bool(present.max() <= UNEVEN * best.max())
+
+
+def in_order_of(layout: Layout | None, workers: Sequence[Worker]) -> list[Worker]:
+    """First those that the layout uses, from left to right, so that few sites have to move."""
+    places = {each.node: place for place, each in enumerate(layout.ranges if layout else ())}
+    return sorted(workers, key=lambda worker: (places.get(worker.name, len(places)), worker.place_in_line()))
+
+
+def _memory_bytes(workers: Sequence[Worker]) -> Array:
+    return np.array([max(1, worker.memory_bytes) for worker in workers], float)
