@@ -10,6 +10,7 @@ from bondchain.protocol.run.controller import RunController
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
 from tests.simulation.harm.poison import DEATHS, HARMS, Poison, Poisoner
+from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher
 from tests.simulation.harness.processes import NodeProcess
 from tests.simulation.harness.scripted import scene
@@ -237,3 +238,14 @@ def test_one_exception_in_the_leader_costs_only_time(monkeypatch, step):
         researchers = bystanders(cluster, 2)
         finish(cluster, lambda: all(each.is_content for each in researchers))
         assert left == [0]
+
+
+@pytest.mark.parametrize("series", [None, 8], ids=["the last reading", "a series"])
+def test_two_runs_that_take_turns_end_though_a_reading_outlasts_a_turn(monkeypatch, series):
+    monkeypatch.setattr("tests.simulation.harness.processes.READING_S", 1.0)
+    with scene(machine_count=1) as cluster, constants_set_to({"TURN_S": 2.0}):
+        workload = Workload(8, brickwork(8, 16), Request(shots=2000, seed=1, every_layers=series))
+        both = [begin(cluster, Researcher(cluster, workload, who, Tuning())) for who in ("ada", "bo")]
+        cluster.crash(cluster.until(lambda: computing_nodes(cluster))[0])
+        cluster.until(lambda: any(record_of(cluster, each).failure_history.is_quarantined for each in both))
+        cluster.until(lambda: all(each.is_content for each in both), within_s=600)

@@ -27,12 +27,13 @@ def test_no_machine_has_room_for_everything():
             "sys/fs/cgroup/job/step/memory.max": "max\n",
             "sys/fs/cgroup/job/memory.max": f"{500 * MIB}\n",
             "sys/fs/cgroup/job/memory.current": f"{400 * MIB}\n",
-            "sys/fs/cgroup/job/memory.stat": f"anon 1\ninactive_file {300 * MIB}\n",
+            "sys/fs/cgroup/job/memory.stat": f"anon 1\ninactive_file {100 * MIB}\nactive_file {200 * MIB}\n",
         },
         {
             "proc/self/cgroup": "5:cpu:/other\n4:memory:/hidden/by/the/container\n",
             "sys/fs/cgroup/memory/memory.limit_in_bytes": f"{500 * MIB}\n",
-            "sys/fs/cgroup/memory/memory.usage_in_bytes": f"{100 * MIB}\n",
+            "sys/fs/cgroup/memory/memory.usage_in_bytes": f"{400 * MIB}\n",
+            "sys/fs/cgroup/memory/memory.stat": f"total_active_file {300 * MIB}\n",
         },
     ],
     ids=["v2", "v1"],
@@ -132,3 +133,19 @@ def test_kills_for_memory_are_counted_in_the_own_control_group_or_else_the_machi
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
     assert memory.oom_kill_count(tmp_path) == count
+
+
+@pytest.mark.parametrize(
+    ("used_mib", "sibling_mib", "is_squeezed"),
+    [(2700, 0, True), (3600, 0, False), (2700, 2700, True), (2700, 4000, False)],
+)
+def test_running_out_below_the_nodes_share_is_not_the_runs_fault(
+    machine, monkeypatch, used_mib, sibling_mib, is_squeezed
+):
+    """Unless it is another node that has borrowed the rest."""
+    budget, machine.room = Budget(4096 * MIB), 10 * MIB
+    monkeypatch.setattr(memory, "total_bytes", lambda: 8192 * MIB)
+    monkeypatch.setattr(memory, "_resident_bytes", lambda: used_mib * MIB)
+    monkeypatch.setattr(memory, "_largest_sibling_bytes", lambda: sibling_mib * MIB)
+    assert budget.refusal(20 * MIB).is_squeezed == is_squeezed
+    assert budget.is_half_used() != is_squeezed

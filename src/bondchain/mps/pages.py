@@ -8,6 +8,7 @@ import struct
 import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from typing import TypeVar
 
 import numpy as np
 import xxhash
@@ -29,6 +30,9 @@ _HASHES = struct.Struct("<QQ")  # The first history, and the checksum of the pag
 _AXIS_BYTES = 3 * 8
 # The hashes, up to three words for each step, and an axis before and after each.
 MAX_PAGE_BYTES = _HASHES.size + 3 * 4 * LONG_PAGE_STEPS + _AXIS_BYTES * (LONG_PAGE_STEPS + 1)
+FEWEST_CACHED = 5  # A node places a few sites together, and comes back to the page of each several times.
+
+Key = TypeVar("Key")
 
 
 class Page(Struct, frozen=True, gc=False):
@@ -43,6 +47,20 @@ class Page(Struct, frozen=True, gc=False):
     stops: tuple[int, ...] = ()  # The layers of the recipes that need their sites, and so leave the kernel.
     recipe_bytes: int = 0  # Of their table in the file, once it is inflated.
     opening_s: float = 0.0  # What they should take to decode and to draw.
+
+
+class PageCache(dict[Key, Page]):
+    """Pages, oldest first. Its owner must hold a lock to add one."""
+
+    recipe_bytes = 0  # Of all its pages.
+
+    def add(self, key: Key, page: Page, most_pages: int, most_recipe_bytes: int) -> None:
+        if key in self:
+            self.recipe_bytes -= self.pop(key).recipe_bytes
+        self[key] = page
+        self.recipe_bytes += page.recipe_bytes
+        while len(self) > most_pages or (self.recipe_bytes > most_recipe_bytes and len(self) > FEWEST_CACHED):
+            self.recipe_bytes -= self.pop(next(iter(self))).recipe_bytes
 
 
 def history_after(history: int, layers: Array, bonds: Array) -> int:

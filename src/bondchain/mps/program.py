@@ -27,7 +27,7 @@ from bondchain.mps.charges import Symmetry
 from bondchain.mps.dynamic import table as recipe_table
 from bondchain.mps.dynamic.drawing import Trajectory, drawn_ahead
 from bondchain.mps.dynamic.recipes import NO_RECIPE, Recipe
-from bondchain.mps.pages import Page, history_after
+from bondchain.mps.pages import Page, PageCache, history_after
 from bondchain.mps.site import Site
 from bondchain.mps.tensor import Array
 from bondchain.mps.travel import SPEED_BANDS, Speed, band_speeds
@@ -35,7 +35,8 @@ from bondchain.mps.wiring import Wiring
 
 MAGIC = b"bondchain program 1\n"
 CACHED_PAGES = 2048
-CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more. Decoded, they take about 4 times that.
+CACHED_RECIPE_BYTES = 2**28  # Fewer pages are kept if they have more.
+DECODED_RECIPE_FACTOR = 16  # A number that takes two bytes in the file may take 32 in memory.
 CENSUS_CELLS = 2**18  # 174 bands of layers at 1,500 sites, read in a few milliseconds.
 # An open program's index is in memory, and it compresses a thousandfold. These keep it below 100 MiB.
 MAX_LAYERS = 10**7
@@ -138,7 +139,8 @@ class Program:
 
     def __init__(self, file: IO[bytes]) -> None:
         self._file, self._lock = file, threading.Lock()
-        self._pages: dict[int, Page] = {}  # The one that each site last needed, oldest first.
+        self._pages = PageCache[int]()  # The one that each site last needed.
+        self.most_cached_bytes = DECODED_RECIPE_FACTOR * CACHED_RECIPE_BYTES  # A small node lowers it.
         self._size = size = file.seek(0, 2)
         if size < len(MAGIC) + 8 or self._read(0, len(MAGIC)) != MAGIC:
             raise Corrupt("not a bondchain program")
@@ -157,7 +159,7 @@ class Program:
         self._first_pages = np.concatenate([[0], np.cumsum(self.step_counts // self.page_steps + 1)])
         if not self._is_consistent():
             raise Corrupt("the program's index contradicts itself")
-        self.trajectory, self._shared_pages = Trajectory(), dict[tuple[int, int], Page]()
+        self.trajectory, self._shared_pages = Trajectory(), PageCache[tuple[int, int]]()
         self.opening_s = 0.0  # The sum over the pages that were opened. A node limits how fast it may rise.
         self._matrix_count = (self._page_offsets.item(0) - len(MAGIC)) // _MATRIX_BYTES
 
@@ -184,7 +186,7 @@ class Program:
         if not self.is_dynamic:
             return self
         other = copy(self)
-        other.trajectory, other._pages = Trajectory(seed or 0, number), {}
+        other.trajectory, other._pages = Trajectory(seed or 0, number), PageCache()
         return other
 
     def page(self, site: int, clock: int) -> Page:
@@ -200,12 +202,14 @@ class Program:
             self._remember(self._pages, site, page)
         return page
 
-    def _remember(self, cache: dict[Any, Page], key: object, page: Page) -> None:
+    @property
+    def cached_bytes(self) -> int:
+        """The most that its decoded recipes take."""
+        return DECODED_RECIPE_FACTOR * self._pages.recipe_bytes
+
+    def _remember(self, cache: PageCache[Any], key: object, page: Page) -> None:
         with self._lock:
-            cache.pop(key, None)
-            cache[key] = page
-            while len(cache) > min(CACHED_PAGES, CACHED_RECIPE_BYTES // max(1, page.recipe_bytes)):
-                del cache[next(iter(cache))]
+            cache.add(key, page, CACHED_PAGES, self.most_cached_bytes // DECODED_RECIPE_FACTOR)
 
     def next_step(self, site: Site) -> tuple[int, int]:
         """The layer and bond of the site's next gate; (depth, its own index) if it has had them all."""

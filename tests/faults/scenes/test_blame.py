@@ -141,6 +141,24 @@ def test_a_node_that_is_short_of_memory_costs_only_time(tmp_path: Path) -> None:
         assert "m1-0: out of memory" in s.wait_for_event("restart")["reason"]
 
 
+@pytest.mark.parametrize(("point", "action"), [("task", "raise"), ("task", "oom kill"), ("readout", "crash")])
+def test_a_run_waits_while_its_only_machine_is_sick(tmp_path: Path, point: str, action: str) -> None:
+    with neighbours(tmp_path, ["m0"]) as s:
+        [run], s.bystanders = s.bystanders, []
+        s.traps.arm(point, action, once=False)
+        s.traps.remove("hold")
+
+        def is_past_any_verdict() -> bool:
+            status = s.wait_for(run, "paused", "failed")
+            assert status["state"] == "paused", status["reason"]
+            return bool(status["attempt"] >= 7 and "the machine is at fault" in status["reason"])
+
+        wait_for("seven attempts", is_past_any_verdict)
+        s.traps.remove(point)
+        s.assert_finishes(run, JOB)
+        s.traps.put("hold", layer=60)
+
+
 def test_a_task_that_raises_once_costs_only_time(tmp_path: Path) -> None:
     with scene(tmp_path) as s:
         saved = s.save_at(40)

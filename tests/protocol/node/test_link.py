@@ -6,6 +6,7 @@ from bondchain.mps.site import Site, zero_site
 from bondchain.mps.tensor import BlockTensor
 from bondchain.protocol.messages import SiteBatch, TrackedSite
 from bondchain.protocol.node.link import ASK_AFTER_S, SLOWEST_BYTES_PER_S, Link
+from bondchain.runtime.net.peers import QUEUED_PACKETS
 
 
 def payload(index):
@@ -86,3 +87,13 @@ def test_every_payload_arrives_exactly_once_whatever_the_network_does(moves):
             deliver(*wire.pop(0), now_s)
     assert tuple(map(sorted, delivered)) == sent
     assert all(end.settled for end in ends)
+
+
+def test_a_move_of_very_many_payloads_never_overflows_a_peers_queue():
+    sender, receiver, count, delivered = Link(), Link(), 3 * QUEUED_PACKETS, 0
+    wire = [packet for _ in range(count) if (packet := sender.send(payload(0), 0.0))]
+    while wire:
+        assert len(wire) < QUEUED_PACKETS and not sender.has_delivered(count)
+        delivered += sum(receiver.receive(packet, 0.0)[0] is not None for packet in wire)
+        wire = sender.receive(receiver.tick(0.0), 0.0)[1]
+    assert delivered == count and sender.settled and sender.has_delivered(count)

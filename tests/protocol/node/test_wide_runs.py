@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from bondchain.mps import program as program_module
+from bondchain.mps.dynamic.expressions import Formula
 from bondchain.mps.dynamic.recipes import MAX_ACTIONS, MAX_OUTCOMES, Recipe
 from bondchain.mps.program import Program
 from bondchain.protocol.effects import Send, Tick
@@ -75,6 +76,18 @@ def test_pages_with_much_noise_are_opened_a_few_at_a_time(tmp_path, monkeypatch)
         node.handle(event)
         assert len(opened) - opened_before <= FEW
     assert len(opened) >= SITES // 2
+
+
+def test_decoded_recipes_keep_to_a_share_of_the_nodes_memory_and_count_as_held(tmp_path):
+    chain, memory_bytes = Chain(SITES), 2**24
+    recipe = Recipe((chain.action(on_left([X]), condition=Formula("|", (0,) * 5000)),))
+    for bond in [*range(0, SITES - 1, 2), *range(1, SITES - 1, 2)]:
+        chain.gate(bond, recipe=recipe)
+    node, events = loaded_node(tmp_path, chain.to_bytes(), memory_bytes)
+    for event in events:
+        node.handle(event)
+    [share] = node.run_shares.values()
+    assert memory_bytes / 16 < share.held_bytes() < memory_bytes / 4
 
 
 ONCE_STUCK = [(1060, 2), (1099, 4)]

@@ -19,6 +19,7 @@ class Shape:
     rack_count: int = 0  # Machines are dealt into them in turn. With 0, none names a rack.
     threads: tuple[int, ...] = (1,)  # Each node draws one of these.
     memory_bytes: int = 2**32
+    can_fill_memory: bool = False  # A node refuses its tasks while its runs hold more than that.
     coordinator_count: int = 1
     fixed_ports: bool = True  # If not, a node has a new address in each of its lives.
     grace_s: float = 3.0
@@ -50,6 +51,7 @@ class Machine:
     free_bytes: int = 2**40
     wall_offset_s: float = 0.0
     has_refused_an_upload: bool = False
+    others_bytes: int = 0  # What other programs hold of each of its nodes' memory, if that can be filled.
     sickness: str | None = None  # What every task does here; see harm/poison.py.
     deaths: dict = field(default_factory=dict)  # What its supervisor knows of each node that has just died.
 

@@ -7,6 +7,7 @@ from functools import partial
 from itertools import count
 from random import Random
 
+from bondchain.errors import OutOfMemory
 from bondchain.protocol.effects import Commit, Committed, Deposed, Elected, LogBug, Send, Tick
 from bondchain.protocol.failures import Death
 from bondchain.protocol.leader.coordinator import Coordinator
@@ -242,8 +243,21 @@ class NodeProcess(Process):
             result = error_of(harm, self.cluster.shape.memory_bytes)
             self._was_refused_memory |= harm == "finds no memory"
             self.cluster.observer.see_inflicted(result)
+        elif self.cluster.shape.can_fill_memory:
+            result = self._refusal() or result
         del self.tasks_under_way[task]
         self.feed(TaskDone(task, result, took_s))
+
+    def _refusal(self):
+        limit_bytes, others_bytes = self.cluster.shape.memory_bytes, self.machine.others_bytes
+        held_bytes = sum(share.held_bytes() for share in self.core.run_shares.values())
+        if held_bytes + others_bytes <= limit_bytes:
+            return None
+        refusal = OutOfMemory(1, 0, limit_bytes, is_low_on_memory=False)
+        if held_bytes <= limit_bytes:
+            refusal = OutOfMemory(1, 0, limit_bytes, is_low_on_memory=False, is_squeezed=True)
+        self.cluster.observer.see_inflicted(refusal)
+        return refusal
 
     def _harm_from(self, task, result):
         poison = self.cluster.observer.poison_of(task.place.run)

@@ -5,11 +5,12 @@ has, and *echoes* the newest transmission that it has seen. A payload is sent ag
 has seen a later transmission, but lacks this payload. A timer could not tell a lost site from half a gigabyte
 on its way. When the peer is quiet, an empty packet asks for that evidence.
 
-Nothing here limits how much may wait in a link. Each site is in at most one link, once, and the walks of a
-reading take turns (readout/reading.py).
+Only a *window* of payloads is on the wire at once, and the rest wait their turn. So a move of very many sites
+neither overflows a socket's queue, nor keeps either node from answering. Nothing here limits how much may
+wait: each site is in at most one link, once, and the walks of a reading take turns (readout/reading.py).
 """
 
-from collections import defaultdict
+from collections import OrderedDict, defaultdict, deque
 
 from msgspec import Struct
 
@@ -19,6 +20,7 @@ from bondchain.protocol.node.context import AttemptContext
 
 ASK_AFTER_S = 0.2  # Far above a round trip; asking early only costs a small packet.
 SLOWEST_BYTES_PER_S = 2e6  # A link that is at least this fast is never called silent.
+WINDOW_PAYLOADS = 1024  # Encoding so many takes about one tick.
 
 
 class _Unacknowledged(Struct):
@@ -33,7 +35,9 @@ class Link:
         self.sent = self.sent_at_last_move = 0  # How many payloads.
         self.received = 0  # All payloads up to this number have come,
         self._also_received: set[int] = set()  # and these.
-        self._unacknowledged: dict[int, _Unacknowledged] = {}  # By number.
+        # By number, in the order of their last transmissions.
+        self._unacknowledged: OrderedDict[int, _Unacknowledged] = OrderedDict()
+        self._unsent: deque[Payload] = deque()  # The last few of those `sent`, while the window is full.
         self._transmission = self._echo = 0  # Our newest, and the peer's.
         self._owes_reply = False
         self._answered_s = self._asked_s = 0.0
@@ -44,17 +48,19 @@ class Link:
 
     def has_delivered(self, count: int) -> bool:
         """Has the peer acknowledged the first so many payloads?"""
-        return all(number > count for number in self._unacknowledged)
+        are_all_on_the_wire = count <= self.sent - len(self._unsent)
+        return are_all_on_the_wire and all(number > count for number in self._unacknowledged)
 
-    def send(self, payload: Payload, now_s: float) -> Packet:
+    def send(self, payload: Payload, now_s: float) -> Packet | None:
+        """None if the payload must wait for room in the window."""
         if self.settled:
             self._answered_s = now_s
         self.sent += 1
-        self._unacknowledged[self.sent] = _Unacknowledged(payload)
-        return self._transmit(self.sent)
+        self._unsent.append(payload)
+        return self._transmit_next() if len(self._unacknowledged) < WINDOW_PAYLOADS else None
 
     def receive(self, packet: Packet, now_s: float) -> tuple[Payload | None, list[Packet]]:
-        """Return the packet's payload if it is new, and the packets that must be sent again."""
+        """Return the packet's payload if it is new, and the packets that must be sent now."""
         self._echo = max(self._echo, packet.transmission)
         self._owes_reply |= packet.wants_reply
         is_new = packet.number > self.received and packet.number not in self._also_received
@@ -64,14 +70,19 @@ class Link:
                 self.received += 1
                 self._also_received.remove(self.received)
 
-        again = []
-        for number, waiting in list(self._unacknowledged.items()):
-            if number <= packet.received or number in packet.also_received:
+        due, also_received, newest = [], set(packet.also_received), self._transmission
+        while self._unacknowledged:
+            number, waiting = next(iter(self._unacknowledged.items()))
+            if number <= packet.received or number in also_received:
                 del self._unacknowledged[number]
                 self._answered_s = now_s
-            elif waiting.transmission < packet.echo:
-                again.append(self._transmit(number))
-        return (packet.payload if is_new else None), again
+            elif waiting.transmission < min(packet.echo, newest):
+                due.append(self._transmit(number))
+            else:
+                break  # The peer had seen nothing later than this.
+        while self._unsent and len(self._unacknowledged) < WINDOW_PAYLOADS:
+            due.append(self._transmit_next())
+        return (packet.payload if is_new else None), due
 
     def tick(self, now_s: float) -> Packet | None:
         """An empty packet, if the peer has been quiet for too long or is waiting for our acknowledgement."""
@@ -87,7 +98,13 @@ class Link:
         size = sum(size_bytes(waiting.payload) for waiting in self._unacknowledged.values())
         return max(0.0, now_s - self._answered_s - size / SLOWEST_BYTES_PER_S)
 
+    def _transmit_next(self) -> Packet:
+        number = self.sent - len(self._unsent) + 1
+        self._unacknowledged[number] = _Unacknowledged(self._unsent.popleft())
+        return self._transmit(number)
+
     def _transmit(self, number: int) -> Packet:
+        self._unacknowledged.move_to_end(number)
         waiting = self._unacknowledged[number]
         packet = self._packet(number, waiting.payload, wants_reply=True)
         waiting.transmission = packet.transmission
@@ -136,7 +153,8 @@ class Links:
 
     def send(self, name: str, payload: Payload) -> None:
         peer = name, self._attempt.plan.participants[name].joined
-        self._post(peer, self.by_peer[peer].send(payload, self._clock.now_s))
+        if packet := self.by_peer[peer].send(payload, self._clock.now_s):
+            self._post(peer, packet)
 
     def open(self, envelope: Envelope) -> Payload | None:
         """The envelope's payload, if it has one that is new and meant for us."""
@@ -146,8 +164,8 @@ class Links:
             return None  # From before a restart: that history no longer exists.
         if not self._takes_part(*peer):
             return None  # It left only after we had acknowledged all its payloads.
-        payload, again = self.by_peer[peer].receive(envelope.packet, self._clock.now_s)
-        for packet in again:
+        payload, due = self.by_peer[peer].receive(envelope.packet, self._clock.now_s)
+        for packet in due:
             self._post(peer, packet)
         return payload
 

@@ -9,7 +9,7 @@ by itself, in three steps:
 3. Changes to a running run's nodes are delayed, as they may not last (steadiness.py).
 
 A quarantined run instead gets whole nodes, and all other runs share the rest. If there are too few nodes for
-that, they take turns.
+that, they take turns. No turn ends in a reading with which the next would have to begin again.
 """
 
 import math
@@ -59,6 +59,7 @@ class Scheduler:
 
         grants: Grants = {}
         had_turn = {run for run, started_s in self._started_s.items() if now_s - started_s >= TURN_S}
+        had_turn -= {claim.run for claim in claims if claim.would_lose_reading}
         for group, nodes in groups.items():
             shares = ThreadShares(queues[group], nodes, self._past_use, had_turn).divide()
             if any(claim.quarantine for claim in shares):
@@ -152,14 +153,18 @@ class PickingOrder:
     def __init__(self) -> None:
         self._line: list[str] = []
         self._head_since_s = 0.0
+        self._awaited: set[str] | None = None  # The runs that have been reading since the turn was over.
 
-    def order(self, parties: list[str], now_s: float) -> list[str]:
+    def order(self, parties: list[str], reading: set[str], now_s: float) -> list[str]:
+        """The runs that are `reading` when a turn is over may finish that first."""
         line = [party for party in self._line if party in parties]
         line += [party for party in parties if party not in line]
         if line[:1] != self._line[:1] or len(line) == 1:
-            self._head_since_s = now_s
+            self._head_since_s, self._awaited = now_s, None
         elif now_s - self._head_since_s >= TURN_S:
-            line, self._head_since_s = [*line[1:], line[0]], now_s
+            self._awaited = reading if self._awaited is None else self._awaited & reading
+            if not self._awaited:
+                line, self._head_since_s, self._awaited = [*line[1:], line[0]], now_s, None
         self._line = line
         return line
 
@@ -170,7 +175,8 @@ def _assign_apart(
     """Give each quarantined run nodes of its own, and the other runs those that are left."""
     quarantined = {claim.run: claim for claim in shares if claim.quarantine}
     other_runs = {claim: share for claim, share in shares.items() if not claim.quarantine}
-    line = picking.order([*quarantined, OTHER_RUNS] if other_runs else [*quarantined], now_s)
+    reading = {claim.run for claim in shares if claim.nodes and claim.would_lose_reading}
+    line = picking.order([*quarantined, OTHER_RUNS] if other_runs else [*quarantined], reading, now_s)
     may_need_every_node = any(claim.quarantine and claim.quarantine.least_threads for claim in shares)
     if len(workers) > 1 and not may_need_every_node:
         if len(line) <= len(workers):

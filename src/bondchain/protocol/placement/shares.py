@@ -50,6 +50,9 @@ class Claim(Struct, frozen=True):
     is_reading: bool = False  # Only its last reading is left, which ends sooner than its state could move.
     unused: frozenset[str] = frozenset()  # Those of its nodes that hold none of its sites.
     work_left_s: float = math.inf  # On one core, as far as can be told.
+    would_lose_reading: bool = (
+        False  # A reading cannot be saved in parts, and its next turn would begin with it.
+    )
 
     @property
     def is_small(self) -> bool:

@@ -253,10 +253,11 @@ class RunController(Controller):
             progress.measure_pace()
             self._time_left.observe()
 
+        readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
+        self._is_in_first_reading = readings[0] <= plan.start_layer and not saved.is_read
         owners = self._roster.as_workers(plan.layout.by_node)
         self._run_ahead.revise(plan, owners, progress, saved.newest_layer)
         if self.state is not RunState.SUSPENDING:
-            readings = self._checkpoints.unsaved_readings(saved) or [self._program.depth]
             progress.advance_horizon(
                 run.spec.tuning.run_ahead_layers,
                 unsaved_readings=readings[:1] if run.failure_history.has_run_out_of_memory else readings,
@@ -270,10 +271,12 @@ class RunController(Controller):
         now_s = self._roster.clock.now_s
         if now_s - self._sized_s >= RECONSIDER_SIZE_S:
             self._useful_threads, self._sized_s = self.balancer.useful_threads(self.progress.chain()), now_s
+        is_reading = run.plan is not None and self.balancer.is_reading(self.progress.chain())
         return replace(
             self._claim(run, self._useful_threads, self.balancer.work_left_s),
             state_bytes_bound=self._state_bytes_bound,
-            is_reading=run.plan is not None and self.balancer.is_reading(self.progress.chain()),
+            is_reading=is_reading,
+            would_lose_reading=is_reading or (run.plan is not None and self._is_in_first_reading),
         )
 
     # What orders and status ask.
@@ -363,7 +366,8 @@ class RunController(Controller):
         self._tracked_attempt, now_s = attempt, self._roster.clock.now_s
         self.progress = Progress(self._program.site_count, layer, shards, now_s, computed_s)
         self.progress.footprint = self._footprint
-        self._time_left = TimeLeft(self._program.step_counts, self.progress)
+        self._is_in_first_reading = False  # One at the layer that the attempt began from.
+        self._time_left: TimeLeft = TimeLeft(self._program.step_counts, self.progress)
 
     # While an attempt is under way.
 

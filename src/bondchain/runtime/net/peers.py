@@ -24,7 +24,7 @@ from bondchain.system.supervisor import start_thread
 
 SERVICE = b"messages"
 LARGEST_PACKET_BYTES, LARGEST_REPORT_BYTES = 2**40, 2**26  # For its frame, and again for all its arrays.
-QUEUED_PACKETS = 8192  # More than the sites that a migration sends at once.
+QUEUED_PACKETS = 8192  # The windows of several links (protocol/node/link.py).
 QUEUED_MESSAGES = 16  # Each order or report replaces the one before, so old ones are worthless.
 CLOSE_IDLE_AFTER_S = 30.0  # A peer costs a thread at both ends, and most are needed for one migration only.
 # A failed call is tried again after a pause that grows. Nodes often start just before their coordinator.

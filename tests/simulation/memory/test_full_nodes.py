@@ -1,0 +1,119 @@
+"""Nodes whose memory a run can really fill. A run that fits is never failed, and one that cannot is."""
+
+from contextlib import contextmanager
+from itertools import product
+
+import pytest
+
+from bondchain.protocol.layout import Layout, Range
+from bondchain.protocol.leader.commands import Declare
+from bondchain.protocol.placement.balancer import Balancer, Move
+from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
+from tests.simulation.harm.poison import Poison
+from tests.simulation.harness import processes
+from tests.simulation.harness.limits import constants_set_to
+from tests.simulation.harness.people import insist
+from tests.simulation.harness.scripted import scene
+from tests.simulation.harness.workloads import Workload, brickwork
+
+QUBITS, BOND = 24, 8
+STATE_BYTES = 32 * BOND**2 * (QUBITS - 5)  # The sites at the ends are smaller.
+
+
+@contextmanager
+def small_nodes(states, **shape):
+    """Each node has room for so many copies of the state."""
+    memory_bytes = int(states * STATE_BYTES)
+    with constants_set_to({"RESERVE_BYTES": 0}), scene(memory_bytes=memory_bytes, can_fill_memory=True, **shape) as cluster:
+        yield cluster
+
+
+def workload(depth=12, **request):
+    return Workload(QUBITS, brickwork(QUBITS, depth), Request(**request), BOND)
+
+
+def test_a_run_is_not_failed_for_a_layout_that_overfills_one_node(monkeypatch):
+    def overfilling(balancer, elapsed_s, chain, workers, old, forced_by):
+        cuts = [0, *range(QUBITS - len(workers) + 1, QUBITS + 1)]
+        ranges = tuple(map(Range, (worker.name for worker in workers), cuts, cuts[1:]))
+        return Move(Layout(ranges), forced_by) if forced_by else None
+
+    monkeypatch.setattr(Balancer, "_plan", overfilling)
+    with small_nodes(1.5, machine_count=4) as cluster:
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.finish()
+        assert cluster.run.attempt > 1
+
+
+def test_cuts_that_are_even_in_sites_give_way_to_cuts_that_are_even_in_bytes():
+    with small_nodes(1.5, machine_count=4) as cluster:
+        cluster.submit_workload(
+            Workload(4 * QUBITS, brickwork(QUBITS, 12), Request(entropies=True), BOND), Tuning(balance=False)
+        )
+        cluster.finish()
+        assert cluster.run.attempt > 1
+
+
+def test_a_run_that_fits_no_layout_is_failed():
+    with small_nodes(0.3, machine_count=3) as cluster:
+        cluster.observer.poisons["key0"] = Poison("outgrows the memory", site=-1, clock=0)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.until(lambda: cluster.run and cluster.run.phase == "failed")
+        assert "every node to itself" in cluster.run.reason
+
+
+@pytest.mark.parametrize("absence", ["off", "drained"])
+def test_a_run_waits_for_the_machines_whose_memory_it_needs(absence):
+    with small_nodes(1.5, machine_count=4) as cluster:
+        cluster.world.run_for(3)
+        for name in "m2", "m3":
+            if absence == "off":
+                cluster.power_off(cluster.machines[name])
+            else:
+                cluster.world.spawn(insist(cluster, Declare(name, "draining")))
+        cluster.world.run_for(150)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.world.run_for(100)
+        cluster.until(lambda: "It may need the memory of m2, m3" in cluster.status().reason)
+        for name in "m2", "m3":
+            if absence == "off":
+                cluster.power_on(cluster.machines[name])
+            else:
+                cluster.world.spawn(insist(cluster, Declare(name, "serving")))
+        cluster.finish()
+
+
+@pytest.mark.parametrize("machine_count", [1, 2])
+def test_a_run_waits_while_other_programs_hold_the_memory_that_it_lacks(machine_count):
+    with small_nodes(6 / machine_count, machine_count=machine_count) as cluster:
+        for machine in cluster.machines.values():
+            machine.others_bytes = int(0.45 * cluster.shape.memory_bytes)
+        cluster.submit_workload(workload(entropies=True), Tuning())
+        cluster.world.run_for(200)
+        cluster.until(
+            lambda: cluster.status().state == "paused" and "other programs" in cluster.status().reason
+        )
+        for machine in cluster.machines.values():
+            machine.others_bytes = 0
+        cluster.finish()
+
+
+@pytest.mark.parametrize("machine_count", [1, 3])
+def test_gates_wait_for_readings_that_are_slower_than_they_are(monkeypatch, machine_count):
+    monkeypatch.setattr(processes, "READING_S", 0.05)
+    with small_nodes(9 / machine_count, machine_count=machine_count, threads=(4,), gate_s=0.002) as cluster:
+        cluster.submit_workload(workload(depth=60, every_layers=2, entropies=True), Tuning(balance=False))
+        cluster.finish()
+        assert cluster.run.attempt == 1
+
+
+def test_short_strings_do_not_pile_up_behind_a_cut():
+    strings = [
+        " ".join(f"{letter}{9 + at}" for at, letter in enumerate(each)) for each in product("XYZ", repeat=6)
+    ]
+    with small_nodes(4, machine_count=2) as cluster:
+        cluster.machines["m1"].slowness = 30
+        cluster.submit_workload(workload(observables=tuple(strings)), Tuning(balance=False))
+        cluster.finish()
+        assert cluster.run.attempt == 1
