@@ -45,6 +45,8 @@ run may start in the tick in which its attempt was lost: the grants of that tick
 
 Quarantine needs no evidence, so it also covers what leaves none: two attempts in a row that lose a node.
 
+That was a bug, and a simpler control has since closed it: see [healthy runs were failed](../bugs/memory-and-blame/healthy-run-failed.md).
+
 ## Memory
 
 There is one budget (`system/memory.py`), and the leader plans with the limit that the node reports from it. Three choices:

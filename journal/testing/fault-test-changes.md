@@ -282,3 +282,13 @@ and may have no work left. The scene now runs both ways.
 
 Each restored seed then ran once, with no breach: 72001 with its six researchers (29 faults), and 82200 with its first limits (7 faults). In the second, three submissions
 ran into their 20 s, and the next try to the same leader was answered within 4 s.
+
+## Sick machines, and memory that can be filled
+
+| Test | Change and reason | Independent check |
+|---|---|---|
+| `simulation/test_blame.py`, "killed at random" and "faster than one gate" | They also kill by the kernel's out-of-memory killer and by SIGSEGV. Plain kills can never fail a run, so those alone proved little. The old cases stay | |
+| The same, "exceptions at one place" | 4 as before, and also 5 and 12. It stopped one short of the verdict | |
+| The same, "machines that stay sick" | Also 11 sick machines of 12 | |
+| `simulation/harm/faults.py`, `sick_machine` | It also strikes a lone machine, and one beside others that are sick. In odd seeds it strikes all machines. It spared just those cases in which a healthy run was failed. Seeds in which it once did nothing now tell another story | |
+| `simulation/harness/`, `can_fill_memory` and `others_bytes` | New, and off unless a test asks | |

@@ -113,6 +113,7 @@ class LoadSites(Task):
     wanted: range
     layer: int
     walks_bytes: int | None = None  # For the `Reader`.
+    recipes_bytes: int = 2**62  # The most that the program may keep of its decoded recipes.
 
 
 class Loaded(NamedTuple):

@@ -139,6 +139,7 @@ def _load_sites(task: tasks.LoadSites, disk: Disk) -> tasks.Loaded | tasks.OpenL
         return _open_list(*names, task, disk)
     program, request = _open_program(names, task.inputs, disk)
     program = program.for_trajectory(request.seed, request.trajectory)
+    program.most_cached_bytes = min(program.most_cached_bytes, task.recipes_bytes)
     room = None if task.walks_bytes is None else WalkRoom(task.walks_bytes, task.inputs.truncation.max_bond)
     reader = Reader(program, request, room)
     sites = [] if task.shards else [zero_site(index, reader.start_bits) for index in task.wanted]

@@ -24,7 +24,7 @@ from tests.simulation.harness.workloads import Workload
 SITES, FEW = 60, 8
 
 
-def loaded_node(folder, program_bytes):
+def loaded_node(folder, program_bytes, memory_bytes=2**30):
     """A node that has been given a run, and the events to come: its sites are loaded, and then it ticks."""
     disk, work = Disk(FileSystem(folder)), Workload(SITES, [(0, 0)], Request())
     program = disk.write("r1/work", ".program", lambda file: file.write(program_bytes))
@@ -34,7 +34,7 @@ def loaded_node(folder, program_bytes):
     assignment = Assignment(
         "r1", 0, -1, 100.0, AttemptPlan(1, 1, 0, 0, -1, 1, layout, participants, None), inputs
     )
-    node = Node(Identity("n0", 1, "n0", "n0", "", 1, 2**30, ""), ["c0"])
+    node = Node(Identity("n0", 1, "n0", "n0", "", 1, memory_bytes, ""), ["c0"])
     [load] = [
         e for e in node.handle(Orders((1, 1), "n0", "c0", 0.1, (assignment,), None)) if type(e) is LoadSites
     ]

@@ -25,7 +25,10 @@ STATE_BYTES = 32 * BOND**2 * (QUBITS - 5)  # The sites at the ends are smaller.
 def small_nodes(states, **shape):
     """Each node has room for so many copies of the state."""
     memory_bytes = int(states * STATE_BYTES)
-    with constants_set_to({"RESERVE_BYTES": 0}), scene(memory_bytes=memory_bytes, can_fill_memory=True, **shape) as cluster:
+    with (
+        constants_set_to({"RESERVE_BYTES": 0}),
+        scene(memory_bytes=memory_bytes, can_fill_memory=True, **shape) as cluster,
+    ):
         yield cluster
 
 

@@ -24,6 +24,7 @@ from bondchain.protocol.node.sites import NodeSites
 from bondchain.protocol.tasks import ComputeTask, Loaded, LoadSites, RunControl, Task
 
 RETRY_LOAD_S = 0.04  # A file that is missing is usually on its way.
+RECIPES_MEMORY_SHARE = 1 / 8  # Of the node's memory, for a run's decoded recipes.
 NARROW_SITES = 256  # Up to so many sites are described afresh in every report.
 PAGE_SITES, PAGE_EVERY_S = 2048, 0.25  # For more. Describing them then takes a few percent of a core.
 
@@ -132,6 +133,7 @@ class RunShare:
         wanted = range(*plan.participants[self._node.name].loads)
         load = LoadSites(self.attempt.inputs, self._shards, wanted, layer, plan.walks_bytes, run=run)
         load.place = ProgramPlace(run, "load", 0, plan.layout.ranges[-1].stop - 1, layer, layer)
+        load.recipes_bytes = int(RECIPES_MEMORY_SHARE * self._node.memory_bytes)
         for shard in self._shards:
             wanted_count = sum(site in wanted for site in shard.sites)
             load.memory_bytes += size_of(shard.file) * wanted_count // len(shard.sites)

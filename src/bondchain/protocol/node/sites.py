@@ -42,13 +42,11 @@ from bondchain.readout.reading import Reader
 
 # A larger message would cost little less for each byte, and its first site would wait for the others.
 SITE_BATCH_BYTES = 2**18
-RECIPES_PART = 8  # A run's decoded recipes may take one part in so many of the node's memory.
 
 
 class NodeSites:
     def __init__(self, attempt: AttemptContext, links: Links, program: Program, reader: Reader) -> None:
         self._attempt, self._node, self._links, self._program = attempt, attempt.node, links, program
-        program.most_cached_bytes = min(program.most_cached_bytes, self._node.memory_bytes // RECIPES_PART)
         self.horizon = attempt.plan.start_layer
         self.finished_tasks = self._running_tasks = 0
         self._parked: dict[int, TrackedSite] = {}  # By index.

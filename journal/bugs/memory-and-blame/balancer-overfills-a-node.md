@@ -1,0 +1,16 @@
+# The balancer overfilled one node, and the run was failed at its last reading
+
+**How it showed.** A state of 0.33 GB with a hot spot failed on eight nodes of 1 GiB, after all its gates. With `--no-balance` it ended.
+
+**Cause.** Sites could take 0.4 of a node's memory, but a reading needs up to four times its sites. Shortly before the reading, no shortage
+moved the cuts. The retry got the same cuts.
+
+**Fix.** Placement plans with the run's footprint (`protocol/placement/memory.py`), and a shortage moves the cuts at any time before the
+last reading. A run that runs out all the same is spread evenly in bytes, by the sizes that it had then, and takes one reading at a time. It
+is failed only if that runs out too. A task counts as too large by itself only if it is, and not whenever it is larger than what the node
+holds.
+
+**Test.** The first three in `tests/simulation/memory/test_full_nodes.py`.
+
+**Cost.** Where memory is tight, fewer nodes gather at a hot spot: sites may take 0.13 to 0.2 of a node. A spread run is not balanced by
+work until it is released.
