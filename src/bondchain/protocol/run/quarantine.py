@@ -132,7 +132,7 @@ class FailureTracker:
         elif kind in EVIDENCE or kind == "crowded":
             repeats = _repeats(history)
             self._back_off(draft.run, len(repeats))
-            if kind in EVIDENCE and self._are_enough(draft.run, history, repeats):
+            if kind in EVIDENCE and self._are_enough(replace(draft.run, failure_history=history), repeats):
                 reason_to_fail = _reason_to_fail(repeats)
 
         may_be_the_runs_fault = kind not in (None, "crowded")
@@ -158,23 +158,23 @@ class FailureTracker:
             failures=failures,
         )
 
-    def _are_enough(self, run: Run, history: FailureHistory, repeats: list[FailureRecord]) -> bool:
+    def _are_enough(self, run: Run, repeats: list[FailureRecord]) -> bool:
         """Do these failures at one place show that the machines are not the cause?"""
         if not repeats:
             return False
         machine_count = len({record.machine for record in repeats})
         is_weak = repeats[-1].failure.kind != "crash" or machine_count == 1
         enough = REPEATS_ON_WEAK_EVIDENCE if is_weak else REPEATS_TO_FAIL_RUN
-        return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run, history)
+        return len(repeats) >= enough and machine_count >= self._machines_to_fail_run(run)
 
-    def _machines_to_fail_run(self, run: Run, history: FailureHistory) -> int:
+    def _machines_to_fail_run(self, run: Run) -> int:
         """On how many machines a run must fail before it is believed to be at fault.
 
         Two, unless the cluster has only one. And three if that many are at work just now. Sick ones do not
         count.
         """
         candidates, working = self._candidates(run), {worker.name for worker in self._roster.workers()}
-        known = {node.identity.machine for node in candidates} - _sick_machines(history.failures)
+        known = {node.identity.machine for node in candidates} - _sick_machines(run.failure_history.failures)
         at_hand = known & {node.identity.machine for node in candidates if node.identity.name in working}
         return max(min(2, len(known)), min(MACHINES_TO_FAIL_RUN, len(at_hand)))
 
