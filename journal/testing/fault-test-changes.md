@@ -292,3 +292,9 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
 | The same, "machines that stay sick" | Also 11 sick machines of 12 | |
 | `simulation/harm/faults.py`, `sick_machine` | It also strikes a lone machine, and one beside others that are sick. In odd seeds it strikes all machines. It spared just those cases in which a healthy run was failed. Seeds in which it once did nothing now tell another story | |
 | `simulation/harness/`, `can_fill_memory` and `others_bytes` | New, and off unless a test asks | |
+## Reads of the simulated disk, and a planted bug that could crash
+
+- An open file of the simulator now gives what is on the disk at each read, and no longer a copy from when it was opened. A file can also be unreadable.
+  Both only make the simulated disk harsher.
+- The planted bug "a trajectory draws other random numbers after a restart" added the layer to the request's seed. The harmful runs of a fault have no seed,
+  so a story that met one before the planted bug was caught ended in a `TypeError` of the planted code. A missing seed now counts as 0. What must be caught is unchanged.
