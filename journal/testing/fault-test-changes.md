@@ -292,6 +292,9 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
 | The same, "machines that stay sick" | Also 11 sick machines of 12 | |
 | `simulation/harm/faults.py`, `sick_machine` | It also strikes a lone machine, and one beside others that are sick. In odd seeds it strikes all machines. It spared just those cases in which a healthy run was failed. Seeds in which it once did nothing now tell another story | |
 | `simulation/harness/`, `can_fill_memory` and `others_bytes` | New, and off unless a test asks | |
+## Warm gates are no longer the default
+
+The scenes, the campaign and the simulator now ask for `update="auto"`, which they had by default. So their workloads are what they were.
 ## Reads of the simulated disk, and a planted bug that could crash
 
 - An open file of the simulator now gives what is on the disk at each read, and no longer a copy from when it was opened. A file can also be unreadable.
