@@ -82,6 +82,7 @@ class RunControl(ComputeTask):
     """Run a harmless program from its first gate to its reading. Gives `Advanced`, with none of its sites."""
 
     program: Program
+    data: bytes  # The program's file.
     number: int = NOWHERE  # In a list it stands in for a member, but is none of them.
 
 

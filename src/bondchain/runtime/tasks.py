@@ -29,7 +29,7 @@ from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader, WalkRoom
 from bondchain.readout.request import Request
 from bondchain.reference.members import MemberRunner
-from bondchain.results.members import MemberList
+from bondchain.results.members import ListedCircuit, MemberList
 from bondchain.runtime.disk import Disk
 from bondchain.runtime.members import pool
 from bondchain.schemas.shards import content_of
@@ -50,8 +50,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return reader.run(step, threads)
         case tasks.RunMember(opened, number):
             return opened.run_member(number)
-        case tasks.RunControl(program):
-            _run_control(program)
+        case tasks.RunControl():
+            _run_control(task)
             return tasks.Advanced([], Spent())
         case tasks.LoadSites():
             return _load_sites(task, disk)
@@ -84,11 +84,13 @@ def perform(task: tasks.Task, disk: Disk) -> object:
     return None
 
 
-def _run_control(program: Program) -> None:
-    """Each kind of work for which a run can be blamed: a gate, a load and a reading."""
-    shard = io.BytesIO()
+def _run_control(task: tasks.RunControl) -> None:
+    """Each kind of work for which a run can be blamed: a gate, a load, a reading and a worker's member."""
+    program, shard = task.program, io.BytesIO()
     write_sites(shard, advance(program, zero_site(0), zero_site(1), Truncation(2), 1))
     step_queue.read(Reader(program, Request()), program.depth, read_sites(shard))
+    if pool.is_wanted and task.place and task.place.work == "member":
+        pool.run(ListedCircuit("control", Request(), None, task.data), Truncation(2))
 
 
 def _read_list(name: str, disk: Disk) -> MemberList:

@@ -23,8 +23,9 @@ from bondchain.errors import BadInput, OutOfMemory
 
 RESERVE_BYTES = 128 * 2**20  # For Python, the allocator's waste, and growth between two checks.
 RESERVE_SHARE = 0.04  # Of the machine or the control group, for its other programs.
-# No machine is empty. While the system and other programs hold no more than this share, they are not blamed.
-USUAL_OTHERS_SHARE = 0.06
+# No machine is empty. Other programs are not blamed while they hold no more than this share, and so many
+# bytes beside, which our own coordinator and supervisor take.
+USUAL_OTHERS_SHARE, USUAL_OTHERS_BYTES = 0.06, 64 * 2**20
 # Other programs may take memory meanwhile. So measure again once tasks have been granted this many bytes or,
 # if that is more, this share of what the node could still have; and in any case after this long.
 UNCHECKED_BYTES, UNCHECKED_SHARE, UNCHECKED_S = 2**29, 1 / 8, 1.0
@@ -45,7 +46,9 @@ class _CgroupFiles(NamedTuple):
     ]  # In memory.stat: the cache of files, which counts as used but can be dropped.
 
 
-_CGROUP_V2 = _CgroupFiles("sys/fs/cgroup", "memory.max", "memory.current", ("inactive_file", "active_file"))
+_CGROUP_V2 = _CgroupFiles(
+    "sys/fs/cgroup", "memory.max", "memory.current", ("inactive_file", "active_file", "slab_reclaimable")
+)
 _CGROUP_V1 = _CgroupFiles(
     "sys/fs/cgroup/memory",
     "memory.limit_in_bytes",
@@ -165,11 +168,13 @@ class Budget:
         """
         if _address_room() - RESERVE_BYTES <= more_bytes:
             return False
-        share_bytes = min(self._share_bytes, total_bytes())
-        due_bytes = (1 - RESERVE_SHARE - USUAL_OTHERS_SHARE) * share_bytes - RESERVE_BYTES
+        machine_bytes = total_bytes()
+        share_bytes = min(self._share_bytes, machine_bytes)
+        left_to_nodes = 1 - RESERVE_SHARE - USUAL_OTHERS_SHARE - USUAL_OTHERS_BYTES / machine_bytes
+        due_bytes = left_to_nodes * share_bytes - RESERVE_BYTES
         own_bytes = self._idle_bytes + self._used_bytes() + more_bytes
         return own_bytes < due_bytes and (
-            share_bytes == total_bytes() or _largest_sibling_bytes() < due_bytes
+            share_bytes == machine_bytes or _largest_sibling_bytes() < due_bytes
         )
 
     def _make_room(self, needed_bytes: int) -> int:
@@ -222,9 +227,9 @@ def _resident_bytes() -> int:
 def _largest_sibling_bytes() -> int:
     """The most that is held by any process that was forked from the same parent, as a machine's nodes are."""
     own, sizes = psutil.Process(), [0]
-    for sibling in parent.children() if (parent := own.parent()) else ():
+    for sibling in psutil.process_iter():
         with suppress(psutil.Error):
-            if sibling.cmdline() == own.cmdline():
+            if sibling.ppid() == own.ppid() and sibling.cmdline() == own.cmdline():
                 sizes.append(sibling.memory_info().rss)
     return int(max(sizes))
 

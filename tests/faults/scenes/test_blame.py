@@ -5,14 +5,19 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import numpy as np
 import psutil
 import pytest
+from qiskit import qpy
+from qiskit.circuit.library import efficient_su2
 
+from tests.command import bondchain
 from tests.faults.cluster import Cluster, loopback_hosts, wait_for
 from tests.faults.jobs import HARMFUL_JOB, Job, reference
 from tests.faults.promises.runs import differences
 from tests.faults.record import Line
 from tests.faults.scene import JOB, PATIENT_S, Traps, scene
+from tests.faults.scenes.test_ladders import environment_for
 
 MIB = 2**20
 
@@ -141,21 +146,37 @@ def test_a_node_that_is_short_of_memory_costs_only_time(tmp_path: Path) -> None:
         assert "m1-0: out of memory" in s.wait_for_event("restart")["reason"]
 
 
+def is_past_any_verdict(status: Line) -> bool:
+    assert status["state"] == "paused", status["reason"]
+    return bool(status["attempt"] >= 7 and "the machine is at fault" in status["reason"])
+
+
 @pytest.mark.parametrize(("point", "action"), [("task", "raise"), ("task", "oom kill"), ("readout", "crash")])
 def test_a_run_waits_while_its_only_machine_is_sick(tmp_path: Path, point: str, action: str) -> None:
     with neighbours(tmp_path, ["m0"]) as s:
         [run], s.bystanders = s.bystanders, []
         s.traps.arm(point, action, once=False)
         s.traps.remove("hold")
-
-        def is_past_any_verdict() -> bool:
-            status = s.wait_for(run, "paused", "failed")
-            assert status["state"] == "paused", status["reason"]
-            return bool(status["attempt"] >= 7 and "the machine is at fault" in status["reason"])
-
-        wait_for("seven attempts", is_past_any_verdict)
+        wait_for("a failed control", lambda: is_past_any_verdict(s.wait_for(run, "paused", "failed")))
         s.traps.remove(point)
         s.assert_finishes(run, JOB)
+        s.traps.put("hold", layer=60)
+
+
+def test_a_list_waits_while_every_worker_process_crashes(tmp_path: Path) -> None:
+    circuit = efficient_su2(4, reps=1, entanglement="linear")
+    with (tmp_path / "c.qpy").open("wb") as file:
+        qpy.dump(circuit, file)
+    np.save(tmp_path / "values.npy", np.ones((4, circuit.num_parameters)))
+    sweep = tmp_path / "c.qpy", "--parameters", tmp_path / "values.npy", "--max-bond", 4
+    with neighbours(tmp_path, ["m0"]) as s:
+        s.traps.remove("hold")
+        s.assert_finishes(s.bystanders.pop(), JOB)
+        s.traps.arm("worker", "nothing more", once=False)
+        run = bondchain("submit", *sweep, env=environment_for(s.cluster), check=True).stdout.strip()
+        wait_for("a failed control", lambda: is_past_any_verdict(s.wait_for(run, "paused", "failed")))
+        s.traps.remove("worker")
+        assert s.wait_for(run, "done", "failed")["state"] == "done"
         s.traps.put("hold", layer=60)
 
 

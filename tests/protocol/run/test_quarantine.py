@@ -1,5 +1,7 @@
 """When a run that is out of memory gets another try. The simulator tests the other failures."""
 
+import pytest
+
 from bondchain.mps.gate import Truncation
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.drafts import Draft
@@ -48,6 +50,22 @@ def test_a_large_task_is_tried_on_larger_nodes_but_not_on_more():
     case.fail(LARGE_TASK, "n0")
     assert case.fail(LARGE_TASK, "n0").avoided == {"n0", "n1"}
     assert case.fail(LARGE_TASK, "n2") == "failed"
+
+
+@pytest.mark.parametrize(
+    "failure",
+    [
+        Failure(
+            "too large", "", (ProgramPlace("r1", "load", 0, 99, 8, 8),), held_bytes=0, needed_bytes=2 * GIB
+        ),
+        Failure("too large", "", held_bytes=GIB * 4 // 10, needed_bytes=GIB * 6 // 10),
+    ],
+    ids=["a load", "a task that fits beside fewer sites"],
+)
+def test_more_nodes_are_tried_whenever_they_could_help(failure):
+    case = Case(1, 1, 1, 1)
+    case.fail(failure, "n0")
+    assert case.fail(failure, "n0").least_threads == 2
 
 
 def test_bad_input_needs_no_second_try():

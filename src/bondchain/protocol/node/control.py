@@ -34,10 +34,10 @@ class Control:
         return not self._rounds_left
 
     def next_task(self) -> RunControl:
-        self.is_ready, run = False, self._attempt.run
+        self.is_ready, run, data = False, self._attempt.run, _bell_pair_program()
         work = "member" if self._attempt.inputs.is_in_batches else "gates"
         place = ProgramPlace(run, work, NOWHERE, NOWHERE, NOWHERE, NOWHERE)
-        return RunControl(_bell_pair_program(), run=run, place=place)
+        return RunControl(Program(io.BytesIO(data)), data, run=run, place=place)
 
     def see_round_passed(self) -> None:
         self._rounds_left -= 1
@@ -45,7 +45,7 @@ class Control:
 
 
 @cache
-def _bell_pair_program() -> Program:
+def _bell_pair_program() -> bytes:
     file, zero = io.BytesIO(), np.zeros(1, np.int64)
     write_program(file, 2, layers=zero, bonds=zero, numbers=zero, matrices=_ENTANGLING_GATE[None])
-    return Program(file)
+    return file.getvalue()

@@ -348,7 +348,9 @@ def _sick_machines(failures: tuple[FailureRecord, ...]) -> set[str]:
 
 
 def _is_one_task(failure: Failure, node_bytes: float = math.inf) -> bool:
-    """Is it a single task that does not fit? More nodes cannot share that."""
+    """Is it a single task that does not fit? More nodes cannot share that, unless it is a load."""
+    if any(place.work == "load" for place in failure.places):
+        return False
     is_nearly_all = failure.held_bytes < NEGLIGIBLE_SHARE * failure.needed_bytes
     return is_nearly_all or failure.needed_bytes + RESERVE_BYTES > node_bytes
 
