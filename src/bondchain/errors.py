@@ -23,11 +23,8 @@ class OutOfMemory(MemoryError):
             f"out of memory: going on needs {needed_bytes / 2**20:,.0f} MiB more, "
             f"and {max(0, room_bytes) / 2**20:,.0f} MiB can be had"
         )
-        self.needed_bytes, self.limit_bytes, self.is_low_on_memory = (
-            needed_bytes,
-            limit_bytes,
-            is_low_on_memory,
-        )
+        self.needed_bytes, self.room_bytes = needed_bytes, room_bytes
+        self.limit_bytes, self.is_low_on_memory = limit_bytes, is_low_on_memory
 
 
 class RunFailed(Exception):

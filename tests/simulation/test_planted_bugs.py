@@ -59,7 +59,7 @@ BUGS = {
     ),
     "shots that share their first draw": (
         "right answer",
-        _Trajectories.__init__,
+        _Trajectories._run_shared_part,
         "truncation, first_draw)",
         "truncation, first_draw + 1)",
     ),

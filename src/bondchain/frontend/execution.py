@@ -36,7 +36,7 @@ from bondchain.results.members import OVERHEAD_S, ListedCircuit, ListOutline, Me
 from bondchain.results.mixture import average
 from bondchain.results.policies import Decision, policy_for, policy_for_list
 from bondchain.results.result import Origin, Result
-from bondchain.runtime.members import WORKER_START_S, pool
+from bondchain.runtime.members import WORKER_START_S, TurnOverran, pool
 from bondchain.schemas.status import Status
 from bondchain.schemas.submission import Submission, Tuning
 from bondchain.system.rate import MovingRate
@@ -163,7 +163,7 @@ class Execution:
             cluster = stack.enter_context(HostCluster(host)) if needs_cluster else None
             stack.enter_context(self._compiling(cluster.identity if cluster else None))
             if cluster is None:
-                with suppress(_TooSlow):
+                with suppress(_TooSlow, TurnOverran):  # A node shares out its memory as members need it.
                     return self._finished(self._run_here(CLUSTER_START_S + CLUSTER_RUN_S))
                 cluster = stack.enter_context(HostCluster(host))
             cluster.wait_for_nodes()
@@ -272,7 +272,7 @@ class Execution:
     ) -> Iterator[Result]:
         job = self._job
         start = load_state(job.start_state, Program(file).header) if job.start_state else None
-        runner, circuits_asked = MemberRunner(job.truncation, start), iter(job.members or [job])
+        runner, circuits_asked = MemberRunner(job.truncation), iter(job.members or [job])
 
         def plain_shots(circuit: ListedCircuit) -> Iterator[Result]:
             program = Program(io.BytesIO(circuit.data))
@@ -289,7 +289,7 @@ class Execution:
             if not member.first_shot:
                 asked = next(circuits_asked)
             if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                result = runner.run(circuit)
+                result = runner.run(circuit, start)
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:

@@ -91,7 +91,7 @@ def check_history(
 ) -> Iterator[str]:
     """A long history has lost its beginning, so each rule holds from the first event that it can know of.
 
-    A run in batches has no checkpoints. Its restarts count the gates of the members that are saved.
+    A run in batches has no manifests. Its restarts count the gates that are saved of all its members.
     """
     is_whole = bool(events) and events[0]["event"] == "submitted"
     epoch, attempt = (0, 1) if is_whole else (None, None)
@@ -207,7 +207,8 @@ def _check_copies(
     sound: dict[str, Path] = {}
     faults = []
     inputs = run.input_names if run.id == job.id and job.phase in ("active", "done") else []
-    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files]):
+    begun = [each.file for each in saved.begun]
+    for name in dict.fromkeys([*inputs, *files_of(saved.manifests), *saved.point_files, *begun]):
         machines = set(saved.copies.get(name, ()))
         if len(machines) < config.copy_count:
             result.breaches.append(f"{name} is saved on {len(machines)} machines, not {config.copy_count}")

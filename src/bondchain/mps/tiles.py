@@ -12,7 +12,7 @@ import ctypes
 import sys
 import weakref
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -117,23 +117,37 @@ class TileLoop:
 
 
 def run_to_end(
-    program: Program, sites: Sequence[Site], truncation: Truncation, pace: TilePace, layer: int = sys.maxsize
+    program: Program,
+    sites: Sequence[Site],
+    truncation: Truncation,
+    pace: TilePace,
+    layer: int = sys.maxsize,
+    should_pause: Callable[[], bool] = lambda: False,
 ) -> list[Site]:
-    """All the gates that these sites have left below this layer, on this thread alone."""
+    """All the gates that these sites have left below this layer, on this thread alone.
+
+    `should_pause` is asked after some gates. If it says yes, the sites are returned as they are by then.
+    """
     loop, finished, never = TileLoop(program, truncation, 1), list[Site](), sys.maxsize
+    is_pausing = False
     while len(finished) < program.site_count:
         out, end = {site.index: site for site in sites}, min(layer, program.depth)
         for index in sorted(out):
             site, partner = out[index], out.get(index + 1)
-            if partner and program.is_at_recipe(site):
+            if partner and not is_pausing and program.is_at_recipe(site):
                 step = program.next_step(site)
                 if step[0] < end and program.next_step(partner) == step:
                     site, out[index + 1] = gate.advance(program, site, partner, truncation)
+                    is_pausing = should_pause()
             if program.next_step(site)[0] >= end:
                 finished.append(site)
             else:
                 loop.put(site, layer, layer, never, 0)
-        sites = loop.advance(pace, Spent(), never)
+        sites = [] if is_pausing else loop.advance(pace, Spent(), never)
+        if is_pausing or should_pause():
+            loop.call_back(range(program.site_count))
+            finished += [*sites, *loop.take(never)]
+            break
     return sorted(finished, key=lambda site: site.index)
 
 

@@ -117,6 +117,7 @@ class Draft(_EntryDraft[Run]):
         saved = replace(self.saved, **fields)
         known = {**saved.copies, **(copies or {})}
         names = [*self.run.input_names, *files_of(saved.manifests), *saved.point_files]
+        names += [each.file for each in saved.begun]
         self.saved = replace(saved, copies={name: known[name] for name in names if name in known})
 
     def end(self, phase: Phase, reason: str = "") -> None:
@@ -125,7 +126,7 @@ class Draft(_EntryDraft[Run]):
         self.update(plan=None)
         if phase != "failed":
             keeps_state = phase == "done" and self.run.spec.keep_state
-            self.save(manifests=self.saved.manifests[:1] if keeps_state else ())
+            self.save(manifests=self.saved.manifests[:1] if keeps_state else (), begun=())
 
     def changes(self, ledger: Ledger) -> Changes:
         changes = dict(self.extra)

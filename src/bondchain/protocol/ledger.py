@@ -100,6 +100,15 @@ class Batch(NamedTuple):
     stop: int
 
 
+class BegunBatch(Struct, frozen=True, order=True, array_like=True):
+    """A checkpoint of a batch that is partly done."""
+
+    batch: Batch
+    file: str  # For each member in the range: its result, or how far it has got, or nil.
+    member_count: int  # Of those that have a result.
+    gates_done: int
+
+
 class Participant(Struct, frozen=True):
     """One life of one node, taking part in an attempt."""
 
@@ -109,6 +118,8 @@ class Participant(Struct, frozen=True):
     loads: tuple[int, int] = (0, 0)  # The sites that it brings into the attempt.
     left: int | None = None  # The version since which it owns nothing. It stays until it has handed all on.
     batches: tuple[Batch, ...] = ()  # In place of sites, those that it is to run, oldest first.
+    begun: tuple[BegunBatch, ...] = ()  # What is saved of those.
+    checkpoint_serial: int = 0  # That of the checkpoint of its batches which is named and not yet saved.
 
     @property
     def brings_sites(self) -> bool:
@@ -236,6 +247,7 @@ class Saved(Struct, frozen=True):
     points: tuple[SavedPoint, ...] = ()  # In order, with no gap.
     copies: Copies = {}  # Of their files, and of the inputs.
     batches: tuple[SavedBatch, ...] = ()  # In order. There may be gaps.
+    begun: tuple[BegunBatch, ...] = ()  # In order. They lie in those gaps.
 
     @property
     def point_files(self) -> list[str]:

@@ -7,7 +7,7 @@ another thread, and the event `TaskDone` brings back what that returned or raise
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import Program
@@ -19,7 +19,7 @@ from bondchain.protocol.ledger import Batch, Inputs, Job, SavedPoint
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.steps import Step
-from bondchain.results.members import MemberList
+from bondchain.results.members import MemberList, Paused
 from bondchain.results.policies import Decision, Policy
 from bondchain.schemas.shards import Shard
 
@@ -82,14 +82,28 @@ class OpenList(NamedTuple):
     """The inputs of a list of circuits. Like a `Program`, it is shared by all threads of the node."""
 
     listed: MemberList
-    run_member: Callable[[int], bytes]  # From its number to its `Result`, encoded.
+    take_turn: Callable[["RunMember"], "bytes | Paused | Overran"]
+
+
+class Watch(Struct):
+    """How a node follows a turn that is under way: a handle, and not an immutable value."""
+
+    step_count: int = 0  # It rises for as long as the turn gets on.
+    is_unwanted: bool = False  # The node sets this to have it stopped.
+
+
+class Overran(Struct):
+    """A turn needed more memory than it had declared, and was given up."""
 
 
 class RunMember(ComputeTask):
-    """Run one small member of a list from start to end. Gives its `Result`, encoded."""
+    """One turn of a small member of a list. Gives its `Result`, encoded, or `Paused`, or `Overran`."""
 
     opened: OpenList
     number: int
+    bookmark: bytes  # The `data` that its last turn gave.
+    time_s: float  # It pauses after so long, or after the reading that is then under way.
+    watch: Watch = field(default_factory=Watch)
 
 
 # Loading and saving a run's state.
@@ -131,8 +145,24 @@ class WriteBatch(Task):
     """Gives the file's name."""
 
     batch: Batch
-    results: list[bytes | None]
+    results: list[bytes | Paused | None]  # No member is paused any more.
     attempt: int
+
+
+class WriteBegunBatch(Task):
+    """For the checkpoint with this serial. Gives the file's name."""
+
+    batch: Batch
+    results: list[bytes | Paused | None]
+    gates_done: int
+    serial: int
+
+
+class ReadBegunBatch(Task):
+    """Gives the `results` that were written."""
+
+    batch: Batch
+    file: str
 
 
 # Looking after a machine's files.

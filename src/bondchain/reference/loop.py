@@ -51,6 +51,7 @@ def run_reference(
     on_point: Callable[[Point], None] | None = None,
     goes_on: Callable[[list[Point], Callable[[], Result]], bool] | None = None,
     run_layers: RunLayers | None = None,
+    read: Callable[..., Point] = read,
 ) -> tuple[Result, list[Site]]:
     """Run a program from the request's bits, or from `start` (see state.load_state). Also returns the sites.
 
@@ -60,7 +61,7 @@ def run_reference(
     `on_reading` gets how many readings are left, fractions too, after every step of one.
     `goes_on` is asked after every point. It gets those so far, and a way to the result that they make.
     `run_layers` takes the place of the loop over gates. Then neither `until` nor `on_gate` may be given, and
-    `start` may be at any layer up to that of the first reading.
+    `start` may be at any layer up to that of the first reading. `read` takes the place of a reading.
     """
     began_s, readout_s, request = time.perf_counter(), 0.0, request or Request()
     check_truncation(truncation)
@@ -128,6 +129,7 @@ def run_job(
     on_reading: OnReading | None = None,
     on_point: Callable[[int, Decision, Callable[[], Result]], None] | None = None,
     run_layers: RunLayers | None = None,
+    read: Callable[..., Point] = read,
 ) -> tuple[Result, list[Site]]:
     """The same for each member that the policy asks for, in turn. The sites are the main member's.
 
@@ -139,9 +141,8 @@ def run_job(
     points: dict[int, list[Point]] = {}
     results: dict[int, Result] = {}
     decision = policy.next(points)
-    run = partial(
-        run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading, run_layers=run_layers
-    )
+    run = partial(run_reference, start=start, until=until, on_gate=on_gate, on_reading=on_reading)
+    run = partial(run, run_layers=run_layers, read=read)
 
     def is_still_wanted(own_points: list[Point], result_so_far: Callable[[], Result]) -> bool:
         nonlocal decision

@@ -1,20 +1,27 @@
-"""Running one small member of a job, whole and on this thread, with the bits of the reference.
+"""Running one small member of a job on this thread, with the bits of the reference.
 
-Its gates go through the native loop, so that other threads can have the interpreter meanwhile.
+Nobody knows beforehand how long a member takes, since that depends on its angles and its draws. So it runs in
+*turns*. A turn may end after any gate, and then gives all that the next one needs as bytes, which any
+process can take up. No bit depends on where turns end. Only a reading is always made whole.
+
+Gates go through the native loop, so that other threads can have the interpreter meanwhile.
 """
 
 import io
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 from functools import lru_cache, partial
-from typing import Literal
+from itertools import islice
+from typing import Literal, NamedTuple
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
+from bondchain.mps.cost import gate_cost_s
 from bondchain.mps.gate import Truncation
 from bondchain.mps.native import single_threaded
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site, zero_site
+from bondchain.mps.site import Site, read_sites, write_sites, zero_site
 from bondchain.mps.tiles import TilePace, run_to_end
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
@@ -22,75 +29,194 @@ from bondchain.readout.request import Request, one_shot, single_shots
 from bondchain.readout.step_queue import read
 from bondchain.reference.loop import own_arithmetic, run_job, run_reference
 from bondchain.results.assembly import assemble
-from bondchain.results.members import ListedCircuit
+from bondchain.results.members import ListedCircuit, Paused
 from bondchain.results.mixture import average
 from bondchain.results.policies import policy_for
 from bondchain.results.result import Result
 
-PACE = TilePace(1.0, 1.0, 1.0, 1.0, 0)  # No other thread waits for a member's sites.
+PACE = TilePace(0.05, 0.05, 0.05, 1.0, 0)  # The loop returns often enough for a turn to end on time.
+BRANCHES_PER_JOIN = 8  # A power of two, as mixture.py asks. Joining each pair at once would cost more.
+
+
+class TurnOrder(NamedTuple):
+    """What a worker process is told along with some members."""
+
+    bookmark: bytes = b""
+    time_s: float = math.inf
+    memory_bytes: int = 2**62  # Beyond what it has when it is idle.
+    start_shards: tuple[bytes, ...] | None = ()  # None if they are the same as last time.
 
 
 class WorkerReply(Struct):
     """What a worker process (runtime/members.py) says of some members."""
 
-    results: list[bytes] = []  # Encoded.
+    results: list[bytes | Paused] = []  # A result is encoded.
     failure: tuple[Literal["refusal", "memory", "bug"], str] | None = None
     arithmetic: str = ""
 
 
+class Bookmark(Struct):
+    """How far a member has got. It is the content of `Paused.data`."""
+
+    branches: list[Result] = []  # Of the shots that have ended, as in mixture.py.
+    # The rest is about the shot or the circuit that is under way. A ladder's points are of all its rungs.
+    points: list[Point] = []
+    shard: bytes = b""  # Its sites.
+    is_past_shared_part: bool = False
+
+
 class MemberRunner:
-    """Runs the members of one job. Threads may share it."""
+    """Runs the members of one job."""
 
-    def __init__(self, truncation: Truncation, start: Sequence[Site] | None = None) -> None:
-        self._truncation = truncation
+    def __init__(self, truncation: Truncation, start_shards: Sequence[bytes] = ()) -> None:
+        start = [site for shard in start_shards for site in read_sites(io.BytesIO(shard))]
+        self._truncation, self._start = truncation, sorted(start, key=lambda site: site.index)
         # Members come in order, so the shots of one circuit follow one another.
-        self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation, start))
+        self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation))
 
-    def run(self, circuit: ListedCircuit) -> Result:
+    def run(self, circuit: ListedCircuit, start: Sequence[Site] | None = None) -> Result:
+        """In a single turn."""
+        return self._run(circuit, _Turn(b"", lambda: False), start or self._start)
+
+    def take_turn(
+        self, circuit: ListedCircuit, bookmark: bytes, is_time_up: Callable[[], bool]
+    ) -> Result | Paused:
+        """Begin, or go on from the `data` of a `Paused`. `is_time_up` is asked after every small step."""
+        turn = _Turn(bookmark, is_time_up)
+        try:
+            return self._run(circuit, turn, self._start)
+        except _TimeIsUp:
+            pass  # Leaving this block lets go of the older sites that the traceback holds.
+        return turn.paused(Program(io.BytesIO(circuit.data)).header.gate_count)
+
+    def _run(self, circuit: ListedCircuit, turn: "_Turn", start: Sequence[Site]) -> Result:
         if circuit.is_of_shots:
             trajectories = self._trajectories(circuit.data, one_shot(circuit.request, 0))
             with single_threaded():
-                return average(map(trajectories.run, single_shots(circuit.request)))
-        program, truncation = Program(io.BytesIO(circuit.data)), self._truncation
+                for request in islice(single_shots(circuit.request), turn.shot_count, None):
+                    turn.end_shot(trajectories.run(request, turn, start))
+            return average(turn.branches)
+        program, truncation, request = Program(io.BytesIO(circuit.data)), self._truncation, circuit.request
+        replay = _Replay(turn)
         if circuit.ladder:
             policy = policy_for(circuit.ladder, truncation)
-            return run_job(program, policy, circuit.request, run_layers=_in_tiles)[0]
-        return run_reference(program, truncation, circuit.request, run_layers=_in_tiles)[0]
+            return run_job(program, policy, request, run_layers=replay.run_layers, read=replay.read)[0]
+        return run_reference(program, truncation, request, run_layers=replay.run_layers, read=replay.read)[0]
+
+
+class _TimeIsUp(Exception):
+    pass
+
+
+class _Turn:
+    """A bookmark in memory, with the ways to move it on."""
+
+    def __init__(self, bookmark: bytes, is_time_up: Callable[[], bool]) -> None:
+        before = msgpack.decode(bookmark, type=Bookmark) if bookmark else Bookmark()
+        self.branches, self.points = before.branches, before.points
+        self.sites = read_sites(io.BytesIO(before.shard)) if before.shard else []
+        self.is_past_shared_part, self._is_time_up = before.is_past_shared_part, is_time_up
+        self._has_got_on = False  # A turn that ended before it had done anything could do so for ever.
+
+    @property
+    def shot_count(self) -> int:
+        return sum(branch.trajectory_count for branch in self.branches)
+
+    def run_gates(self, program: Program, truncation: Truncation, layer: int) -> None:
+        """All below this layer, unless it raises _TimeIsUp."""
+        must_pause, gates_before = False, self._gate_count
+
+        def should_pause() -> bool:
+            nonlocal must_pause
+            return (must_pause := must_pause or self._is_time_up())
+
+        sites, self.sites = self.sites, []
+        self.sites = run_to_end(program, sites, truncation, PACE, layer, should_pause)
+        self._has_got_on |= self._gate_count > gates_before
+        if must_pause and self._has_got_on:
+            raise _TimeIsUp
+
+    def read(self, reader: Reader, layer: int) -> None:
+        def on_step(share: float) -> None:
+            self._is_time_up()  # The answer must wait, but whoever is asked learns that we get on.
+
+        self.points.append(read(reader, layer, self.sites, on_step=on_step))
+        self._has_got_on = True
+
+    def end_shot(self, result: Result) -> None:
+        self.points, self.sites, self.is_past_shared_part = [], [], False
+        branches, count = self.branches, BRANCHES_PER_JOIN
+        branches.append(result)
+        while len(branches) >= count and branches[-count].trajectory_count == branches[-1].trajectory_count:
+            branches[-count:] = [average(branches[-count:])]
+
+    def paused(self, gates_per_shot: int) -> Paused:
+        """The turn is of no use afterwards."""
+        gates_done = self.shot_count * gates_per_shot + self._gate_count
+        widest = float(max(len(site.schmidt) for site in self.sites))
+        write_sites(shard := io.BytesIO(), self.sites)
+        self.sites = []
+        bookmark = Bookmark(self.branches, self.points, shard.getvalue(), self.is_past_shared_part)
+        return Paused(msgpack.encode(bookmark), gates_done, gate_cost_s(widest, widest))
+
+    @property
+    def _gate_count(self) -> int:
+        return sum(site.clock for site in self.sites) // 2
+
+
+class _Replay:
+    """Leads the reference's loop to where the last turn ended, by giving it the points that were read."""
+
+    def __init__(self, turn: _Turn) -> None:
+        self._turn, self._given_count = turn, 0
+
+    def run_layers(
+        self, program: Program, sites: Sequence[Site], truncation: Truncation, layer: int
+    ) -> list[Site]:
+        turn = self._turn
+        if self._given_count < len(turn.points):
+            return list(sites)
+        turn.sites = turn.sites or list(sites)
+        turn.run_gates(program, truncation, layer)
+        return turn.sites
+
+    def read(self, reader: Reader, layer: int, *_: object, **__: object) -> Point:
+        turn = self._turn
+        if self._given_count == len(turn.points):
+            turn.read(reader, layer)
+            turn.sites = []  # The loop has them, and may now begin another rung instead.
+        self._given_count += 1
+        return turn.points[self._given_count - 1]
 
 
 class _Trajectories:
-    """A dynamic program, run up to its first draw. The sites and the points so far serve all its shots."""
+    """A dynamic program. The sites and the points up to its first draw are shared by all its shots."""
 
-    def __init__(
-        self, truncation: Truncation, start: Sequence[Site] | None, data: bytes, request: Request
-    ) -> None:
-        self._truncation, self._program = truncation, Program(io.BytesIO(data))
-        program, reader = self._program, Reader(self._program, request)
-        first_draw = program.header.dynamic_from or 0
-        sites = start or [zero_site(index, reader.start_bits) for index in range(program.site_count)]
-        shared_layers = [layer for layer in reader.layers if layer <= first_draw]
-        with single_threaded():
-            sites, points = self._read_at(shared_layers, program, reader, sites)
-            sites = _in_tiles(program, sites, truncation, first_draw)
-        # No shot is to count the time of this part as its own.
-        self._sites = [replace(site, cpu_s=0.0) for site in sites]
-        self._points = [replace(point, reading_cpu_s=0.0) for point in points]
+    def __init__(self, truncation: Truncation, data: bytes, request: Request) -> None:
+        self._truncation, self._program, self._request = truncation, Program(io.BytesIO(data)), request
+        self._shared: tuple[list[Site], list[Point]] | None = None
 
-    def run(self, request: Request) -> Result:
+    def run(self, request: Request, turn: _Turn, start: Sequence[Site]) -> Result:
+        if not turn.is_past_shared_part:
+            self._shared = self._shared or self._run_shared_part(turn, start)
+            sites, points = self._shared
+            turn.sites, turn.points, turn.is_past_shared_part = list(sites), list(points), True
         program = self._program.for_trajectory(request.seed, request.trajectory)
         reader = Reader(program, request)
-        _, points = self._read_at(reader.layers[len(self._points) :], program, reader, self._sites)
-        return assemble(program.header, self._truncation, request, self._points + points, own_arithmetic())
+        self._read_at(reader.layers, program, reader, turn)
+        return assemble(program.header, self._truncation, request, turn.points, own_arithmetic())
 
-    def _read_at(
-        self, layers: Sequence[int], program: Program, reader: Reader, sites: Sequence[Site]
-    ) -> tuple[Sequence[Site], list[Point]]:
-        points = []
-        for layer in layers:
-            sites = _in_tiles(program, sites, self._truncation, layer)
-            points.append(read(reader, layer, sites))
-        return sites, points
+    def _run_shared_part(self, turn: _Turn, start: Sequence[Site]) -> tuple[list[Site], list[Point]]:
+        program, reader = self._program, Reader(self._program, self._request)
+        first_draw, indices = program.header.dynamic_from or 0, range(program.site_count)
+        turn.sites = turn.sites or list(start) or [zero_site(index, reader.start_bits) for index in indices]
+        self._read_at([layer for layer in reader.layers if layer <= first_draw], program, reader, turn)
+        turn.run_gates(program, self._truncation, first_draw)
+        # No shot is to count the time of this part as its own.
+        sites = [replace(site, cpu_s=0.0) for site in turn.sites]
+        return sites, [replace(point, reading_cpu_s=0.0) for point in turn.points]
 
-
-def _in_tiles(program: Program, sites: Sequence[Site], truncation: Truncation, layer: int) -> list[Site]:
-    return run_to_end(program, sites, truncation, PACE, layer)
+    def _read_at(self, layers: Sequence[int], program: Program, reader: Reader, turn: _Turn) -> None:
+        for layer in layers[len(turn.points) :]:
+            turn.run_gates(program, self._truncation, layer)
+            turn.read(reader, layer)

@@ -4,7 +4,8 @@ The job has two input files. One holds the members' programs, one after another.
 which says how long each is and what to read of it. A client sends a cluster the same two, with circuits in
 any format in place of the programs.
 
-A *small* member runs whole on one core, and needs no checkpoint. A *large* one is an ordinary run.
+A *small* member runs on one core. A *large* one is an ordinary run. Which is which is decided from a guess of
+the cost, on which only the speed depends: see protocol/node/batches.py.
 
 The points of a sweep share a *shape* (circuit/shape.py), and each has only its angles in place of a program.
 
@@ -43,7 +44,7 @@ SMALL_MEMBERS = -1  # In place of a member's number: all those that go out in ba
 MOST_MEMBERS = 2**16
 MOST_LARGE_MEMBERS = 2**10  # Each has an entry in the ledger, and the leader goes through them at every tick.
 # These times are the cost model's, for bonds that are as large as the cap and the gates allow.
-LARGE_FROM_S = 30.0  # A node that dies takes the members under way with it.
+LARGE_FROM_S = 30.0  # A longer member had better have several cores.
 LARGE_SHOT_FROM_S = 300.0  # The same limit for a shot, whose staircases keep only one core busy.
 # A member is also large if it takes so long and has such a share of the whole list's work, since one core for
 # each member would then leave most of a machine idle.
@@ -51,8 +52,7 @@ WORTH_A_RUN_FROM_S, WORTH_A_RUN_FROM_SHARE = 1.0, 1 / 32
 OVERHEAD_S = 2e-3  # Of any member or shot.
 DYNAMIC_GATE_S = 2e-5  # The overhead of a dynamic program's average gate.
 COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
-POINT_SLACK = 4  # A point's own angles may change its route, and so its cost. This much is let pass,
-NEGLIGIBLE_BYTES = 2**26  # and less memory than this is counted as this.
+MOST_MEMORY_BYTES = 2**60  # A cap that is never reached can give any figure, and files hold 64 bits.
 GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
 # Measurements often keep bonds far below the cap. A trial of one shot, within these limits, finds that out.
@@ -94,7 +94,14 @@ class ListedCircuit(NamedTuple):
     # For a point of a sweep: its shape, or the parametrised source. `data` then has its values, as float64.
     shape: bytes = b""
     typical_program: bytes = b""  # Of the shape. It is measured in place of this point's.
-    memory_bytes: int = 0  # What a node sets aside for it, once it is in a list.
+
+
+class Paused(Struct, frozen=True):
+    """A small member between two of its turns (reference/members.py)."""
+
+    data: bytes  # What the next turn begins from.
+    gates_done: int
+    gate_s: float  # What a gate on its widest bond should take.
 
 
 class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
@@ -129,8 +136,7 @@ class MemberList(Struct, frozen=True, dict=True, forbid_unknown_fields=True):
         file.seek(self._ends[number] - member.size_bytes)
         request = replace(self.requests[member.request], seed=member.seed)
         shape = b"" if member.shape is None else self.shapes[member.shape]
-        listed = ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes))
-        return listed._replace(shape=shape, memory_bytes=member.memory_bytes)
+        return ListedCircuit(member.name, request, member.ladder, file.read(member.size_bytes), shape=shape)
 
 
 def decode_list(data: bytes) -> MemberList:
@@ -149,7 +155,7 @@ def write_list(
     """
     members, places = list[Member](), dict[Request, int]()
     shapes, typical_members = dict[bytes, int](), dict[object, Member]()
-    for name, request, ladder, data, _, shape, typical_program, _ in circuits:
+    for name, request, ladder, data, _, shape, typical_program in circuits:
         if request.trajectory:
             raise BadInput("--trajectory is for one shot of one circuit.", "leave it out, or give --shots 1.")
         place = places.setdefault(replace(request, seed=None), len(places))
@@ -175,17 +181,6 @@ def are_all_small(kinds: Iterable[ListedCircuit], count: int, truncation: Trunca
         _as_point(Member("", 0, 0, None, each.ladder), each.data, each.request, truncation) for each in kinds
     )
     return all(member.cost_s <= limit_s for member in members)
-
-
-def check_still_small(point: ListedCircuit, truncation: Truncation) -> None:
-    """Of a point that has been compiled. Gates can be made to cancel at just the typical angles."""
-    found = _as_point(Member("", 0, 0, None, point.ladder), point.data, point.request, truncation)
-    most_bytes = POINT_SLACK * max(point.memory_bytes, NEGLIGIBLE_BYTES)
-    if found.cost_s > POINT_SLACK * LARGE_FROM_S or found.memory_bytes > most_bytes:
-        raise BadInput(
-            f"{point.name}: one point needs far more time or memory than the sweep does at typical angles.",
-            "bind the parameters, and give the circuits as a list.",
-        )
 
 
 def _as_point(member: Member, program: bytes, request: Request, truncation: Truncation) -> Member:
@@ -242,12 +237,13 @@ def _modelled(
     walk_count = request.shots + request.text_length * len(reading_layers(request, header))
     rung_count = member.ladder.most_rungs(header.held_count) if member.ladder else 1
     cost_s = OVERHEAD_S + gates_s + walk_count * WALK_STEP_S * state_bytes / 16
+    memory_bytes = int(4 * state_bytes) + workspace_bytes(widest, widest, truncation.cutoff)
     return replace(
         member,
         site_count=header.site_count,
         gate_count=header.gate_count,
         cost_s=float(cost_s * min(rung_count, 2)),  # The smaller rungs together cost less than the largest.
-        memory_bytes=int(4 * state_bytes) + workspace_bytes(widest, widest, truncation.cutoff),
+        memory_bytes=min(memory_bytes, MOST_MEMORY_BYTES),
         result_share=rung_count * share_of_size_limit(replace(request, shots=0), header),
         sample_share=rung_count * share_of_sample_limit(request, header),
     )
@@ -272,7 +268,7 @@ def _with_large_ones_marked(members: list[Member]) -> list[Member]:
 
     marked = [replace(each, is_large=is_large(each)) for each in members]
     if sum(member.shot_count or 1 for member in marked if member.is_large) > MOST_LARGE_MEMBERS:
-        # So many shots keep all cores busy in batches too, and only go without checkpoints.
+        # So many shots keep all cores busy in batches too.
         marked = [replace(each, is_large=each.is_large and not each.shot_count) for each in marked]
     if sum(member.is_large for member in marked) > MOST_LARGE_MEMBERS:
         raise BadInput(

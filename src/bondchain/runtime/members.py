@@ -1,5 +1,7 @@
 """Worker processes for small members, which are mostly Python, so that threads would only take turns.
 
+Unlike a thread, a process can also be held to a limit on its memory, and be stopped at any moment.
+
 A process has one pool. A worker (circuit/sandbox/member_worker.py) is started when it is first needed. It
 ends when it has long been idle, and dies with us. See journal/sharing/sweeps.md.
 """
@@ -23,9 +25,10 @@ from msgspec import msgpack
 
 from bondchain.errors import BadInput, RunFailed
 from bondchain.mps.gate import Truncation
+from bondchain.protocol.tasks import Watch
 from bondchain.reference.loop import own_arithmetic
-from bondchain.reference.members import WorkerReply
-from bondchain.results.members import ListedCircuit, MemberList
+from bondchain.reference.members import TurnOrder, WorkerReply
+from bondchain.results.members import ListedCircuit, MemberList, Paused
 from bondchain.system import children
 from bondchain.system.memory import room_bytes
 
@@ -34,7 +37,17 @@ CHUNK_S = 0.03  # So much work is sent at once, by the clock, which makes the wa
 MOST_TRIES = 3  # Of members whose worker dies.
 POLL_S = 0.2
 LOOK_EVERY_S, LOOKS_UNTIL_HUNG = 1.0, 5  # At a worker that has members, and uses no CPU time at all.
-_FAILURES = {"refusal": BadInput, "memory": MemoryError, "bug": RuntimeError}
+
+
+class TurnOverran(MemoryError):
+    """A worker needed more memory than it was allowed."""
+
+
+class TurnStopped(Exception):
+    """Nobody wanted its result any more."""
+
+
+_FAILURES = {"refusal": BadInput, "memory": TurnOverran, "bug": RuntimeError}
 
 
 class WorkerDied(Exception):
@@ -54,16 +67,21 @@ class _WorkerProcess:
         self._cpu_clock, self._cpu_s = ctypes.c_int(), 0.0
         ctypes.CDLL(None).clock_getcpuclockid(self.child.process.pid, ctypes.byref(self._cpu_clock))
         self._has_work = self._has_hung = False
+        self._start_shards: tuple[bytes, ...] | None = ()
         threading.Thread(target=self._end_if_hung, name="worker's watchdog", daemon=True).start()
 
-    def send(self, circuits: list[ListedCircuit], truncation: Truncation) -> None:
+    def send(self, circuits: list[ListedCircuit], truncation: Truncation, order: TurnOrder) -> None:
         self._has_work = True
+        if order.start_shards == self._start_shards:
+            order = order._replace(start_shards=None)
+        else:
+            self._start_shards = order.start_shards
         with suppress(ConnectionError):
-            self.connection.send_bytes(pickle.dumps((circuits, truncation)))
+            self.connection.send_bytes(pickle.dumps((circuits, truncation, order)))
 
-    def receive(self) -> list[bytes]:
+    def receive(self, watch: Watch) -> list[bytes | Paused]:
         try:
-            reply = msgpack.decode(self.connection.recv_bytes(), type=WorkerReply)
+            reply = msgpack.decode(self._await_reply(watch), type=WorkerReply)
         except (EOFError, OSError):
             exit_code = self.child.process.wait()
             raise WorkerDied(0 if self._has_hung else exit_code) from None
@@ -73,6 +91,15 @@ class _WorkerProcess:
         if reply.failure:
             raise _FAILURES[reply.failure[0]](reply.failure[1])
         return reply.results
+
+    def _await_reply(self, watch: Watch) -> bytes:
+        """Until it replies, a worker sends an empty message now and then, if it has got on."""
+        while not watch.is_unwanted:
+            if self.connection.poll(POLL_S):
+                if message := self.connection.recv_bytes():
+                    return message
+                watch.step_count += 1
+        raise TurnStopped
 
     def _end_if_hung(self) -> None:
         """The node cannot tell that one worker stands still, for as long as its other tasks compute.
@@ -103,9 +130,7 @@ class MemberPool:
     """Threads may share it. Results are encoded, as they are in a batch's file."""
 
     def __init__(self) -> None:
-        self.is_wanted = (
-            False  # A node with several threads also wants it for members that need no compiling.
-        )
+        self.is_wanted = False  # A node also wants it for members that need no compiling.
         self.disown()
 
     def disown(self) -> None:
@@ -113,13 +138,19 @@ class MemberPool:
         self._lock, self._all, self._idle = threading.Lock(), set[_WorkerProcess](), list[_WorkerProcess]()
         self._turn, self._ended_cpu_s = threading.Lock(), 0.0
 
-    def run(self, circuit: ListedCircuit, truncation: Truncation) -> bytes:
-        """One member, while this thread waits. Raises WorkerDied."""
+    def run(
+        self,
+        circuit: ListedCircuit,
+        truncation: Truncation,
+        order: TurnOrder | None = None,
+        watch: Watch | None = None,
+    ) -> bytes | Paused:
+        """A turn of one member, while this thread waits. Raises WorkerDied, TurnOverran or TurnStopped."""
         while True:
             worker = self._take()
             try:
-                worker.send([circuit], truncation)
-                (result,) = worker.receive()
+                worker.send([circuit], truncation, order or TurnOrder())
+                (result,) = worker.receive(watch or Watch())
             except BaseException as error:
                 self._end(worker)
                 if isinstance(error, WorkerDied) and error.exit_code == 0:
@@ -134,6 +165,7 @@ class MemberPool:
         """Run the members from `first` on. It yields those that have ended, if any, several times a second.
 
         A list has all cores, or as many as there is memory for. So the lists of several threads take turns.
+        Raises TurnOverran if a member needs more than its worker's share of the memory.
         """
         while not self._turn.acquire(timeout=POLL_S):
             yield {}
@@ -155,19 +187,21 @@ class MemberPool:
         free = [self._take() for _ in range(worker_count)]
         busy, tries, chunk_size = dict[object, tuple[_WorkerProcess, list[int], float]](), dict[int, int](), 1
         ended: dict[int, bytes] = {}
+        order = TurnOrder(memory_bytes=max(WORKER_BYTES, room_bytes() // worker_count))
         try:
             while waiting or busy:
                 while waiting and free:
                     count = max(1, min(chunk_size, len(waiting) // (2 * worker_count)))
                     worker, chunk = free.pop(), [waiting.popleft() for _ in range(count)]
                     busy[worker.connection] = worker, chunk, time.monotonic()
-                    worker.send(list(map(circuit_of, chunk)), truncation)
+                    worker.send(list(map(circuit_of, chunk)), truncation, order)
                 yield ended  # Only now, so that no worker waits for the caller.
                 ended = {}
                 for connection in wait([worker.connection for worker, _, _ in busy.values()], POLL_S):
                     worker, chunk, sent_s = busy[connection]
                     try:
-                        ended.update(zip(chunk, worker.receive(), strict=True))
+                        results = [each for each in worker.receive(Watch()) if isinstance(each, bytes)]
+                        ended.update(zip(chunk, results, strict=True))
                         was_quick = time.monotonic() - sent_s < CHUNK_S
                         chunk_size = 2 * len(chunk) if was_quick else len(chunk) // 2
                     except WorkerDied as death:

@@ -29,9 +29,9 @@ from bondchain.mps.native import kernel, single_threaded
 from bondchain.protocol.effects import LogBug, Quit, Send, Tick
 from bondchain.protocol.messages import Envelope, Identity, Message, Orders
 from bondchain.protocol.node.node import Node
-from bondchain.protocol.tasks import ComputeTask, LoadSites, Task, TaskDone
+from bondchain.protocol.tasks import ComputeTask, LoadSites, ReadBegunBatch, Task, TaskDone
 from bondchain.runtime.disk import Disk, FileSystem
-from bondchain.runtime.members import WorkerDied, pool
+from bondchain.runtime.members import TurnStopped, WorkerDied, pool
 from bondchain.runtime.net import copying, link_meter, peers
 from bondchain.runtime.net.slow_link import slowed_if_wanted
 from bondchain.runtime.net.stream import Service, StreamListener, Trust
@@ -78,7 +78,7 @@ class NodeProcess:
             rack=machine.rack or "",
         )
         self._budget, self._measured_s = Budget(share_bytes, pool.resident_bytes), 0.0
-        pool.is_wanted = machine.threads > 1
+        pool.is_wanted = True
         self._memory_bytes, self._is_low_on_memory = share_bytes, False  # As last measured.
         self._free_memory_at_s = math.inf
         self._recorder = Recorder(predecessor(), identity.incarnation)
@@ -211,8 +211,9 @@ class NodeProcess:
             result = self._perform(task)
         except Exception as error:
             result = error
-            is_file_on_its_way = isinstance(task, LoadSites) and isinstance(error, FileNotFoundError)
-            if not is_file_on_its_way:
+            is_load = isinstance(task, LoadSites | ReadBegunBatch)
+            is_file_on_its_way = is_load and isinstance(error, FileNotFoundError)
+            if not is_file_on_its_way and not isinstance(error, TurnStopped):
                 is_bug = not isinstance(error, OSError | MemoryError | BadInput)
                 log.warning("%s failed: %s", type(task).__name__, error, exc_info=is_bug)
             if isinstance(error, OutOfMemory):

@@ -3,7 +3,7 @@
 import io
 import threading
 from collections.abc import Sequence
-from functools import partial
+from functools import cache, partial
 
 import msgspec
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ from xxhash import xxh3_64_intdigest
 from bondchain.mps.cost import pair_cost_s
 from bondchain.mps.gate import advance
 from bondchain.mps.program import Program
-from bondchain.mps.site import Site, read_sites, write_sites, zero_site
+from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
 from bondchain.protocol.files import Listing, checkpoint_folder, input_name, work_name
@@ -20,10 +20,10 @@ from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
 from bondchain.readout.request import Request
-from bondchain.reference.members import MemberRunner
-from bondchain.results.members import MemberList
+from bondchain.reference.members import MemberRunner, TurnOrder
+from bondchain.results.members import MemberList, Paused
 from bondchain.runtime.disk import Disk
-from bondchain.runtime.members import pool
+from bondchain.runtime.members import TurnOverran, pool
 from bondchain.schemas.shards import content_of
 
 
@@ -40,8 +40,8 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             return tasks.Advanced([new_left, new_right], Spent(modelled_s, cpu_s, gate_count=1))
         case tasks.RunReadingStep(reader, step, threads):
             return reader.run(step, threads)
-        case tasks.RunMember(opened, number):
-            return opened.run_member(number)
+        case tasks.RunMember(opened):
+            return opened.take_turn(task)
         case tasks.LoadSites():
             return _load_sites(task, disk)
         case tasks.WriteShard(serial, sites):
@@ -50,8 +50,15 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             data = msgspec.msgpack.encode(point)
             return disk.write(f"{task.run}/points", f".{attempt}.point", lambda file: file.write(data))
         case tasks.WriteBatch(batch, results, attempt):
-            data = msgspec.msgpack.encode((batch, [each and msgspec.Raw(each) for each in results]))
+            raw = [msgspec.Raw(each) if isinstance(each, bytes) else None for each in results]
+            data = msgspec.msgpack.encode((batch, raw))
             return disk.write(f"{task.run}/points", f".{attempt}.batch", lambda file: file.write(data))
+        case tasks.WriteBegunBatch(_, results, _, serial):
+            folder, data = checkpoint_folder(task.run, serial), msgspec.msgpack.encode(results)
+            return disk.write(folder, ".begun", lambda file: file.write(data))
+        case tasks.ReadBegunBatch(_, name):
+            with disk.open(name) as file:
+                return msgspec.msgpack.decode(file.read(), type=list[bytes | Paused | None])
         case tasks.ScanFiles(known, keeper_epoch):
             found, salt = disk.scan(known), str(keeper_epoch)
             new = sorted(found - known, key=lambda name: xxh3_64_intdigest((salt + name).encode()))
@@ -79,22 +86,26 @@ def _read_list(name: str, disk: Disk) -> MemberList:
 
 
 def _open_list(program_name: str, list_name: str, task: tasks.LoadSites, disk: Disk) -> tasks.OpenList:
-    listed, start = _read_list(list_name, disk), list[Site]()
+    listed, truncation, shards = _read_list(list_name, disk), task.inputs.truncation, list[bytes]()
     for shard in task.inputs.start:
         with disk.open(input_name(task.run, content_of(shard.file))) as shard_file:
-            start += read_sites(shard_file, range(listed.members[0].site_count))
-    runner = MemberRunner(task.inputs.truncation, sorted(start, key=lambda site: site.index))
+            shards.append(shard_file.read())
+    start, own_runner = tuple(shards), cache(partial(MemberRunner, truncation))
     file, lock = disk.open(program_name), threading.Lock()
 
-    def run_member(number: int) -> bytes:
+    def take_turn(turn: tasks.RunMember) -> bytes | Paused | tasks.Overran:
         with lock:
-            circuit = listed.circuit(number, file)
-        # Each worker would need a copy of a start state.
-        if circuit.shape or (pool.is_wanted and not start):
-            return pool.run(circuit, task.inputs.truncation)
-        return msgspec.msgpack.encode(runner.run(circuit))
+            circuit = listed.circuit(turn.number, file)
+        if not (circuit.shape or pool.is_wanted):  # In the fault simulator, which also says when time is up.
+            outcome = own_runner(start).take_turn(circuit, turn.bookmark, lambda: False)
+            return outcome if isinstance(outcome, Paused) else msgspec.msgpack.encode(outcome)
+        order = TurnOrder(turn.bookmark, turn.time_s, turn.memory_bytes, start)
+        try:
+            return pool.run(circuit, truncation, order, turn.watch)
+        except TurnOverran:
+            return tasks.Overran()
 
-    return tasks.OpenList(listed, run_member)
+    return tasks.OpenList(listed, take_turn)
 
 
 def _open_program(names: Sequence[str], inputs: Inputs, disk: Disk) -> tuple[Program, Request]:

@@ -3,6 +3,7 @@
 Its chance and its timings must come from the seed, its limits are small, and its layouts may be random.
 """
 
+import io
 import math
 import sys
 from contextlib import ExitStack, contextmanager, nullcontext
@@ -11,14 +12,17 @@ from itertools import pairwise
 from random import Random
 from unittest.mock import patch
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from bondchain.mps.gate import advance
 from bondchain.mps.native import single_threaded
+from bondchain.mps.site import read_sites, write_sites
 from bondchain.mps.tiles import TileLoop, TilePace
 from bondchain.protocol.layout import Layout, Range
 from bondchain.protocol.placement.balancer import Balancer, Move
-from bondchain.reference.members import MemberRunner
+from bondchain.reference.members import Bookmark, MemberRunner
+from bondchain.results.members import Paused
 from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.workloads import untimed_result
 
@@ -31,6 +35,7 @@ def substitutes(world, limits=None, moves_per_s=None):
     """With `moves_per_s`, the balancer makes about so many random moves in a second."""
     is_timed = world.chance(0.5)  # Untimed sites make equal files in different attempts.
     tile_random = world.separate_stream("tiles")
+    turn_random = Random(str(tile_random.getstate()))  # Drawing from the world would change the faults.
 
     def timed(site):
         """The kernel has put real CPU times into it, which would differ from one replay to the next."""
@@ -61,8 +66,9 @@ def substitutes(world, limits=None, moves_per_s=None):
     constants = (limits or {}) | SHORT_WAITS | {"WIDEST_IN_TILES": tile_random.choice([2, 3, 8, 384, 384])}
     changes = {
         "runtime.tasks.advance": seeded_advance,
-        "runtime.tasks.MemberRunner": UntimedRunner,
+        "runtime.tasks.MemberRunner": partial(SeededRunner, turn_random),
         "protocol.node.gates.TileLoop": SeededLoop,
+        "reference.members.PACE": TilePace(2e-5, 0, 0, 1, 0),
         "readout.reading.kernel.cpu_s": lambda: 0.0,
         "runtime.disk.secrets.token_hex": lambda size: world.random.randbytes(size).hex(),
     }
@@ -74,9 +80,24 @@ def substitutes(world, limits=None, moves_per_s=None):
         yield
 
 
-class UntimedRunner(MemberRunner):
-    def run(self, circuit):
-        return untimed_result(super().run(circuit))
+class SeededRunner(MemberRunner):
+    """Its turns end by chance: never, seldom or after a few gates. No real clock leaves a trace."""
+
+    def __init__(self, random, *arguments):
+        super().__init__(*arguments)
+        self._random, self._chance = random, random.choice([0, 0, 0.03, 0.3])
+
+    def take_turn(self, circuit, bookmark, is_time_up):
+        outcome = super().take_turn(circuit, bookmark, lambda: self._random.random() < self._chance)
+        if not isinstance(outcome, Paused):
+            return untimed_result(outcome)
+        timed = msgpack.decode(outcome.data, type=Bookmark)
+        sites = [replace(site, cpu_s=0.0, path_s=0.0) for site in read_sites(io.BytesIO(timed.shard))]
+        write_sites(shard := io.BytesIO(), sites)
+        points = [replace(point, kernel_cpu_s=0.0, critical_path_s=0.0) for point in timed.points]
+        branches = list(map(untimed_result, timed.branches))
+        untimed = replace(timed, branches=branches, points=points, shard=shard.getvalue())
+        return replace(outcome, data=msgpack.encode(untimed))
 
 
 def overlapping_moves(moves_per_s):

@@ -3,14 +3,19 @@
 It can reach no files but our code. It trusts its parent, and gets pickles. The parent takes only data.
 """
 
+import math
 import os
 import pickle
+import resource
 import socket
+import time
 import traceback
 from contextlib import suppress
 from functools import lru_cache
 from multiprocessing.connection import Connection
 
+import numpy as np
+import psutil
 from msgspec import msgpack
 
 from bondchain.circuit.sandbox.confinement import confine_to
@@ -18,13 +23,20 @@ from bondchain.circuit.shape import compiler_digest, with_program
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
-from bondchain.reference.members import MemberRunner, WorkerReply
-from bondchain.results.members import ListedCircuit, check_still_small
+from bondchain.reference.members import MemberRunner, TurnOrder, WorkerReply
+from bondchain.results.members import ListedCircuit, Paused
 from bondchain.system.children import die_when_closed
+from bondchain.system.memory import free_unused_memory, total_bytes
 
 IDLE_S = 60.0  # Then it ends, and gives its memory back.
+LOOK_EVERY_S = 0.02  # At the memory in use.
+KEPT_BYTES = 2**25  # If more is in use after a turn, what has been freed is given back.
+# The limit on address space stops a single step that takes far too much. It is looser than the turn's own
+# limit, because libraries set aside space that they never use, and some would rather crash than do without.
+SPARE_ADDRESS_BYTES = 2**28
 
 _runner_for = lru_cache(maxsize=1)(MemberRunner)
+_compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often comes to the same worker.
 
 
 def main() -> None:
@@ -33,27 +45,77 @@ def main() -> None:
     die_when_closed(lifeline)
     parent, arithmetic = Connection(descriptors[0]), own_arithmetic()
     compiler_digest()  # Both digests are kept in files, which are about to be out of reach.
+    limits, start_shards = _Limits(parent), ()
     confine_to(None)
     # By default a worker would take the core of the parent that wakes it, while others wait for their work.
     with suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     while parent.poll(IDLE_S):
-        reply = _run(*pickle.loads(parent.recv_bytes()))
+        limits.lift()
+        circuits, truncation, order = pickle.loads(parent.recv_bytes())
+        start_shards = start_shards if order.start_shards is None else order.start_shards
+        reply = _run(circuits, truncation, order._replace(start_shards=start_shards), limits)
         reply.arithmetic = arithmetic
+        limits.lift()
         parent.send_bytes(msgpack.encode(reply))
+        del circuits, order, reply
+        limits.end_turn()
 
 
-def _run(circuits: list[ListedCircuit], truncation: Truncation) -> WorkerReply:
-    runner = _runner_for(truncation)
+class _Limits:
+    """Holds each turn to its time and its memory, and lets the parent know that it gets on."""
 
-    def result_of(circuit: ListedCircuit) -> bytes:
-        compiled = with_program(circuit)
-        if circuit.shape:
-            check_still_small(compiled, truncation)
-        return msgpack.encode(runner.run(compiled))
+    def __init__(self, parent: Connection) -> None:
+        np.ones((256, 256), complex) @ np.ones((256, 256), complex)  # BLAS takes its buffers at first use.
+        self._parent, self._process, self._machine_bytes = parent, psutil.Process(), total_bytes()
+        self._idle, self._inherited = self._process.memory_info(), resource.getrlimit(resource.RLIMIT_AS)
+        self._order, self._end_s, self._look_s, self._has_looked = TurnOrder(), math.inf, 0.0, False
 
+    def begin_turn(self, order: TurnOrder) -> None:
+        self._order, self._end_s, self._look_s = order, math.inf, time.monotonic() + LOOK_EVERY_S
+        self._limit_address_space(order.memory_bytes)
+
+    def is_time_up(self) -> bool:
+        """The time counts from the first step, since compiling and loading may take longer than a turn."""
+        now_s = time.monotonic()
+        self._end_s = min(self._end_s, now_s + self._order.time_s)
+        if now_s >= self._look_s:
+            self._look_s, self._has_looked = now_s + LOOK_EVERY_S, True
+            if self._used_bytes() > self._order.memory_bytes:
+                raise MemoryError
+            if self._end_s < math.inf:
+                self._parent.send_bytes(b"")
+        return now_s >= self._end_s
+
+    def lift(self) -> None:
+        """Passing a message takes a few copies of a state, and must not fail for a limit of ours."""
+        self._limit_address_space(self._machine_bytes)
+
+    def end_turn(self) -> None:
+        if self._has_looked and self._used_bytes() > KEPT_BYTES:
+            free_unused_memory()
+        self._order, self._has_looked = TurnOrder(), False
+
+    def _limit_address_space(self, size_bytes: int) -> None:
+        (soft, hard), wanted = self._inherited, self._idle.vms + size_bytes + SPARE_ADDRESS_BYTES
+        resource.setrlimit(resource.RLIMIT_AS, (wanted if soft < 0 else min(wanted, soft), hard))
+
+    def _used_bytes(self) -> int:
+        return int(self._process.memory_info().rss - self._idle.rss)
+
+
+def _run(
+    circuits: list[ListedCircuit], truncation: Truncation, order: TurnOrder, limits: _Limits
+) -> WorkerReply:
+    def outcome_of(circuit: ListedCircuit) -> bytes | Paused:
+        runner = _runner_for(truncation, order.start_shards or ())
+        compiled = _compiled(circuit) if circuit.shape else circuit
+        outcome = runner.take_turn(compiled, order.bookmark, limits.is_time_up)
+        return outcome if isinstance(outcome, Paused) else msgpack.encode(outcome)
+
+    limits.begin_turn(order)
     try:
-        return WorkerReply(list(map(result_of, circuits)))
+        return WorkerReply(list(map(outcome_of, circuits)))
     except BadInput as error:
         return WorkerReply(failure=("refusal", str(error)))
     except MemoryError as error:

@@ -285,6 +285,10 @@ def _give_up(draft: Draft, lost: set[str]) -> None:
             draft.record(
                 "lost", **each.batch._asdict(), reason="every copy of this batch is gone; it will run again"
             )
+    for begun in saved.begun:
+        if begun.file in lost:
+            draft.save(begun=tuple(other for other in draft.saved.begun if other != begun))
+            draft.record("lost", reason="every copy of a batch's checkpoint is gone; it will begin again")
     if first_lost is not None:
         reason = "every copy of this reading is gone; it will be made again"
         draft.record("lost", layer=first_lost, reason=reason)

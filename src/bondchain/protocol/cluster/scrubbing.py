@@ -11,7 +11,7 @@ from collections.abc import Collection
 
 from bondchain.protocol.cluster.roster import Roster
 from bondchain.protocol.files import attempt_of, checkpoint_folder, folder_of, job_of, run_of
-from bondchain.protocol.ledger import Ledger, Manifest, Run, files_of
+from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved, files_of
 
 ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
 FILES_PER_TICK = 200  # About a millisecond's work.
@@ -59,8 +59,9 @@ def dead_folders(ledger: Ledger, files: Collection[str]) -> tuple[str, ...]:
         elif kind == "work" and ledger.job(run_id).phase in ("done", "cancelled"):
             dead.add(folder)
         elif (serial := kind.removeprefix("checkpoint-")).isdecimal():
-            manifests = ledger.saved[run_id].manifests
-            if _is_dead_checkpoint(run, manifests, int(serial)):
+            saved = ledger.saved[run_id]
+            is_dead = _is_dead_checkpoint(run, saved.manifests, int(serial))
+            if is_dead and not _is_needed_by_batches(run, saved, int(serial)):
                 dead.add(folder)
     return tuple(sorted(dead))
 
@@ -72,6 +73,15 @@ def _is_abandoned_point(ledger: Ledger, name: str) -> bool:
         return False
     attempt, last_ended = attempt_of(name), run.attempt - 1 if run.plan else run.attempt
     return attempt is not None and attempt <= last_ended
+
+
+def _is_needed_by_batches(run: Run, saved: Saved, serial: int) -> bool:
+    participants, folder = (
+        run.plan.participants.values() if run.plan else (),
+        checkpoint_folder(run.id, serial),
+    )
+    is_pending = any(each.checkpoint_serial == serial for each in participants)
+    return is_pending or any(folder_of(each.file) == folder for each in saved.begun)
 
 
 def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) -> bool:

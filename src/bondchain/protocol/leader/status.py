@@ -200,7 +200,7 @@ def run_status(
 def _count_small_members(saved: Saved, outline: ListOutline) -> int:
     """Of those that are saved. A batch's range may include large ones."""
     large, batches = sorted(outline.large), [each.batch for each in saved.batches]
-    return sum(
+    return sum(each.member_count for each in saved.begun) + sum(
         stop - first - (bisect_left(large, stop) - bisect_left(large, first)) for first, stop in batches
     )
 

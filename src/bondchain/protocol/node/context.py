@@ -12,6 +12,7 @@ class NodeContext(Struct):
     clock: Clock = field(default_factory=Clock)
     effects: list[NodeEffect] = []  # Of the event that is being handled.
     has_news: bool = False  # The leader should get a report now, and not only at the next heartbeat.
+    memory_bytes: int = 0  # What the node may use.
     disk_errors: int = 0
     disk_error: str = ""  # The last one.
 

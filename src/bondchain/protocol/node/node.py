@@ -26,7 +26,7 @@ class Node:
         self, identity: Identity, coordinators: Sequence[str], last_death: Death | None = None
     ) -> None:
         self.identity, self._coordinators, self._last_death = identity, coordinators, last_death
-        self._context = NodeContext(identity.name, identity.threads)
+        self._context = NodeContext(identity.name, identity.threads, memory_bytes=identity.memory_bytes)
         self._clock = self._context.clock
         # The newest orders. Until the first come, these stand in, and no leader is known.
         self.orders = Orders((0, 0), identity.name, "", TELL_ALL_EVERY_S, (), None)
@@ -199,6 +199,7 @@ class Node:
         before_s, used_cpu_s = self._clock.now_s, tick.task_cpu_s - self._last_tick.task_cpu_s
         self._clock.advance(tick)
         now_s, self._last_tick = self._clock.now_s, tick
+        self._context.memory_bytes = tick.memory_bytes or self.identity.memory_bytes
         if self._running:
             self._core_share.add(now_s, now_s - before_s, used_cpu_s)
         if used_cpu_s > 0:
@@ -217,7 +218,9 @@ class Node:
 
     def _is_stuck(self, task: ComputeTask) -> bool:
         """Is it far overdue? While the node's tasks are seen to use a core, it gets ten times as long."""
-        limit_s, began_s = self._owners[task].assignment.patience_s + 100 * task.cost_s, self._running[task]
+        share = self._owners[task]
+        limit_s = share.assignment.patience_s + 100 * task.cost_s
+        began_s = max(self._running[task], share.stepped_s)
         idle_s = self._clock.waited_s(max(began_s, self._computed_at_s))
         return idle_s > limit_s or self._clock.waited_s(began_s) > 10 * limit_s
 

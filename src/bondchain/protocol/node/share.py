@@ -34,6 +34,7 @@ class RunShare:
         self.links = Links(self.attempt)
         self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
+        self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
         self._site_table = SiteTable()
         self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
 

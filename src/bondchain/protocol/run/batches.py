@@ -10,6 +10,8 @@ One commit saves the batches that are on two machines, and deals out more. The m
 nor dealt are worked out afresh from the ledger each time. So there is no queue to lose, and whatever an
 attempt leaves unsaved, or a disk loses, is simply dealt again. A member cannot count twice, since a batch is
 saved only while the plan names it, and leaves the plan in the same commit.
+
+A batch that takes long has checkpoints (begun_batches.py). It keeps its range from then on.
 """
 
 from collections.abc import Iterable
@@ -22,15 +24,16 @@ from bondchain.protocol.cluster.replication import describe_copies
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft
 from bondchain.protocol.layout import Layout, Range
-from bondchain.protocol.ledger import AttemptPlan, Batch, Participant, Run, Saved
-from bondchain.protocol.messages import Assignment
+from bondchain.protocol.ledger import AttemptPlan, Batch, BegunBatch, Participant, Run, Saved
+from bondchain.protocol.messages import Assignment, RunReport
 from bondchain.protocol.placement.shares import Claim
 from bondchain.protocol.placement.speeds import Worker, total_threads
+from bondchain.protocol.run.begun_batches import BatchCheckpoints, interval_s
 from bondchain.protocol.run.controller import Controller
 from bondchain.protocol.run.participants import Reports, joining, reports_on
 from bondchain.protocol.run.progress import Progress, Stage
 from bondchain.protocol.run.quarantine import LayersReached
-from bondchain.protocol.run.stalls import Stall, why_nothing_is_saved
+from bondchain.protocol.run.stalls import Stall, name_some, why_nothing_is_saved
 from bondchain.protocol.run.state import RunEvent
 from bondchain.protocol.run.timeline import Timeline
 from bondchain.results.members import MemberList
@@ -53,6 +56,11 @@ class BatchController(Controller):
         self.progress = Progress(2, 0, (), roster.clock.now_s)  # Of this, only the count of gates is used.
         self._pace, self._observed = MovingRate(PACE_WINDOW_S), Saved()
         self._unsaved = self._gaps([])
+        self._checkpoints = BatchCheckpoints(roster, self.replicator)
+        self._begun_gates: dict[
+            Batch, float
+        ] = {}  # How many are done in each unsaved batch, in this attempt.
+        self._left_s, self._attempt = 0.0, run.attempt
         self.observe(run, saved)
         if run.plan:
             self._step(RunEvent.LOADED)
@@ -60,8 +68,29 @@ class BatchController(Controller):
     def observe(self, run: Run, saved: Saved) -> None:
         if saved is not self._observed:
             self._observed, self._unsaved = saved, self._gaps(each.batch for each in saved.batches)
-            self.progress.clocks[:] = self._gate_counts[-1] - _total(self._gate_counts, self._unsaved)
-            self._pace.add(self._roster.clock.now_s, -_total(self._costs_s, self._unsaved))
+        self._begun_gates, self._attempt = self._gates_in_begun_batches(run, saved), run.attempt
+        saved_gates = self._gate_counts[-1] - _total(self._gate_counts, self._unsaved)
+        self.progress.clocks[:] = saved_gates + sum(self._begun_gates.values())
+        left_s = _total(self._costs_s, self._unsaved) - sum(
+            _total(self._costs_s, [batch]) * gates / max(1.0, _total(self._gate_counts, [batch]))
+            for batch, gates in self._begun_gates.items()
+        )
+        if left_s != self._left_s:
+            self._left_s = left_s
+            self._pace.add(self._roster.clock.now_s, -left_s)
+
+    def _gates_in_begun_batches(self, run: Run, saved: Saved) -> dict[Batch, float]:
+        """Within an attempt a count never falls, though a ladder begins each of its rungs at gate 0."""
+        gates: dict[Batch, float] = {each.batch: each.gates_done for each in saved.begun}
+        reports, before = (
+            reports_on(run, self._roster),
+            self._begun_gates if run.attempt == self._attempt else {},
+        )
+        for name, participant in run.plan.participants.items() if run.plan else ():
+            for batch in participant.batches:
+                reported = reports[name].gates_done.get(batch.first, 0) if name in reports else 0
+                gates[batch] = max(gates.get(batch, 0), before.get(batch, 0), reported)
+        return {batch: min(count, _total(self._gate_counts, [batch])) for batch, count in gates.items()}
 
     def claim(self, run: Run) -> Claim:
         work_left_s = _total(self._costs_s, self._unsaved)
@@ -74,8 +103,22 @@ class BatchController(Controller):
     def stage(self, run: Run, saved: Saved) -> Stage:
         if run.plan is None:
             return Stage()
-        left_s = _total(self._costs_s, self._unsaved)
+        left_s = max(0.0, self._left_s)
         return Stage("gates", float(1 - left_s / self._costs_s[-1]), self._pace.time_for_s(left_s))
+
+    def unsaved_s(self, run: Run, saved: Saved) -> float:
+        return max((report.unsaved_s for report in reports_on(run, self._roster).values()), default=0.0)
+
+    def why_unsaved(self, run: Run, saved: Saved) -> str:
+        tuning, reports = run.spec.tuning, reports_on(run, self._roster)
+        name, report = max(reports.items(), key=lambda item: item[1].unsaved_s)
+        if report.missed:
+            return f"the last checkpoint failed on {name}"
+        if report.unsaved_files or report.is_writing_point:
+            return f"what {name} has done is still being written and copied"
+        if interval_s(tuning) > tuning.max_unsaved_s / 2:
+            return f"the run asks for a checkpoint only every {interval_s(tuning):g} s"
+        return f"a member on {name} is in a long gate or reading, which is saved only when it is whole"
 
     def _has_result(self, draft: Draft) -> bool:
         """Even with no small member it waits for nodes once, as the large ones take its arithmetic."""
@@ -101,7 +144,18 @@ class BatchController(Controller):
                 gate_index, reason = self.progress.gates_done, self._restart_reason
                 draft.record("restart", attempt=attempt, gate_index=gate_index, reason=reason)
             self._supply_files(draft, plan, {})
-        return None
+            return None
+        return self._why_begun_batches_wait(draft.saved)
+
+    def _why_begun_batches_wait(self, saved: Saved) -> Stall | None:
+        absent = [each for each in saved.begun if not self._roster.places(each.file)]
+        if not absent:
+            return None
+        machines = tuple(sorted({machine for each in absent for machine in saved.copies[each.file]}))
+        return Stall(
+            f"the checkpoint of a batch is on {name_some(machines)}, out of reach. Bring back the machines "
+            "that are down, or declare those that are lost for good with `bondchain machine gone NAME`"
+        )
 
     def _manage_attempt(self, draft: Draft, plan: AttemptPlan, workers: list[Worker]) -> Stall | None:
         roster, reports = self._roster, reports_on(draft.run, self._roster)
@@ -109,6 +163,7 @@ class BatchController(Controller):
         if self._has_result(draft):
             self._finish(draft)
             return None
+        participants = self._save_checkpoints(draft, participants, reports)
         working_disks = [machine for machine in roster.storage_machines() if not roster.is_excluded(machine)]
         lacks_disks = len(working_disks) < roster.copy_count
         stall = self.health.check(plan, reports, self.progress, excused=lacks_disks)
@@ -118,7 +173,9 @@ class BatchController(Controller):
 
         if draft.run.failure_history.lost_attempts:
             self._failure_tracker.see_progress(draft, self._layers_reached(draft.saved))
-        participants = self._deal(draft, self._without_leavers(participants, workers), workers)
+        participants = self._deal(
+            draft, self._without_leavers(draft, participants, reports, workers), workers
+        )
         if not participants:
             self._step(RunEvent.NODES_TAKEN)
             self._end_attempt(draft, RunEvent.SUSPENDED, "resumed after a suspension")
@@ -130,7 +187,10 @@ class BatchController(Controller):
                 epoch=draft.run.epoch, layout=_stand_in_layout(participants), participants=participants
             )
         self._supply_files(draft, draft.plan, reports)
-        waits_for_disks = lacks_disks and any(report.batches for report in reports.values())
+        for name, report in reports.items():
+            for file in filter(draft.saved.copies.__contains__, report.awaited_files):
+                self.replicator.supply(file, roster.machine_of(name))
+        waits_for_disks = lacks_disks and any(report.unsaved_files for report in reports.values())
         return stall or (Stall(why_nothing_is_saved(roster)) if waits_for_disks else None)
 
     def _save_batches(self, draft: Draft, plan: AttemptPlan, reports: Reports) -> dict[str, Participant]:
@@ -144,42 +204,74 @@ class BatchController(Controller):
                 first_copy = FileCopy(roster.machine_of(name), file)
                 if machines := self.replicator.secure(file, batch.first, first_copy):
                     participants[name] = replace(own, batches=tuple(b for b in own.batches if b != batch))
-                    draft.save({file: machines}, batches=tuple(sorted([*draft.saved.batches, written])))
+                    batches = tuple(sorted([*draft.saved.batches, written]))
+                    begun = tuple(each for each in draft.saved.begun if each.batch != batch)
+                    draft.save({file: machines}, batches=batches, begun=begun)
                     draft.record(
                         "batch", **batch._asdict(), node=name, **describe_copies(roster, file, machines)
                     )
                     self.health.shorten_patience()
         return participants
 
-    def _without_leavers(
-        self, present: dict[str, Participant], workers: list[Worker]
+    def _save_checkpoints(
+        self, draft: Draft, present: dict[str, Participant], reports: Reports
     ) -> dict[str, Participant]:
-        """A node that is no longer granted finishes its oldest batch, if it can save it.
+        participants, count_before = dict(present), draft.run.checkpoint_count
+        for name, report in reports.items():
+            participants[name] = self._checkpoints.manage(draft, name, present[name], report)
+        if draft.run.checkpoint_count > count_before:
+            self.health.shorten_patience()
+        return participants
 
-        A silent one keeps all of them until the attempt is given up. It may have died of a member, and only
+    def _without_leavers(
+        self, draft: Draft, present: dict[str, Participant], reports: Reports, workers: list[Worker]
+    ) -> dict[str, Participant]:
+        """A node that is no longer granted begins no more turns. It saves its work, if it can, and goes.
+
+        A silent one keeps its batches until the attempt is given up. It may have died of a member, and only
         a participant's death is held against the run.
         """
         roster, granted, staying = self._roster, {worker.name for worker in workers}, {}
-        for name, participant in present.items():
-            if name in granted or not roster.responsive(name):
-                staying[name] = participant
-            elif participant.batches and not roster.is_excluded(roster.machine_of(name)):
-                staying[name] = replace(participant, batches=participant.batches[:1])
+        for name, own in present.items():
+            report = reports.get(name)
+            if report and (absent := [each.batch for each in own.begun if self._is_in_vain(each, report)]):
+                own = replace(own, batches=tuple(batch for batch in own.batches if batch not in absent))
+            has_saved_all = report and own.left is not None and report.version >= own.left and report.empty
+            if name in granted:
+                staying[name] = replace(own, left=None)
+            elif not roster.responsive(name):
+                staying[name] = own
+            elif not has_saved_all and not roster.is_excluded(roster.machine_of(name)):
+                staying[name] = replace(own, left=own.left or draft.run.version + 1)
         return staying
+
+    def _is_in_vain(self, begun: BegunBatch, report: RunReport) -> bool:
+        """Does the node wait for a checkpoint that is out of reach?"""
+        return begun.file in report.awaited_files and not self._roster.places(begun.file)
 
     def _deal(
         self, draft: Draft, present: dict[str, Participant], workers: list[Worker]
     ) -> dict[str, Participant]:
         """Fill the workers' hands, a batch each in turn. A participant that has none left is dropped."""
         hands = {name: list(participant.batches) for name, participant in present.items()}
-        gaps = self._gaps(chain((each.batch for each in draft.saved.batches), *hands.values()))
+        saved, dealt = draft.saved, set(chain(*hands.values()))
+        begun = {each.batch: each for each in saved.begun}
+        gaps = self._gaps(chain((each.batch for each in saved.batches), dealt | begun.keys()))
+        to_resume = [
+            batch for batch in begun if batch not in dealt and self._roster.places(begun[batch].file)
+        ]
         for count in range(BATCHES_PER_NODE):
             for worker in workers:
-                if gaps and len(hands.setdefault(worker.name, [])) == count:
-                    hands[worker.name].append(self._cut_batch(gaps, worker.threads, total_threads(workers)))
+                if (to_resume or gaps) and len(hand := hands.setdefault(worker.name, [])) == count:
+                    threads = worker.threads, total_threads(workers)
+                    hand.append(to_resume.pop(0) if to_resume else self._cut_batch(gaps, *threads))
         version = draft.run.version + 1
         return {
-            name: replace(present.get(name) or joining(name, version, self._roster), batches=tuple(hand))
+            name: replace(
+                present.get(name) or joining(name, version, self._roster),
+                batches=tuple(hand),
+                begun=tuple(begun[batch] for batch in hand if batch in begun),
+            )
             for name, hand in hands.items()
             if hand
         }
