@@ -13,6 +13,7 @@ from tests.simulation.harness.limits import constants_set_to
 from tests.simulation.harness.people import Researcher, insist
 from tests.simulation.harness.scripted import scene
 from tests.simulation.harness.simulation import LISTS_FROM, SHOTS_FROM, simulate
+from tests.simulation.harness.substitutes import SeededRunner
 from tests.simulation.harness.workloads import ListWorkload, Workload, brickwork
 
 SHORT_LIST = [Workload(3, brickwork(3, 4), Request(), seed=seed) for seed in range(8)]
@@ -95,3 +96,69 @@ def test_a_harmful_member_quarantines_its_list_and_then_fails_it_by_name(cluster
     assert cluster.run.reason.startswith(poison.reason) and "member 100 of the list" in cluster.run.reason
     del cluster.observer.poisons[cluster.run.spec.key]
     cluster.finish()  # The researcher submits it again, and it keeps what was saved.
+
+
+@pytest.fixture
+def long_members(monkeypatch):
+    """It is in the middle of three members, each of which takes hundreds of turns."""
+    monkeypatch.setattr(SeededRunner, "CHANCES_OF_PAUSE", [1.0])
+    members = [Workload(6, brickwork(6, 400), Request(), seed=seed) for seed in range(3)]
+    with scene(machine_count=4, coordinator_count=1, gate_s=0.1) as cluster:
+        cluster.submit_workload(ListWorkload(members), Tuning(max_unsaved_s=8))
+        cluster.until(lambda: cluster.saved and cluster.saved.begun)
+        yield cluster
+
+
+def saved_gates(cluster):
+    return sum(each.gates_done for each in cluster.saved.begun)
+
+
+def test_long_members_keep_to_the_bound_on_unsaved_work(long_members):
+    statuses = []
+    for _ in range(60):
+        long_members.world.run_for(0.2)
+        statuses.append(long_members.status())
+    assert 1 < max(each.unsaved_s for each in statuses) < 8 and not any(each.warnings for each in statuses)
+    assert statuses[-1].gates_done > statuses[0].gates_done > 0 == statuses[-1].members_done
+    assert len(long_members.files(".begun")) < 15  # Older ones are deleted.
+    long_members.finish()
+
+
+def test_a_restart_goes_on_in_the_middle_of_a_member(long_members):
+    cluster = long_members
+    cluster.world.run_for(10)
+    before = saved_gates(cluster)
+    cluster.crash(cluster.network.listeners[cluster.run.plan.participants[cluster.status().nodes[0]].address])
+    cluster.until(lambda: cluster.run.attempt == 2)
+    count = cluster.run.checkpoint_count
+    cluster.until(lambda: cluster.run.checkpoint_count >= count + 3)
+    assert saved_gates(cluster) > before > 50
+    cluster.finish()
+
+
+def test_long_members_are_suspended_at_once_and_lose_nothing(long_members):
+    cluster = long_members
+    cluster.world.run_for(1)
+    before = cluster.status().gates_done
+    cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+    cluster.until(lambda: not cluster.run.plan, within_s=5)
+    assert saved_gates(cluster) >= before and not cluster.saved.batches
+    cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
+    cluster.finish()
+
+
+def test_a_batch_whose_checkpoint_is_lost_begins_again(long_members):
+    cluster = long_members
+    cluster.world.spawn(insist(cluster, Retune("r1", held=True)))
+    cluster.until(lambda: not cluster.run.plan)
+    for machine, name in cluster.files(cluster.saved.begun[0].file):
+        machine.volume.rot(name)
+    cluster.world.spawn(insist(cluster, Retune("r1", held=False)))
+    cluster.finish()
+
+
+def test_status_warns_while_batches_cannot_be_saved(long_members):
+    cluster = long_members
+    for machine in cluster.machines.values():
+        machine.volume.lasting = "hung"
+    cluster.until(lambda: any("8 s of work is not saved" in each for each in cluster.status().warnings))

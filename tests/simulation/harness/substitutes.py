@@ -83,9 +83,11 @@ def substitutes(world, limits=None, moves_per_s=None):
 class SeededRunner(MemberRunner):
     """Its turns end by chance: never, seldom or after a few gates. No real clock leaves a trace."""
 
+    CHANCES_OF_PAUSE = 0, 0, 0.03, 0.3
+
     def __init__(self, random, *arguments):
         super().__init__(*arguments)
-        self._random, self._chance = random, random.choice([0, 0, 0.03, 0.3])
+        self._random, self._chance = random, random.choice(self.CHANCES_OF_PAUSE)
 
     def take_turn(self, circuit, bookmark, is_time_up):
         outcome = super().take_turn(circuit, bookmark, lambda: self._random.random() < self._chance)

@@ -17,6 +17,7 @@ def check_batches(run, before, saved, workload, read, is_gone):
         require(results_in(read(each.file)) == expected, "right answer", f"members {each.batch}")
     for each in set(before.batches) - set(saved.batches):
         require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.batch} was given up")
+    _check_begun_batches(run, before, saved, is_gone)
 
     batches = [each.batch for each in saved.batches]
     batches += [
@@ -29,6 +30,17 @@ def check_batches(run, before, saved, workload, read, is_gone):
     if run.phase == "done":
         missing = workload.results.keys() - counts.keys()
         require(not missing, "no member is lost", f"{run.id} is done without {sorted(missing)}")
+
+
+def _check_begun_batches(run, before, saved, is_gone):
+    """A batch's checkpoint goes only for a newer one, or for its results."""
+    begun, finished = {each.batch for each in saved.begun}, {each.batch for each in saved.batches}
+    require(not begun & finished, "each member once", f"{begun & finished} is both begun and finished")
+    for each in saved.begun:
+        require(each.file in saved.copies, "two copies", each.file)
+    for each in before.begun:
+        if each.batch not in begun | finished and run.phase != "cancelled":
+            require(is_gone(each.file, before.copies), "nothing saved is lost", f"{each.file} was given up")
 
 
 def check_list(ledger, job, roster):

@@ -1,0 +1,47 @@
+"""A member has the same bits wherever its turns end."""
+
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from bondchain.frontend.job import compile_job
+from bondchain.frontend.options import make_job
+from bondchain.mps.gate import Truncation
+from bondchain.mps.tiles import TilePace
+from bondchain.readout.request import Request
+from bondchain.reference.members import MemberRunner
+from bondchain.results.ladder import Ladder
+from bondchain.results.members import ListedCircuit, Paused
+from tests.circuits import brickwork
+from tests.frontend.test_lists import bits
+from tests.mps.dynamic.chains import random_chain
+
+SERIES = Request(observables=("Z1",), seed=3, entropies=True, at_barriers=True)
+
+
+def program_with_barriers(tmp_path):
+    circuit = brickwork(8, 6, 0)
+    circuit.barrier()
+    circuit = circuit.compose(brickwork(8, 6, 1))
+    return compile_job(make_job(circuit, 4, (), at_barriers=True), tmp_path / "program").path.read_bytes()
+
+
+@pytest.fixture(params=["plain", "caps", "tolerance", "shots"])
+def member(request, tmp_path):
+    if request.param == "shots":
+        data = random_chain(1, 5, 6).to_bytes((1, 14))
+        return ListedCircuit("", replace(SERIES, shots=77), None, data, is_of_shots=True)
+    ladder = {"caps": Ladder((2, 4)), "tolerance": Ladder((2, 4), tolerance=1e-9)}.get(request.param)
+    return ListedCircuit("", SERIES, ladder, program_with_barriers(tmp_path))
+
+
+@pytest.mark.parametrize("chance", [0.02, 0.3, 1.0])
+def test_turns_change_no_bit(member, chance, monkeypatch):
+    expected, random = MemberRunner(Truncation(4)).run(member), Random(0)
+    monkeypatch.setattr("bondchain.reference.members.PACE", TilePace(0, 0, 0, 0, 0))
+    runners, outcome, turn_count = [MemberRunner(Truncation(4)) for _ in range(2)], Paused(b"", 0, 0.0), 0
+    while isinstance(outcome, Paused):
+        outcome = random.choice(runners).take_turn(member, outcome.data, lambda: random.random() < chance)
+        turn_count += 1
+    assert bits(outcome) == bits(expected) and turn_count > 1

@@ -1,0 +1,114 @@
+"""On real processes: a member that takes far more than was guessed is stopped, limited, watched and saved."""
+
+import resource
+from contextlib import contextmanager
+
+import numpy as np
+import psutil
+import pytest
+from qiskit import QuantumCircuit, qpy
+from qiskit.circuit.library import UnitaryGate
+from qiskit.quantum_info import random_unitary
+
+import bondchain
+from bondchain.launch import one_host
+from bondchain.readout.request import Request
+from bondchain.schemas.submission import Tuning
+from tests.etcd_cluster import eventually
+from tests.frontend.test_lists import bits
+from tests.frontend.test_sweeps import workers_of
+from tests.service.clusters import Cluster, bell, submission
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+CHANCE, SHOT_COUNT = 0.3, 4
+
+
+def rare_branch(path, qubit_count, depth):
+    """A shot stays |0...0>, and costs nothing, unless a coin comes up. Then the chain gets entangled."""
+    gate = np.eye(4, dtype=complex)
+    gate[1:, 1:] = random_unitary(3, seed=1).data
+    circuit, gate = QuantumCircuit(qubit_count, 1), UnitaryGate(gate)
+    circuit.ry(2 * np.arcsin(CHANCE**0.5), 0)
+    circuit.measure(0, 0)
+    with circuit.if_test((0, 1)):
+        circuit.h(range(1, qubit_count))
+    for layer in range(depth):
+        for left in range(layer % 2, qubit_count - 1, 2):
+            circuit.append(gate, [left, left + 1])
+    with path.open("wb") as file:
+        qpy.dump(circuit, file)
+    return path
+
+
+@pytest.fixture(scope="module")
+def request_with_a_heavy_shot(tmp_path_factory):
+    """Shot 0 is light, and so are all others but one."""
+    small = rare_branch(tmp_path_factory.mktemp("small") / "c.qpy", 4, 2)
+    for seed in range(200):
+        coins = bondchain.run(small, 4, shots=SHOT_COUNT, seed=seed, progress=False).classical_bits[:, 0]
+        if not coins[0] and coins.sum() == 1:
+            return Request(observables=("Z3",), shots=SHOT_COUNT, seed=seed)
+    raise AssertionError
+
+
+@contextmanager
+def one_node(folder, threads, room_bytes=0):
+    with one_host.HostCluster(one_host.HostOptions(1, threads, folder=folder)) as started:
+        started.wait_for_nodes()
+        [node] = [psutil.Process(each.pid) for each in one_host.processes(folder) if each.role == "node"]
+        if room_bytes:
+            node.rlimit(resource.RLIMIT_AS, (node.memory_info().vms + room_bytes, resource.RLIM_INFINITY))
+        yield Cluster(folder, started.config).operator, node
+
+
+def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request_with_a_heavy_shot):
+    circuit = rare_branch(tmp_path / "c.qpy", 24, 4000)
+    job = submission(128, request=request_with_a_heavy_shot, tuning=Tuning(max_unsaved_s=4))
+    with one_node(tmp_path / "cluster", threads=1) as (client, node):
+        run = client.submit(circuit, job)
+        eventually(lambda: client.status(run).checkpoint_count >= 2)
+        status = client.status(run)
+        assert status.gates_done % (status.gate_count // SHOT_COUNT) and status.members_done < SHOT_COUNT
+        eventually(lambda: client.status(run).unsaved_s > 0)
+        (worker,) = workers_of(node.pid)
+        assert worker.rlimit(resource.RLIMIT_AS)[0] != resource.RLIM_INFINITY
+
+        other = client.submit(bell(tmp_path), submission())
+        eventually(lambda: client.status(other).state == "done")
+        client.retune(run, held=True)
+        eventually(lambda: not client.status(run).nodes)
+        client.retune(run, held=False)
+        eventually(lambda: client.status(run).gates_done > status.gates_done and client.status(run).nodes)
+        client.cancel(run)
+        eventually(lambda: not any(each.cpu_percent(0.3) for each in workers_of(node.pid)))
+        assert node.is_running()
+
+
+def test_a_shot_that_outgrows_its_guess_gets_more_memory(tmp_path, request_with_a_heavy_shot):
+    circuit, request = rare_branch(tmp_path / "c.qpy", 150, 8), request_with_a_heavy_shot
+    with one_node(tmp_path / "cluster", threads=2, room_bytes=2**30) as (client, _):
+        run = client.submit(circuit, submission(128, request=request))
+        result = client.result(eventually(lambda: client.status(run).ended_at and run))
+        assert client.status(run).attempt == 1
+    with circuit.open("rb") as file:
+        expected = bondchain.run(qpy.load(file)[0], 128, "Z3", shots=SHOT_COUNT, seed=request.seed)
+    assert result.state_digest == expected.state_digest
+
+
+def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_shot):
+    circuit = rare_branch(tmp_path / "c.qpy", 1200, 9)
+    with one_node(tmp_path / "cluster", threads=1, room_bytes=220 * 2**20) as (client, _):
+        run = client.submit(circuit, submission(128, request=request_with_a_heavy_shot))
+        eventually(lambda: client.status(run).ended_at or client.status(run).attempt > 4)
+        assert "outgrown the memory" in client.status(run).reason
+
+
+@pytest.mark.parametrize("where", [{}, {"nodes": 1}])
+def test_a_cap_that_is_never_reached_does_no_harm(where):
+    circuit = QuantumCircuit(80, 1)
+    circuit.h(range(80))
+    for layer in range(80):
+        circuit.rzz(0.1, range(layer % 2, 79, 2), range(layer % 2 + 1, 80, 2))
+    alone = bondchain.run(circuit, 10**9, "X3")
+    assert list(map(bits, bondchain.run([circuit] * 2, 10**9, "X3", **where))) == [bits(alone)] * 2
