@@ -35,5 +35,9 @@ class Unreachable(Exception):
     """The cluster did not answer in time."""
 
 
+class CompilerLost(Unreachable):
+    """The process that read a circuit was killed. That says nothing about the circuit."""
+
+
 class NotSaved(Unreachable):
     """The leader's disk would not take a submission. Nothing was queued."""

@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -32,6 +31,7 @@ from tests.circuit.test_sweep import ANGLES, points_for
 from tests.circuits import brickwork
 from tests.command import bondchain as command
 from tests.command import shared_cluster
+from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -126,16 +126,22 @@ def workers_of(pid):
     return [each for each in children if each.status() != "zombie" and MEMBER_WORKER in each.cmdline()]
 
 
-def test_a_worker_dies_with_its_parent():
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_worker_dies_with_its_parent(is_stopped):
     code = "from bondchain.runtime.members import pool; pool._take(); print(flush=True); input()"
     with subprocess.Popen(
         [sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as parent:
         parent.stdout.readline()
         (worker,) = workers_of(parent.pid)
+        if is_stopped:
+            worker.suspend()
         parent.send_signal(signal.SIGKILL)
-    while worker.is_running() and worker.status() != "zombie":
-        time.sleep(0.05)
+    try:
+        eventually(lambda: not worker.is_running() or worker.status() == "zombie", 30)
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            worker.kill()
 
 
 @pytest.mark.parametrize("case", CASES)

@@ -76,9 +76,9 @@ def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request
 
         other = client.submit(bell(tmp_path), submission())
         eventually(lambda: client.status(other).state == "done")
-        client.retune(run, held=True)
+        client.change(run, suspended=True)
         eventually(lambda: not client.status(run).nodes)
-        client.retune(run, held=False)
+        client.change(run, suspended=False)
         eventually(lambda: client.status(run).gates_done > status.gates_done and client.status(run).nodes)
         client.cancel(run)
         eventually(lambda: not any(each.cpu_percent(0.3) for each in workers_of(node.pid)))

@@ -1,9 +1,12 @@
 import subprocess
 import sys
+from contextlib import suppress
 
 import psutil
+import pytest
 
 from bondchain.system import children
+from tests.etcd_cluster import eventually
 
 
 def test_a_child_that_was_started_ahead_is_used_once():
@@ -24,3 +27,16 @@ def test_a_supervisor_that_is_never_needed_ends_quietly():
 def test_the_command_can_start_children_before_it_imports_any_library():
     code = "import sys, bondchain.cli; print({'numpy', 'typer', 'msgspec'} & sys.modules.keys())"
     assert subprocess.check_output([sys.executable, "-c", code]) == b"set()\n"
+
+
+@pytest.mark.parametrize("module", [children.SUPERVISOR, children.COMPILER, children.MEMBER_WORKER])
+def test_a_fork_keeps_no_child_alive(module):
+    code = (
+        f"import os, sys; from bondchain.system import children; child = children.start({module!r})\n"
+        "if os.fork(): print(child.process.pid, flush=True); os._exit(0)\n"
+        "sys.stdin.read()"
+    )
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", code], **pipes) as parent, suppress(psutil.NoSuchProcess):
+        child = psutil.Process(int(parent.stdout.readline()))
+        eventually(lambda: child.status() == "zombie", 60)

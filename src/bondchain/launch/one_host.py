@@ -91,8 +91,7 @@ class HostCluster:
             if not self._options.folder:
                 self._stack.callback(shutil.rmtree, self._folder, ignore_errors=True)
             self.config, self._supervisor = start(self._folder, self._options, attached=True)
-            self._stack.callback(self._supervisor.process.wait)
-            self._stack.callback(self._supervisor.control.close)
+            self._stack.callback(self._supervisor.hang_up)
             self._stack = self._stack.pop_all()
         return self
 

@@ -60,7 +60,7 @@ class WorkerDied(Exception):
 class _WorkerProcess:
     def __init__(self) -> None:
         self.child = children.start(children.MEMBER_WORKER)
-        ours, theirs = socket.socketpair()
+        ours, theirs = children.socket_pair()
         with theirs, suppress(ConnectionError):  # Its death will show when its reply is read.
             socket.send_fds(self.child.control, [b"."], [theirs.fileno()])
         self.connection = Connection(ours.detach())

@@ -15,6 +15,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 from msgspec.structs import replace
 from starlette.requests import Request
 
@@ -27,7 +28,7 @@ from bondchain.circuit.sandbox.parent import (
     warm_up,
     write_shots,
 )
-from bondchain.errors import BadInput, Corrupt
+from bondchain.errors import BadInput, CompilerLost, Corrupt
 from bondchain.mps.program import Header, Program
 from bondchain.protocol.leader.commands import Submit
 from bondchain.protocol.leader.upkeep import copying_s
@@ -109,20 +110,30 @@ class Repeats:
             if self._ended.get(sent) is ended:
                 del self._ended[sent]
 
-    def remember(self, sent: Sent, spec: Spec) -> None:
+    def remember(self, sent: Sent, spec: Spec) -> Spec:
+        """Returns the spec with a seal, by which any later leader knows that it came from this upload."""
         self._specs[sent] = spec
         if len(self._specs) > REMEMBERED_UPLOADS:
             del self._specs[next(iter(self._specs))]
+        return replace(spec, upload_seal=_seal(sent, spec))
 
     def confirmed_job(self, sent: Sent) -> str | None:
         """The job of this upload, unless submitting it again could revive, retune or otherwise change it."""
         ledger, spec = self._process.term().ledger, self._specs.get(sent)
         with suppress(KeyError):  # The job may be deleted at any moment.
-            if spec and (name := ledger.find(spec.owner, spec.key)):
-                job = ledger.job(name)
-                is_the_same = replace(job.spec, compile_s=spec.compile_s) == spec
-                return name if is_the_same and job.phase in ("active", "done") else None
+            for job in map(ledger.job, ledger.jobs_of(sent[0])):
+                is_sealed = job.spec.upload_seal.startswith(sent[1])
+                if is_sealed or (spec and spec.key == job.spec.key):
+                    expected = _seal(sent, spec) if spec else job.spec.upload_seal
+                    is_the_same = _seal(sent, job.spec) == expected
+                    return job.id if is_the_same and job.phase in ("active", "done") else None
         return None
+
+
+def _seal(sent: Sent, spec: Spec) -> bytes:
+    """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
+    essence = msgspec.msgpack.encode(replace(spec, compile_s=0.0, upload_seal=b""), order="deterministic")
+    return sent[1] + blake3(essence).digest(16)
 
 
 class Submissions:
@@ -159,7 +170,7 @@ class Submissions:
                 if job := self._repeats.confirmed_job(sent):
                     return job
                 spec = await on_thread(self._prepare_in_turn, caller, upload, folder)
-                self._repeats.remember(sent, spec)
+                spec = self._repeats.remember(sent, spec)
                 job = await on_thread(self._process.ask, Submit(spec, folder))
                 within_s = CONFIRM_WITHIN_S + copying_s(spec.inputs.contents())
                 phase = await self._phases.outlast(job, ["staging"], within_s)
@@ -168,6 +179,8 @@ class Submissions:
                     "the circuit could not be saved on enough machines, so the run is not confirmed"
                 )
             return job
+        except CompilerLost as error:
+            raise NotLeader(str(error)) from None  # The client sends it again.
         except OSError as error:
             if reason := self._process.better_candidate:
                 raise NotLeader(f"this coordinator is handing over: {reason}") from None

@@ -4,7 +4,8 @@ Importing takes each process a few tenths of a second, which is most of a short 
 probably need a child starts it first of all, and the two import side by side. That is why this module may
 import only a little of the standard library, and why supervisor.py is not a part of it.
 
-No child may outlive whoever needs it. The two ways to make sure of that are here too.
+No child may outlive whoever needs it. The two ways to make sure of that are here too. One is a *lifeline*: a
+socket whose closing makes the kernel kill the child. A fork of this process must not keep any of them open.
 """
 
 import atexit
@@ -15,6 +16,9 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
+import weakref
+from contextlib import suppress
 from typing import NamedTuple
 
 SUPERVISOR, COMPILER = "bondchain.launch.processes", "bondchain.circuit.sandbox.worker"
@@ -26,14 +30,49 @@ _PR_SET_PDEATHSIG = 1
 class Child(NamedTuple):
     process: subprocess.Popen[bytes]
     control: socket.socket  # The child's standard input. It does nothing until it is told to here.
+    lifeline: socket.socket
+
+    def hang_up(self) -> None:
+        """Let a supervisor end in its own way, and wait for that."""
+        with suppress(OSError):
+            self.control.shutdown(socket.SHUT_RDWR)  # It sees this even if a fork has a copy of our end.
+            self.process.send_signal(signal.SIGCONT)
+        self.control.close()
+        self.process.wait()
+        self.lifeline.close()
 
     def kill(self) -> None:
         self.control.close()
+        self.lifeline.close()
         self.process.kill()
         self.process.wait()
 
 
 _started_ahead: dict[str, Child] = {}
+_private_sockets, _making_sockets = weakref.WeakSet[socket.socket](), threading.RLock()
+
+
+def socket_pair() -> tuple[socket.socket, socket.socket]:
+    """Two ends that no fork of this process inherits, so that each sees when the other is closed."""
+    with _making_sockets:
+        _private_sockets.update(pair := socket.socketpair())
+    return pair
+
+
+def _disown_children() -> None:
+    global _making_sockets
+    _making_sockets = threading.RLock()
+    _started_ahead.clear()
+    for end in list(_private_sockets):
+        with suppress(OSError):
+            os.close(end.detach())  # `close` would wait for the files that other threads have made of it.
+
+
+os.register_at_fork(
+    before=lambda: _making_sockets.acquire(),
+    after_in_parent=lambda: _making_sockets.release(),
+    after_in_child=_disown_children,
+)
 
 
 def usable_cores() -> int:
@@ -47,18 +86,22 @@ def start_ahead(module: str) -> None:
 def start(module: str) -> Child:
     if module in _started_ahead:
         return _started_ahead.pop(module)
-    ours, theirs = socket.socketpair()
-    with theirs:
+    (ours, theirs), (lifeline, its_end) = socket_pair(), socket_pair()
+    with theirs, its_end:
         process = subprocess.Popen(
             # With -P, a module in the working folder cannot stand in for one of ours.
             [sys.executable, "-P", "-m", module],
             stdin=theirs.fileno(),
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL if module == COMPILER else None,  # Qiskit's Rust prints its panics.
+            pass_fds=[its_end.fileno()],
             env=os.environ | _ONE_THREAD,
             start_new_session=True,  # Ctrl-C is for the caller to handle.
         )
-    return Child(process, ours)
+        if module != SUPERVISOR:  # That one may be meant to stay, and otherwise watches its standard input.
+            with suppress(ProcessLookupError):
+                _kill_when_closed(its_end, process.pid)
+    return Child(process, ours, lifeline)
 
 
 @atexit.register
@@ -83,16 +126,17 @@ def dying_with_us(program: str) -> list[str]:
 
 
 def die_when_closed(caller: socket.socket) -> None:
-    """For a process that serves a caller who is not its parent: end when the caller hangs up.
-
-    SIGIO does it, which ends the process even inside native code that never lets a Python thread run.
-    """
-    signal.signal(signal.SIGIO, signal.SIG_DFL)
-    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGIO])
-    fcntl.fcntl(caller, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(caller, fcntl.F_SETFL, os.O_ASYNC)
+    """For a process that serves a caller who is not its parent: end when the caller hangs up."""
+    _kill_when_closed(caller, os.getpid())
     if select.select([caller], [], [], 0)[0]:  # It hung up before we asked.
         os._exit(0)
+
+
+def _kill_when_closed(end: socket.socket, pid: int) -> None:
+    """Or when anything arrives. The kernel does it, so it also works on a process that is stopped."""
+    fcntl.fcntl(end, fcntl.F_SETSIG, signal.SIGKILL)
+    fcntl.fcntl(end, fcntl.F_SETOWN, pid)
+    fcntl.fcntl(end, fcntl.F_SETFL, os.O_ASYNC)
 
 
 if __name__ == "__main__":  # See `dying_with_us`.

@@ -3,6 +3,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -89,7 +90,30 @@ def test_a_helper_that_died_is_replaced(compile_text):
     assert compile_text(QASM2).qubit_count == 4
 
 
-def test_the_compiler_dies_with_its_caller_who_never_imports_qiskit(tmp_path):
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_child_that_is_killed_or_stopped_is_replaced(compile_text, tmp_path, blow):
+    text = SLOW.replace("90000000", "100000")
+    with ThreadPoolExecutor() as pool:
+        compiling = pool.submit(compile_text, text, time_s=100)
+        wait_until((tmp_path / "job.out.partial").exists)
+        compilers(psutil.Process())[-1].send_signal(blow)
+        assert compiling.result() == compile_text(text)
+
+
+def test_a_helper_that_is_stopped_is_replaced(compile_text, monkeypatch):
+    compile_text(QASM2)
+    monkeypatch.setattr("bondchain.circuit.sandbox.parent.START_S", 1e6)
+    (helper := compilers(psutil.Process())[0]).suspend()
+    with ThreadPoolExecutor() as pool:
+        try:
+            assert pool.submit(compile_text, QASM2).result(60).qubit_count == 4
+        finally:
+            with suppress(psutil.NoSuchProcess):
+                helper.kill()
+
+
+@pytest.mark.parametrize("are_stopped", [False, True])
+def test_the_compiler_dies_with_its_caller_who_never_imports_qiskit(tmp_path, are_stopped):
     (tmp_path / "slow.qasm").write_text(SLOW)
     script = (
         "import sys; from bondchain.circuit.sandbox.parent import *; assert 'qiskit' not in sys.modules;"
@@ -99,6 +123,8 @@ def test_the_compiler_dies_with_its_caller_who_never_imports_qiskit(tmp_path):
         try:
             wait_until((tmp_path / "out.partial").exists)
             processes = compilers(caller)
+            for process in processes if are_stopped else ():
+                process.suspend()
         finally:
             caller.kill()
     assert len(processes) == 2

@@ -25,7 +25,6 @@ from bondchain.mps.gate import Truncation
 from bondchain.reference.loop import own_arithmetic
 from bondchain.reference.members import MemberRunner, TurnOrder, WorkerReply
 from bondchain.results.members import ListedCircuit, Paused
-from bondchain.system.children import die_when_closed
 from bondchain.system.memory import free_unused_memory, total_bytes
 
 IDLE_S = 60.0  # Then it ends, and gives its memory back.
@@ -40,9 +39,8 @@ _compiled = lru_cache(maxsize=1)(with_program)  # A point's next turn often come
 
 
 def main() -> None:
-    lifeline = socket.socket(fileno=0)
-    _, descriptors, _, _ = socket.recv_fds(lifeline, 1, 1)
-    die_when_closed(lifeline)
+    control = socket.socket(fileno=0)
+    _, descriptors, _, _ = socket.recv_fds(control, 1, 1)
     parent, arithmetic = Connection(descriptors[0]), own_arithmetic()
     compiler_digest()  # Both digests are kept in files, which are about to be out of reach.
     limits, start_shards = _Limits(parent), ()

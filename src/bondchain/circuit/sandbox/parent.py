@@ -2,23 +2,29 @@
 
 The children are forked from one helper process (worker.py), which is started on first use and ends with us.
 Each request has a socket of its own, and its child dies when we close that socket, or die ourselves.
+A child that is killed or stopped says nothing about the file, so its task is tried again.
 This module imports no Qiskit, and may be called from several threads at once.
 """
 
 import atexit
 import os
 import pickle
+import select
 import socket
+import struct
 import threading
+import time
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import psutil
 from msgspec import Struct
 
 from bondchain.circuit.options import CompileLimits, CompileOptions, partial_path
-from bondchain.errors import BadInput
+from bondchain.errors import BadInput, CompilerLost
 from bondchain.mps.basis import StartOutline
 from bondchain.mps.gate import Truncation
 from bondchain.mps.program import MAGIC, Header, is_program
@@ -29,6 +35,9 @@ from bondchain.system import children
 START_S = 120.0  # Importing Qiskit from a cold network disk can take a while.
 # What a child is wanted for. The helper imports Qiskit when the second circuit comes.
 CIRCUIT, NO_QISKIT = b"c", b"n"
+PID = struct.Struct("<q")  # A child's first message.
+MOST_TRIES = 3
+WATCH_EVERY_S, LOOKS_UNTIL_LOST = 0.5, 4  # At a process that has been stopped.
 
 
 class Reply(Struct):
@@ -54,7 +63,7 @@ def compile_file(
     limits, name = limits or CompileLimits(), options.name or str(path)
     arguments = path.absolute(), out.absolute(), msgspec.structs.replace(options, name=name), readout
     try:
-        reply = _ask("compile", arguments, limits, _kind_of(path))
+        reply = _ask("compile", arguments, limits, _kind_of(path), path.is_file)  # Not from a pipe.
     except TimeoutError:
         fix = "check its loops and definitions. Plain calls of gates, one after another, compile fastest."
         raise BadInput(f"{name}: compiling took more than {limits.time_s:g} s.", fix) from None
@@ -77,8 +86,9 @@ def compile_list(
     Their programs go to `out`, and `members` is written afresh to describe those.
     """
     arguments = sources.absolute(), members.absolute(), out.absolute(), truncation, key, noise
+    given = members.read_bytes()
     try:
-        reply = _ask("compile_list", arguments, limits, CIRCUIT)
+        reply = _ask("compile_list", arguments, limits, CIRCUIT, lambda: members.write_bytes(given) > 0)
     except TimeoutError:
         raise BadInput(f"compiling the list took more than {limits.time_s:g} s.", "split it.") from None
     return msgspec.convert(_answer(reply, "the list", out, limits), ListOutline, str_keys=True)
@@ -99,8 +109,9 @@ def write_shots(
 
 def check_state(paths: list[Path], header: Header, limits: CompileLimits) -> list[tuple[int, ...]]:
     """As state.rewrite_shards, but in a child: a hostile archive can take many times its size in memory."""
+    arguments = [path.absolute() for path in paths], header
     try:
-        reply = _ask("rewrite_shards", ([path.absolute() for path in paths], header), limits)
+        reply = _ask("rewrite_shards", arguments, limits, can_begin_again=lambda: False)  # It works in place.
     except TimeoutError:
         raise BadInput(f"checking the saved state took more than {limits.time_s:g} s.") from None
     return msgspec.convert(_answer(reply, "the saved state", paths[0].parent, limits), list[tuple[int, ...]])
@@ -134,7 +145,7 @@ def _answer(reply: Reply, name: str, out: Path, limits: CompileLimits) -> Any:
 def warm_up(with_qiskit: bool) -> None:
     """Start the helper now, so that the first file does not wait for its imports."""
     for kind in [CIRCUIT, CIRCUIT] if with_qiskit else [NO_QISKIT]:  # The second circuit brings Qiskit in.
-        _helper.fork(kind).close()
+        _helper.fork(kind)[0].close()
 
 
 def _kind_of(path: Path) -> bytes:
@@ -146,16 +157,54 @@ def _kind_of(path: Path) -> bytes:
     return CIRCUIT
 
 
-def _ask(task: str, arguments: tuple[object, ...], limits: CompileLimits, kind: bytes = NO_QISKIT) -> Reply:
+def _ask(
+    task: str,
+    arguments: tuple[object, ...],
+    limits: CompileLimits,
+    kind: bytes = NO_QISKIT,
+    can_begin_again: Callable[[], bool] = lambda: True,
+) -> Reply:
     """Have a child do one of worker.TASKS. It trusts us, and gets a pickle. We take only JSON from it."""
-    with _helper.fork(kind) as child:
-        child.settimeout(limits.time_s)
-        try:
-            child.sendall(pickle.dumps((task, arguments, limits)))
-            with child.makefile("rb") as stream:
-                return msgspec.json.decode(stream.readline(), type=Reply)
-        except (ConnectionError, msgspec.DecodeError):
-            return Reply()
+    for _ in range(MOST_TRIES):
+        child, pid = _helper.fork(kind)
+        with child, suppress(ConnectionError):
+            if line := _exchange(child, pid, pickle.dumps((task, arguments, limits)), limits.time_s):
+                try:
+                    return msgspec.json.decode(line, type=Reply)
+                except msgspec.DecodeError:  # The last words of a crash.
+                    return Reply()
+        if not can_begin_again():
+            break
+    raise CompilerLost("the process that read the circuit was killed, perhaps for lack of memory. Try again.")
+
+
+def _exchange(child: socket.socket, pid: int, request: bytes, time_s: float) -> bytes:
+    """Send the request, and return the line that comes back. It is empty if the child ends before it has."""
+    deadline_s, unsent, line = time.monotonic() + time_s, memoryview(request), bytearray()
+    child.setblocking(False)
+    while unsent:
+        _wait_until_ready(child, select.POLLOUT, pid, deadline_s)
+        unsent = unsent[child.send(unsent) :]
+    while True:
+        _wait_until_ready(child, select.POLLIN, pid, deadline_s)
+        line += (piece := child.recv(2**16))
+        if not piece or b"\n" in piece:
+            return bytes(line) if piece else b""
+
+
+def _wait_until_ready(end: socket.socket, event: int, pid: int, deadline_s: float) -> None:
+    """Raises TimeoutError. If the process at the other end stays stopped, it is killed, as if by accident."""
+    (poller := select.poll()).register(end, event)
+    stopped_count = 0
+    while (left_s := deadline_s - time.monotonic()) > 0:
+        if poller.poll(1000 * min(WATCH_EVERY_S, left_s)):
+            return
+        with suppress(psutil.Error):
+            process = psutil.Process(pid)
+            is_stopped = process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP)
+            if (stopped_count := stopped_count + 1 if is_stopped else 0) >= LOOKS_UNTIL_LOST:
+                process.kill()
+    raise TimeoutError
 
 
 class _Helper:
@@ -165,18 +214,19 @@ class _Helper:
         self._lock = threading.Lock()
         self._running: children.Child | None = None
 
-    def fork(self, kind: bytes) -> socket.socket:
-        """A socket to a fresh child. A helper that has died is replaced: that is not the file's fault."""
+    def fork(self, kind: bytes) -> tuple[socket.socket, int]:
+        """A socket to a fresh child, and its pid. A helper that has died or been stopped is replaced."""
         for _ in range(3):
-            ours, theirs = socket.socketpair()
+            ours, theirs = children.socket_pair()
             with self._lock, theirs:
                 self._running = self._running or children.start(children.COMPILER)
                 try:
                     socket.send_fds(self._running.control, [kind], [theirs.fileno()])
                     theirs.close()
-                    ours.settimeout(START_S)
-                    if ours.recv(1):
-                        return ours
+                    deadline_s = time.monotonic() + START_S
+                    _wait_until_ready(ours, select.POLLIN, self._running.process.pid, deadline_s)
+                    if hello := ours.recv(PID.size):
+                        return ours, PID.unpack(hello)[0]
                 except (ConnectionError, TimeoutError):
                     pass
                 ours.close()

@@ -1,5 +1,6 @@
 """The helper process behind parent.py. It forks a child for each socket sent to its standard input."""
 
+import faulthandler
 import fcntl
 import importlib
 import os
@@ -19,7 +20,7 @@ from msgspec.structs import replace
 from bondchain.circuit.compiler import compile_circuit
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.sandbox.confinement import confine_to
-from bondchain.circuit.sandbox.parent import CIRCUIT, Reply
+from bondchain.circuit.sandbox.parent import CIRCUIT, PID, Reply
 from bondchain.circuit.sweep import check_member, compile_points
 from bondchain.errors import BadInput
 from bondchain.mps.gate import Truncation
@@ -120,7 +121,8 @@ def main() -> None:
 
 
 def _serve(caller: socket.socket) -> None:
-    caller.sendall(b".")  # The child has started.
+    caller.sendall(PID.pack(os.getpid()))
+    faulthandler.enable(caller)  # So a crash leaves some words, by which it is told from a kill.
     task, arguments, limits = pickle.load(caller.makefile("rb"))
     die_when_closed(caller)
     _limit_memory(limits.memory_bytes)
@@ -138,7 +140,7 @@ def _serve(caller: socket.socket) -> None:
         reply = Reply(os_error=(error.errno, error.strerror))
     except Exception:
         reply = Reply(traceback=traceback.format_exc())
-    fcntl.fcntl(caller, fcntl.F_SETFL, 0)  # No SIGIO while the reply is sent.
+    fcntl.fcntl(caller, fcntl.F_SETFL, 0)  # Or the caller's reading of the reply would end us.
     caller.sendall(msgspec.json.encode(reply) + b"\n")
 
 
