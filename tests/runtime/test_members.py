@@ -63,8 +63,8 @@ def one_node(folder, threads, room_bytes=0):
 
 
 def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request_with_a_heavy_shot):
-    circuit = rare_branch(tmp_path / "c.qpy", 24, 4000)
-    job = submission(128, request=request_with_a_heavy_shot, tuning=Tuning(max_unsaved_s=4))
+    circuit = rare_branch(tmp_path / "c.qpy", 24, 1200)
+    job = submission(256, request=request_with_a_heavy_shot, tuning=Tuning(max_unsaved_s=4))
     with one_node(tmp_path / "cluster", threads=1) as (client, node):
         run = client.submit(circuit, job)
         eventually(lambda: client.status(run).checkpoint_count >= 2)

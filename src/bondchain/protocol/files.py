@@ -3,6 +3,7 @@
     r7/input/<digest>-<size>.program         what was submitted; kept on two machines
     r7/work/<digest>-<size>.program          a working copy, on each machine that computes
     r7/checkpoint-12/<digest>-<size>.npz     a shard
+    r7/begun-12/<digest>-<size>.begun        a batch of a list, as far as it had got at checkpoint 12
     r7/points/<digest>-<size>.3.point        what attempt 3 read at one layer
 
 A job's first run has the job's id, r7. A further one, such as r7_64, has its own checkpoints and points, and
@@ -67,6 +68,10 @@ def input_name(run: str, content: str) -> str:
 
 def work_name(run: str, content: str) -> str:
     return f"{job_of(run)}/work/{content}"
+
+
+def begun_folder(run: str, serial: int) -> str:
+    return f"{run}/begun-{serial}"
 
 
 def checkpoint_folder(run: str, serial: int) -> str:

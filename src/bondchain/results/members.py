@@ -53,7 +53,7 @@ OVERHEAD_S = 2e-3  # Of any member or shot.
 DYNAMIC_GATE_S = 2e-5  # The overhead of a dynamic program's average gate.
 COMPILED_GATE_S = 2e-5  # To compile one gate of a sweep's point.
 MOST_MEMORY_BYTES = 2**60  # A cap that is never reached can give any figure, and files hold 64 bits.
-GROUPS_WANTED, MOST_GROUPS = 2**10, 2**14  # Enough to share out, and few enough to combine in a moment.
+GROUPS_WANTED, MOST_GROUPS = 2**10, 2**15  # Enough to share out, and few enough to combine in a moment.
 SHORTEST_GROUP_S, LONGEST_GROUP_S = 0.02, 2.0
 # Measurements often keep bonds far below the cap. A trial of one shot, within these limits, finds that out.
 TRIAL_BOND, MOST_TRIAL_GATES = 32, 2**17

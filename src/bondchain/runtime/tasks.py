@@ -15,7 +15,7 @@ from bondchain.mps.program import Program
 from bondchain.mps.site import read_sites, write_sites, zero_site
 from bondchain.mps.tiles import Spent
 from bondchain.protocol import tasks
-from bondchain.protocol.files import Listing, checkpoint_folder, input_name, work_name
+from bondchain.protocol.files import Listing, begun_folder, checkpoint_folder, input_name, work_name
 from bondchain.protocol.ledger import Inputs
 from bondchain.readout.point import Point
 from bondchain.readout.reading import Reader
@@ -54,7 +54,7 @@ def perform(task: tasks.Task, disk: Disk) -> object:
             data = msgspec.msgpack.encode((batch, raw))
             return disk.write(f"{task.run}/points", f".{attempt}.batch", lambda file: file.write(data))
         case tasks.WriteBegunBatch(_, results, _, serial):
-            folder, data = checkpoint_folder(task.run, serial), msgspec.msgpack.encode(results)
+            folder, data = begun_folder(task.run, serial), msgspec.msgpack.encode(results)
             return disk.write(folder, ".begun", lambda file: file.write(data))
         case tasks.ReadBegunBatch(_, name):
             with disk.open(name) as file:

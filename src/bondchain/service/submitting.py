@@ -132,7 +132,7 @@ class Repeats:
 
 def _seal(sent: Sent, spec: Spec) -> bytes:
     """The upload's digest and that of its spec, so that a job which has been changed since does not match."""
-    essence = msgspec.msgpack.encode(replace(spec, compile_s=0.0, upload_seal=b""), order="deterministic")
+    essence = msgspec.msgpack.encode(replace(spec, compile_s=0.0, upload_seal=b""))
     return sent[1] + blake3(essence).digest(16)
 
 

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Collection
 
 from bondchain.protocol.cluster.roster import Roster
-from bondchain.protocol.files import attempt_of, checkpoint_folder, folder_of, job_of, run_of
+from bondchain.protocol.files import attempt_of, begun_folder, checkpoint_folder, folder_of, job_of, run_of
 from bondchain.protocol.ledger import Ledger, Manifest, Run, Saved, files_of
 
 ROUND_EVERY_S = 1.0  # If there are so few runs that a round takes less.
@@ -59,10 +59,11 @@ def dead_folders(ledger: Ledger, files: Collection[str]) -> tuple[str, ...]:
         elif kind == "work" and ledger.job(run_id).phase in ("done", "cancelled"):
             dead.add(folder)
         elif (serial := kind.removeprefix("checkpoint-")).isdecimal():
-            saved = ledger.saved[run_id]
-            is_dead = _is_dead_checkpoint(run, saved.manifests, int(serial))
-            if is_dead and not _is_needed_by_batches(run, saved, int(serial)):
+            manifests = ledger.saved[run_id].manifests
+            if _is_dead_checkpoint(run, manifests, int(serial)):
                 dead.add(folder)
+        elif _is_dead_checkpoint_of_batches(run, ledger.saved[run_id], kind.removeprefix("begun-")):
+            dead.add(folder)
     return tuple(sorted(dead))
 
 
@@ -75,15 +76,6 @@ def _is_abandoned_point(ledger: Ledger, name: str) -> bool:
     return attempt is not None and attempt <= last_ended
 
 
-def _is_needed_by_batches(run: Run, saved: Saved, serial: int) -> bool:
-    participants, folder = (
-        run.plan.participants.values() if run.plan else (),
-        checkpoint_folder(run.id, serial),
-    )
-    is_pending = any(each.checkpoint_serial == serial for each in participants)
-    return is_pending or any(folder_of(each.file) == folder for each in saved.begun)
-
-
 def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) -> bool:
     """Was this serial given out, and is its checkpoint now neither pending nor kept?"""
     pending = run.plan and run.plan.pending_checkpoint
@@ -91,3 +83,12 @@ def _is_dead_checkpoint(run: Run, manifests: tuple[Manifest, ...], serial: int) 
     if is_live or serial > run.checkpoint_serial:
         return False  # Every machine asks this, so the usual case must not go through every shard.
     return checkpoint_folder(run.id, serial) not in map(folder_of, files_of(manifests))
+
+
+def _is_dead_checkpoint_of_batches(run: Run, saved: Saved, number: str) -> bool:
+    if not number.isdecimal() or (serial := int(number)) > run.checkpoint_serial:
+        return False
+    participants = run.plan.participants.values() if run.plan else ()
+    is_pending = any(each.checkpoint_serial == serial for each in participants)
+    is_kept = any(folder_of(each.file) == begun_folder(run.id, serial) for each in saved.begun)
+    return not is_pending and not is_kept

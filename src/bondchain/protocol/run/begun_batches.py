@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from bondchain.protocol.cluster.replication import SLOWEST_COPY_BYTES_PER_S, Replicator, describe_copies
 from bondchain.protocol.cluster.roster import FileCopy, Roster
 from bondchain.protocol.drafts import Draft
-from bondchain.protocol.files import checkpoint_folder, folder_of, size_of
+from bondchain.protocol.files import begun_folder, folder_of, size_of
 from bondchain.protocol.ledger import Participant
 from bondchain.protocol.messages import RunReport
 from bondchain.schemas.submission import Tuning
@@ -41,7 +41,7 @@ class BatchCheckpoints:
         return _with_new_serial(draft, own) if self._is_overdue(name, report) else own
 
     def _save_if_safe(self, draft: Draft, name: str, own: Participant, report: RunReport) -> bool:
-        roster, folder = self._roster, checkpoint_folder(draft.run.id, own.checkpoint_serial)
+        roster, folder = self._roster, begun_folder(draft.run.id, own.checkpoint_serial)
         new = {each.batch: each for each in report.begun if each.batch in own.batches}
         if any(folder_of(each.file) != folder for each in new.values()):
             return False
