@@ -1,4 +1,5 @@
 import errno
+import os
 from types import SimpleNamespace
 
 import pytest
@@ -191,3 +192,18 @@ def test_only_a_lasting_spell_of_slow_syncs_makes_a_disk_slow(monkeypatch):
         assert timer.slow_sync_s() == 3
     now_s += 10
     assert timer.slow_sync_s() == 0
+
+
+def test_a_half_written_file_goes_once_its_writer_has_and_no_sooner(tmp_path):
+    disk = Disk(FileSystem(tmp_path))
+    (tmp_path / "r1/points").mkdir(parents=True)
+    (left := tmp_path / "r1/points/0123456789abcdef.part").write_bytes(b"half")
+
+    def stall(file):
+        for path in left.parent.iterdir():
+            os.utime(path, (0, 0))
+        Disk(FileSystem(tmp_path)).scan(())
+        file.write(b"whole")
+
+    name = disk.write("r1/points", ".1.point", stall)
+    assert disk.scan(()) == {name}

@@ -1,7 +1,7 @@
 """On real processes: a member that takes far more than was guessed is stopped, limited, watched and saved."""
 
 import resource
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import numpy as np
 import psutil
@@ -62,6 +62,12 @@ def one_node(folder, threads, room_bytes=0):
         yield Cluster(folder, started.config).operator, node
 
 
+def is_computing(node):
+    with suppress(psutil.NoSuchProcess):
+        return any(each.cpu_percent(0.5) for each in workers_of(node.pid))
+    return True  # A worker is just ending, so look again.
+
+
 def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request_with_a_heavy_shot):
     circuit = rare_branch(tmp_path / "c.qpy", 24, 1200)
     job = submission(256, request=request_with_a_heavy_shot, tuning=Tuning(max_unsaved_s=4))
@@ -81,7 +87,7 @@ def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request
         client.change(run, suspended=False)
         eventually(lambda: client.status(run).gates_done > status.gates_done and client.status(run).nodes)
         client.cancel(run)
-        eventually(lambda: not any(each.cpu_percent(0.3) for each in workers_of(node.pid)))
+        eventually(lambda: not is_computing(node))
         assert node.is_running()
 
 
@@ -98,7 +104,7 @@ def test_a_shot_that_outgrows_its_guess_gets_more_memory(tmp_path, request_with_
 
 def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_shot):
     circuit = rare_branch(tmp_path / "c.qpy", 1200, 9)
-    with one_node(tmp_path / "cluster", threads=1, room_bytes=220 * 2**20) as (client, _):
+    with one_node(tmp_path / "cluster", threads=1, room_bytes=320 * 2**20) as (client, _):
         run = client.submit(circuit, submission(128, request=request_with_a_heavy_shot))
         eventually(lambda: client.status(run).ended_at or client.status(run).attempt > 4)
         assert "outgrown the memory" in client.status(run).reason

@@ -274,3 +274,12 @@ def test_a_researchers_word_that_a_program_is_freshly_compiled_counts_for_nothin
     (path := tmp_path / "program").write_bytes(program_of(2 * np.eye(4)))
     with pytest.raises(BadInput, match="not unitary"):
         cluster.user().client.submit(path, submission(freshly_compiled=True))
+
+
+def test_a_later_leader_does_not_compile_a_confirmed_upload_again(tmp_path):
+    """It would show, since the second leader may compile for no time at all."""
+    files = {"submission": msgspec.json.encode(submission()), "circuit": BELL}
+    with one_host(tmp_path / "cluster") as first:
+        receipt = first.user("ada").http.post("/runs", files=files).json()
+    with one_host(tmp_path / "cluster", compile_s=1e-9) as second:
+        assert second.user("ada").http.post("/runs", files=files).json() == receipt

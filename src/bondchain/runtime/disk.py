@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import fcntl
 import io
 import os
 import re
@@ -36,6 +37,7 @@ CHUNK_BYTES = 2**20
 # thousand, and each would take four fsyncs.
 SYNC_ALL_FROM_FOLDERS = 256
 SYNC_BYTES = 2**22  # A sync of so many bytes may take twice as long as an empty one, and so on.
+ABANDONED_AFTER_S = 10.0  # A file is made a moment before it is locked.
 SLOW_SPELL_S = 2.0  # Every disk has shorter hiccups.
 PROCESS_ERRORS = errno.EMFILE, errno.ENFILE, errno.ENOMEM  # These say nothing about the file.
 MEDIUM_ERRORS = errno.EIO, errno.EBADMSG, errno.EUCLEAN  # A bad sector, or a file system's own checksum.
@@ -93,8 +95,19 @@ class FileSystem:
         return (self.root / name).open("rb")
 
     def create(self, name: str) -> IO[bytes]:
+        """The file is locked for as long as it is open, which shows that its writer is alive."""
         (self.root / name).parent.mkdir(parents=True, exist_ok=True)
-        return (self.root / name).open("x+b")
+        file = (self.root / name).open("x+b")
+        with suppress(OSError):  # Where there are no locks, none is taken for abandoned either.
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        return file
+
+    def _remove_if_abandoned(self, name: str) -> None:
+        """Of a half-written file. Its writer may be any process of this machine, and may be very slow."""
+        with suppress(OSError), (self.root / name).open("r+b") as file:
+            if time.time() - os.fstat(file.fileno()).st_mtime > ABANDONED_AFTER_S:
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self.remove(name)
 
     def sync(self, file: IO[bytes]) -> None:
         file.flush()
@@ -131,7 +144,10 @@ class FileSystem:
                 raise
 
     def walk(self) -> Iterator[str]:
-        """Any error but a missing folder is raised: one that cannot be read must not pass for empty."""
+        """Any error but a missing folder is raised: one that cannot be read must not pass for empty.
+
+        On its way it removes what dead processes have left half written.
+        """
         folders = [""]
         while folders:
             folder = folders.pop()
@@ -140,6 +156,8 @@ class FileSystem:
                     if entry.is_dir(follow_symlinks=False):
                         folders.append(f"{folder}{entry.name}/")
                     elif entry.is_file():  # A link that leads nowhere is no copy.
+                        if entry.name.endswith(PARTIAL) and NAME.fullmatch(folder + entry.name):
+                            self._remove_if_abandoned(folder + entry.name)
                         yield folder + entry.name
 
 
@@ -229,7 +247,7 @@ class Disk:
                 if expected not in ("", name):
                     raise FetchError(f"the copy of {expected} arrived damaged")
                 self._system.sync(file)
-            self._system.rename(partial, name)
+                self._system.rename(partial, name)
         except BaseException:
             with suppress(OSError):
                 self._system.remove(partial)
