@@ -289,3 +289,9 @@ ran into their 20 s, and the next try to the same leader was answered within 4 s
   Both only make the simulated disk harsher.
 - The planted bug "a trajectory draws other random numbers after a restart" added the layer to the request's seed. The harmful runs of a fault have no seed,
   so a story that met one before the planted bug was caught ended in a `TypeError` of the planted code. A missing seed now counts as 0. What must be caught is unchanged.
+
+## Members that run in turns
+
+- The simulator's runner of members now ends turns by chance, in half of the nodes' shares. Its chance has a stream of its own. Stories of lists and shots change, since members take more tasks.
+- The planted bug "shots that share their first draw" makes the same change to the same line, which has moved to `_Trajectories._run_shared_part`.
+- Only added: the simulator's check of the checkpoints of batches, the witness's sightings of batch files, and `saved_batches_exist`.

@@ -22,6 +22,7 @@ CHECKS = (
     saving.restarts_use_the_newest_manifest,
     saving.restarts_keep_the_saved_batches,
     saving.each_batch_is_saved_once,
+    saving.saved_batches_exist,
     saving.nothing_saved_is_lost,
     saving.copies_are_in_two_racks,
     saving.unsaved_work_is_bounded,

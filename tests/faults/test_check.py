@@ -389,6 +389,22 @@ def test_shots_go_on_from_their_saved_batches(gate_index: int, breach_count: int
     assert len(list(saving.restarts_keep_the_saved_batches(Trial(lines)))) == breach_count
 
 
+@pytest.mark.parametrize("kind", ["batch", "batch_begun"])
+@pytest.mark.parametrize(
+    ("seen_at", "is_intact", "breach_count"), [(9, True, 0), (9, False, 1), (15, True, 1)]
+)
+def test_a_saved_batch_is_on_its_disks(kind: str, seen_at: int, is_intact: bool, breach_count: int) -> None:
+    saved = {"event": kind, "time": 10, "first": 0, "file": "f", "copies": [{"machine": "m1"}]}
+    call = {"kind": "call", "who": "hal", "code": 200, "run": "r1"}
+    lines = [
+        call | {"op": "submit", "run": "", "job": Job("trajectory", 4, 4, 4, shots=3), "body": {"run": "r1"}},
+        call | {"op": "history", "body": {"same": 0, "new": [saved, {"event": "done", "time": 20}]}},
+        {"kind": "blind", "machine": "m1", "began": 0, "time": 1},
+        {"kind": "batch file", "machine": "m1", "file": "f", "time": seen_at, "is_intact": is_intact},
+    ]
+    assert len(list(saving.saved_batches_exist(Trial(lines)))) == breach_count
+
+
 def test_the_checker_and_the_load_import_nothing_of_the_cluster() -> None:
     program = "import sys, tests.faults.check, tests.faults.load; print(*sys.modules)"
     top = Path(__file__).parents[2]

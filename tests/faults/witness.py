@@ -69,6 +69,7 @@ def by_rack(disks: Mapping[str, list[str]], racks: Mapping[str, Iterable[str]]) 
 
 def watch(folder: Path, roots: Mapping[str, Path], stop: threading.Event) -> None:
     record, seen = Record(folder, "witness"), {machine: set() for machine in roots}
+    seen_batches = {machine: set() for machine in roots}
     kept = {run for line in read(folder) if line["kind"] == "kept" for run in line["runs"]}
     for machine in roots:
         record.add("blind", machine=machine, began=0.0)
@@ -83,6 +84,11 @@ def watch(folder: Path, roots: Mapping[str, Path], stop: threading.Event) -> Non
                 with suppress(OSError):
                     record.add("shard", machine=machine, file=name, sites=_load(name, root))
                     seen[machine].add(name)
+            for name in set(_batch_files(root, kept)) - seen_batches[machine]:
+                with suppress(OSError):
+                    is_whole = is_intact(name, (root / name).read_bytes())
+                    record.add("batch file", machine=machine, file=name, is_intact=is_whole)
+                    seen_batches[machine].add(name)
             if time.time() - looked[machine] > BLIND_AFTER_S:
                 record.add("blind", machine=machine, began=looked[machine])
             looked[machine] = began
@@ -99,7 +105,16 @@ def _load(name: str, root: Path) -> dict[int, str] | None:
         return {int(row["index"]): site_digest(row, shard) for row in shard["sites"]}
 
 
-def _files(root: Path, kind: str, skipped_runs: Container[str] = ()) -> Iterator[str]:
+def _batch_files(root: Path, skipped_runs: Container[str]) -> Iterator[str]:
+    """The results of batches, and their checkpoints."""
+    return (
+        name
+        for name in _files(root, ("points", "begun-"), skipped_runs)
+        if name.endswith((".batch", ".begun"))
+    )
+
+
+def _files(root: Path, kind: str | tuple[str, ...], skipped_runs: Container[str] = ()) -> Iterator[str]:
     for run in (name for name in _names(f"{root}") if name not in skipped_runs):
         for folder in _names(f"{root}/{run}"):
             if folder.startswith(kind):

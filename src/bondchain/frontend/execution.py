@@ -47,6 +47,7 @@ PACE_WINDOW_S = 0.02  # How often we look at the pace of a job in this process.
 POLL_S = 0.2
 SHOW_EVERY_S = 0.25
 UNWATCHED_S = 0.25  # A member that cannot take longer runs in the native loop, where we cannot see its pace.
+OVERDUE_S = 4 * UNWATCHED_S  # Such a member may take longer after all, if its cost was guessed from shot 0.
 POINTS_TIME_SHARE = 0.05  # Passing on the series costs more as it grows, so it is done less often.
 
 _RESULTS = msgpack.Decoder(Result)
@@ -106,6 +107,11 @@ def _has_final_bars(so_far: Result, ladder: Ladder) -> bool:
 
 class _TooSlow(Exception):
     """A cluster would finish sooner, even though it must be started first."""
+
+
+def _give_up_after(cpu_s: float) -> None:
+    if time.thread_time() > cpu_s:
+        raise _TooSlow
 
 
 class _Patience:
@@ -289,7 +295,7 @@ class Execution:
             if not member.first_shot:
                 asked = next(circuits_asked)
             if member.cost_s < UNWATCHED_S and patience_s < math.inf:
-                result = runner.run(circuit, start)
+                result = runner.run(circuit, start, partial(_give_up_after, time.thread_time() + OVERDUE_S))
             elif circuit.is_of_shots:
                 result = average(plain_shots(circuit))
             else:

@@ -1,7 +1,7 @@
 """The simulator as one plain loop in one process. Every run on a cluster must end with the same bits.
 
     loop.py         that loop
-    members.py      one small member of a job, with the same bits
+    members.py      one small member of a job, in turns, with the same bits
     state.py        saving and loading a state
     export.py       a saved state for quimb or TeNPy
     fingerprint.py  a hash of all that the bits depend on

@@ -74,9 +74,19 @@ class MemberRunner:
         # Members come in order, so the shots of one circuit follow one another.
         self._trajectories = lru_cache(maxsize=2)(partial(_Trajectories, truncation))
 
-    def run(self, circuit: ListedCircuit, start: Sequence[Site] | None = None) -> Result:
-        """In a single turn."""
-        return self._run(circuit, _Turn(b"", lambda: False), start or self._start)
+    def run(
+        self,
+        circuit: ListedCircuit,
+        start: Sequence[Site] | None = None,
+        on_step: Callable[[], None] = lambda: None,
+    ) -> Result:
+        """In a single turn, unless `on_step` raises."""
+
+        def is_time_up() -> bool:
+            on_step()
+            return False
+
+        return self._run(circuit, _Turn(b"", is_time_up), start or self._start)
 
     def take_turn(
         self, circuit: ListedCircuit, bookmark: bytes, is_time_up: Callable[[], bool]

@@ -146,6 +146,27 @@ def each_batch_is_saved_once(trial: Trial) -> Iterator[str]:
                 yield f"{run}: is done with {len(saved)} of its {member_count} members"
 
 
+def saved_batches_exist(trial: Trial) -> Iterator[str]:
+    """Both copies of a batch, or of its checkpoint, are there and intact when it is called saved."""
+    intact = [line for line in trial.lines["batch file"] if line["is_intact"]]
+    first_seen = {(line["machine"], line["file"]): line["time"] for line in reversed(intact)}
+    for run, history in trial.histories.items():
+        needed_until, replaced_at = -math.inf, dict[int, float]()
+        for event in reversed(history):
+            if event["event"] in ENDED:
+                needed_until = event["time"]
+            if event["event"] not in ("batch", "batch_begun"):
+                continue
+            began, due = event["time"] - trial.skew_s, event["time"] + SEEN_WITHIN_S + trial.skew_s
+            is_needed = due < min(needed_until, replaced_at.get(event["first"], math.inf)) - trial.skew_s
+            replaced_at[event["first"]] = event["time"]
+            for machine in {copy["machine"] for copy in event["copies"]} - trial.damaged(began, due):
+                if is_needed and not trial.blind(machine, began, due):
+                    trial.counts["copies of batches found in time"] += 1
+                    if first_seen.get((machine, event["file"]), math.inf) > due:
+                        yield f"{run}: {event['file']} was called saved, but was not on {machine}"
+
+
 def nothing_saved_is_lost(trial: Trial) -> Iterator[str]:
     for run, event in trial.events("retired", "lost"):
         if event["event"] == "retired" and "out_of_reach_s" in event:

@@ -151,8 +151,10 @@ def run_status(
     gates_done = max(progress.gates_done, newest.gate_index if newest else 0)
     outline = run.spec.outline
     members_done = _count_small_members(saved, outline) if outline else 0
-    if outline and members_done and not controller:  # Only a controller knows each member's gates.
-        gates_done = run.spec.gate_count * members_done // (outline.member_count - len(outline.large))
+    if outline and (members_done or saved.begun) and not controller:  # Only that knows each member's gates.
+        whole_count = members_done - sum(each.member_count for each in saved.begun)
+        gates_done = run.spec.gate_count * whole_count // (outline.member_count - len(outline.large))
+        gates_done = min(run.spec.gate_count, gates_done + sum(each.gates_done for each in saved.begun))
     layout = plan.layout if plan and detail and not outline else None  # That of batches is only a stand-in.
     return Status(
         run=run.id,

@@ -32,11 +32,11 @@ from bondchain.protocol.tasks import (
     WriteBatch,
     WriteBegunBatch,
 )
-from bondchain.results.members import Member, Paused
+from bondchain.results.members import Paused
 
 MEMBER_TURN_S = 1.0
 PAUSING_BYTES_PER_S = 25e6  # A large state gets longer turns, so that pausing takes a small part of the time.
-LEAST_TURN_BYTES = 48 * 2**20
+FIRST_TURN_BYTES = 48 * 2**20
 LONGEST_EXPECTED_S = 300.0  # The model's time has no meaning if the cap is never reached.
 WORTH_A_TRY = 1.05  # With less memory than this times what did not suffice, a turn is not taken again.
 
@@ -78,7 +78,7 @@ class BatchShare(RunShare):
 
         self._too_few_bytes: dict[int, int] = {}  # By member: the most that a turn of it has overrun,
         self._granted_bytes: dict[int, int] = {}  # and what its next one gets.
-        self._usual_bytes = LEAST_TURN_BYTES  # What the last member that overran was given then.
+        self._usual_bytes = FIRST_TURN_BYTES  # The last that a turn was given on a second try.
         self._is_cramped = False  # The memory does not hold several members at once.
 
         self._checkpoint_serial = 0  # The last that was named to us.
@@ -116,7 +116,7 @@ class BatchShare(RunShare):
         task = RunMember(self._list, number, paused.data, time_s, run=run)
         task.cost_s = max(min(member.cost_s, LONGEST_EXPECTED_S), paused.gate_s)
         task.place = ProgramPlace(run, "member", 0, 0, number, number)
-        task.memory_bytes = self._granted_bytes.get(number) or self._first_grant_bytes(member)
+        task.memory_bytes = self._granted_bytes.get(number) or self._first_grant_bytes()
         self._running[task] = _Running(held, self._computed_s)
         return task
 
@@ -133,9 +133,7 @@ class BatchShare(RunShare):
                 if not self._try_again(task, min(2 * task.memory_bytes, limit_bytes)):
                     self.fail(OutOfMemory(2 * task.memory_bytes, limit_bytes, limit_bytes, False), task.place)
             case RunMember() as task, OutOfMemory() as refusal:
-                # Less may do, as it was only a guess. Each try asks for clearly less, so that they end.
-                fewer_bytes = int(min(refusal.room_bytes, task.memory_bytes) / WORTH_A_TRY)
-                if not (self._try_again(task, fewer_bytes) or self._try_alone(task)):
+                if not (self._try_again(task, _fewer_bytes(task, refusal)) or self._try_alone(task)):
                     self.fail(refusal, task.place)
             case ReadBegunBatch() as task, list() | OSError():
                 self._see_read(task, result)
@@ -145,6 +143,9 @@ class BatchShare(RunShare):
                 self._see_checkpoint_written(task, result)
             case _:
                 super().finish(task, result)
+
+    def may_do_with_less(self, task: Task, refusal: OutOfMemory) -> bool:
+        return isinstance(task, RunMember) and self._may_suffice(task, _fewer_bytes(task, refusal))
 
     def held_bytes(self) -> int:
         return sum(len(paused.data) for _, _, paused in self._paused())
@@ -245,14 +246,17 @@ class BatchShare(RunShare):
 
     # Memory.
 
-    def _first_grant_bytes(self, member: Member) -> int:
-        """A guess, which leaves room for the other threads."""
+    def _first_grant_bytes(self) -> int:
+        """What other members have needed, as far as that leaves room for the other threads."""
         fair_bytes = self._node.memory_bytes // (4 * self._node.threads)
-        return max(LEAST_TURN_BYTES, min(max(member.memory_bytes, self._usual_bytes), fair_bytes))
+        return min(self._usual_bytes, max(FIRST_TURN_BYTES, fair_bytes))
+
+    def _may_suffice(self, task: RunMember, size_bytes: int) -> bool:
+        return size_bytes >= WORTH_A_TRY * self._too_few_bytes.get(task.number, FIRST_TURN_BYTES // 8)
 
     def _try_again(self, task: RunMember, size_bytes: int) -> bool:
         """Give the member its turn again with so much memory, unless that cannot suffice."""
-        if size_bytes < WORTH_A_TRY * self._too_few_bytes.get(task.number, LEAST_TURN_BYTES // 8):
+        if not self._may_suffice(task, size_bytes):
             return False
         self._granted_bytes[task.number] = self._usual_bytes = size_bytes
         self._running.pop(task).held.waiting.appendleft(task.number)
@@ -335,3 +339,8 @@ class BatchShare(RunShare):
             held.written = BegunBatch(task.batch, result, member_count, task.gates_done)
         else:
             self._has_write_failed = True
+
+
+def _fewer_bytes(task: Task, refusal: OutOfMemory) -> int:
+    """What to ask for after a refusal. It is clearly less each time, so that the tries come to an end."""
+    return int(min(refusal.room_bytes, task.memory_bytes) / WORTH_A_TRY)

@@ -163,7 +163,8 @@ class Node:
             del self._running[task]
         if self._is_closed(share) or share.failure:
             return
-        if isinstance(result, OutOfMemory) and self._make_room(share, result):
+        is_refused = isinstance(result, OutOfMemory) and not share.may_do_with_less(task, result)
+        if is_refused and self._make_room(share, result):
             self._start(task)
             return
         self._guarded(share, share.finish, task, result)

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from bondchain.errors import OutOfMemory
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.tensor import Array
@@ -87,6 +88,10 @@ class RunShare:
                 self.fail(error, task.place)
             case _ if self.sites:
                 self.sites.finish(task, result)
+
+    def may_do_with_less(self, task: Task, refusal: OutOfMemory) -> bool:
+        """Was the memory that the task declared only a guess? Then no other run should give way for it."""
+        return False
 
     def held_bytes(self) -> int:
         return self.sites.held_bytes() if self.sites else 0

@@ -3,6 +3,7 @@
     state.py         the states of a run, and one table of their transitions
     controller.py    starting an attempt, moving its cuts, and ending it
     batches.py       the same for the small members of a list, which are dealt out in batches
+    begun_batches.py  checkpoints of the batches that take long
     participants.py  the nodes that take part in an attempt
     eligibility.py   which nodes the run may use just now
     progress.py      how far an attempt has got, how far it may go, and the time left

@@ -141,8 +141,13 @@ class BatchController(Controller):
             draft.update(plan=plan, attempt=attempt, version=version, epoch=epoch)
             draft.update(started_at=run.started_at or draft.wall_s, gates_done_at=None)
             if attempt > 1:
-                gate_index, reason = self.progress.gates_done, self._restart_reason
-                draft.record("restart", attempt=attempt, gate_index=gate_index, reason=reason)
+                draft.record(
+                    "restart",
+                    attempt=attempt,
+                    gate_index=int(_total(self._gate_counts, (each.batch for each in draft.saved.batches))),
+                    begun_gates=sum(each.gates_done for each in draft.saved.begun),
+                    reason=self._restart_reason,
+                )
             self._supply_files(draft, plan, {})
             return None
         return self._why_begun_batches_wait(draft.saved)

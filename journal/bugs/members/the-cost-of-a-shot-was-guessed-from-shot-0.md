@@ -1,0 +1,18 @@
+# The time and the memory of a shot were guessed from shot 0
+
+**How it showed.** A later shot took a rare branch with far larger bonds. It took three times the memory that its node may use, or was tried for ever with the
+machine blamed, or was taken for a hang, which rolled a colleague back. A cap that was never reached failed shots that fit, and overflowed in a list.
+
+**Cause.** The guess was what a task declared, what its failure was judged by, and what its time was held against. Workers had no limit.
+
+**Fix.** The guess now decides only how members are grouped, and what a first turn is given.
+- A worker looks at its real memory between steps, and has a limit on its address space behind that. A turn that overruns is taken again with twice as much, or with
+  all that the node has left. If other paused members are in the way, they begin again later, one at a time. Only then does the node report a failure, with the real need.
+- A worker tells its node that it gets on. A task is stuck only if no step ends for long, by the measure of the bonds that it really has.
+- A point of a sweep that is far heavier than the typical one is run, and no longer refused.
+
+**Tests.** `test_a_shot_that_outgrows_its_guess_gets_more_memory`, `test_a_shot_that_fits_nowhere_fails_its_job`, `test_a_cap_that_is_never_reached_does_no_harm`,
+and `test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same`.
+
+**Cost.** Each doubling loses up to one turn, and starts a new worker. Pausing needs copies of the state, so a small member needs more memory than the same circuit
+as an ordinary run, and it is not spread over machines. A single step can pass its limit by 256 MiB. The node of the first case now peaks at 350 of its 403 MiB.
