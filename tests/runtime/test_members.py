@@ -1,5 +1,6 @@
 """On real processes: a member that takes far more than was guessed is stopped, limited, watched and saved."""
 
+import json
 import resource
 from contextlib import contextmanager, suppress
 
@@ -14,6 +15,7 @@ import bondchain
 from bondchain.launch import one_host
 from bondchain.readout.request import Request
 from bondchain.schemas.submission import Tuning
+from tests.command import result_of
 from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
 from tests.frontend.test_sweeps import workers_of
@@ -62,6 +64,11 @@ def one_node(folder, threads, room_bytes=0):
         yield Cluster(folder, started.config).operator, node
 
 
+def digest_of(circuit, max_bond, request):
+    settings = "--max-bond", max_bond, "--observe", "Z3", "--shots", request.shots, "--seed", request.seed
+    return result_of("reference", circuit, circuit.parent, *settings)["state_digest"]
+
+
 def is_computing(node):
     with suppress(psutil.NoSuchProcess):
         return any(each.cpu_percent(0.5) for each in workers_of(node.pid))
@@ -91,15 +98,28 @@ def test_an_endless_shot_shows_its_progress_is_saved_and_stops(tmp_path, request
         assert node.is_running()
 
 
+def test_a_shot_goes_on_from_its_checkpoint_after_a_kill(tmp_path, request_with_a_heavy_shot):
+    circuit, request = rare_branch(tmp_path / "c.qpy", 20, 160), request_with_a_heavy_shot
+    with one_node(tmp_path / "cluster", threads=1) as (client, node):
+        run = client.submit(circuit, submission(128, request=request, tuning=Tuning(max_unsaved_s=1)))
+        eventually(lambda: client.status(run).checkpoint_count or client.status(run).ended_at)
+        node.kill()
+        result = client.wait(run)
+        events = map(json.loads, client.history(run).splitlines())
+        restarts = [each for each in events if each["event"] == "restart"]
+        assert (
+            all(each["gate_index"] + each["begun_gates"] for each in restarts) and result.counts.checkpoints
+        )
+    assert result.state_digest == digest_of(circuit, 128, request)
+
+
 def test_a_shot_that_outgrows_its_guess_gets_more_memory(tmp_path, request_with_a_heavy_shot):
     circuit, request = rare_branch(tmp_path / "c.qpy", 150, 8), request_with_a_heavy_shot
     with one_node(tmp_path / "cluster", threads=2, room_bytes=2**30) as (client, _):
         run = client.submit(circuit, submission(128, request=request))
         result = client.result(eventually(lambda: client.status(run).ended_at and run))
         assert client.status(run).attempt == 1
-    with circuit.open("rb") as file:
-        expected = bondchain.run(qpy.load(file)[0], 128, "Z3", shots=SHOT_COUNT, seed=request.seed)
-    assert result.state_digest == expected.state_digest
+    assert result.state_digest == digest_of(circuit, 128, request)
 
 
 def test_a_shot_that_fits_nowhere_fails_its_job(tmp_path, request_with_a_heavy_shot):
