@@ -33,7 +33,7 @@ class OutOfMemory(MemoryError):
             f"and {max(0, room_bytes) / 2**20:,.0f} MiB can be had"
             + (" while other programs hold the machine's memory" if is_squeezed else "")
         )
-        self.needed_bytes, self.limit_bytes = needed_bytes, limit_bytes
+        self.needed_bytes, self.room_bytes, self.limit_bytes = needed_bytes, room_bytes, limit_bytes
         self.is_low_on_memory, self.is_squeezed = is_low_on_memory, is_squeezed
 
 
@@ -43,6 +43,10 @@ class RunFailed(Exception):
 
 class Unreachable(Exception):
     """The cluster did not answer in time."""
+
+
+class CompilerLost(Unreachable):
+    """The process that read a circuit was killed. That says nothing about the circuit."""
 
 
 class NotSaved(Unreachable):

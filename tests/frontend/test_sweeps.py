@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -18,7 +17,7 @@ from qiskit.quantum_info import Statevector
 
 import bondchain
 from benchmarks.lists.sweeps import CASES
-from bondchain.errors import BadInput, RunFailed
+from bondchain.errors import BadInput
 from bondchain.frontend import execution
 from bondchain.frontend.job import compile_job
 from bondchain.frontend.options import make_job
@@ -32,6 +31,7 @@ from tests.circuit.test_sweep import ANGLES, points_for
 from tests.circuits import brickwork
 from tests.command import bondchain as command
 from tests.command import shared_cluster
+from tests.etcd_cluster import eventually
 from tests.frontend.test_lists import bits
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -126,16 +126,22 @@ def workers_of(pid):
     return [each for each in children if each.status() != "zombie" and MEMBER_WORKER in each.cmdline()]
 
 
-def test_a_worker_dies_with_its_parent():
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_worker_dies_with_its_parent(is_stopped):
     code = "from bondchain.runtime.members import pool; pool._take(); print(flush=True); input()"
     with subprocess.Popen(
         [sys.executable, "-c", code], stdin=subprocess.PIPE, stdout=subprocess.PIPE
     ) as parent:
         parent.stdout.readline()
         (worker,) = workers_of(parent.pid)
+        if is_stopped:
+            worker.suspend()
         parent.send_signal(signal.SIGKILL)
-    while worker.is_running() and worker.status() != "zombie":
-        time.sleep(0.05)
+    try:
+        eventually(lambda: not worker.is_running() or worker.status() == "zombie", 30)
+    finally:
+        with suppress(psutil.NoSuchProcess):
+            worker.kill()
 
 
 @pytest.mark.parametrize("case", CASES)
@@ -190,14 +196,14 @@ def test_bad_values_are_refused(values):
         bondchain.run(hopping(), 4, parameters=values)
 
 
-def test_a_point_that_is_far_larger_than_the_typical_one_is_not_run_as_a_small_member(server):
+def test_a_point_that_is_far_larger_than_the_typical_one_is_run_all_the_same(server):
     """Two gates cancel at the typical angle, so the light cone there has only the last qubit."""
     circuit = QuantumCircuit(27).compose(brickwork(26, 30, 0), range(26))
     circuit.rxx(ANGLES[0], 26, 13)
     circuit.id(26)
     circuit.rxx(-6 * noise(1).real[0], 26, 13)
-    with pytest.raises(RunFailed, match="far more time or memory"):
-        bondchain.run(circuit, 4096, "Z26", light_cone=True, parameters=[[1.0], [2.0]], **server)
+    (point,) = bondchain.run(circuit, 32, "Z26", light_cone=True, parameters=[[1.0]], **server)
+    assert bits(point) == bits(bondchain.run(circuit.assign_parameters([1.0]), 32, "Z26", light_cone=True))
 
 
 @pytest.mark.parametrize("block", ["if", "for", "box"])

@@ -11,6 +11,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from bondchain.errors import OutOfMemory
 from bondchain.mps.cost import precision_cost
 from bondchain.mps.fidelity import pessimistic_log_of
 from bondchain.mps.tensor import Array
@@ -38,6 +39,7 @@ class RunShare:
         self.control, self.links = Control(self.attempt), Links(self.attempt)
         self.sites: NodeSites | None = None  # Only while it is computing.
         self.failure: Failure | None = None
+        self.stepped_s = -math.inf  # When a task that is under way was last seen to get on.
         self._site_table = SiteTable()
         self._load_at_s = 0.0  # Infinite while a load is under way, and when none is needed any more.
 
@@ -93,6 +95,10 @@ class RunShare:
                 self._try_to_load()
             case _ if self.sites:
                 self.sites.finish(task, result)
+
+    def may_do_with_less(self, task: Task, refusal: OutOfMemory) -> bool:
+        """Was the memory that the task declared only a guess? Then no other run should give way for it."""
+        return False
 
     def held_bytes(self) -> int:
         return self.sites.held_bytes() if self.sites else 0
