@@ -329,7 +329,7 @@ class BatchShare(RunShare):
                 self._node.effects.append(task)
 
     def _see_checkpoint_written(self, task: WriteBegunBatch, result: object) -> None:
-        if isinstance(result, Exception):
+        if isinstance(result, Exception) and not isinstance(result, MemoryError):
             self._node.note_disk_error(result)
         if (held := self._writes.pop(task, None)) is None:
             return  # A newer checkpoint has been named since.
