@@ -14,6 +14,7 @@ from qiskit import QuantumCircuit, qasm2, qasm3, qpy
 from qiskit.circuit import AnnotatedOperation, Barrier, BoxOp, Delay, ForLoopOp, Gate, Instruction, Measure
 from qiskit.quantum_info import Operator
 
+from bondchain.circuit.readers.gates.kinds import is_from_file
 from bondchain.circuit.readers.qiskit import load_qasm
 from bondchain.errors import BadInput
 from bondchain.mps.dynamic.recipes import Recipe, Staircase
@@ -26,6 +27,7 @@ from bondchain.reference.loop import run_reference
 from tests.circuit.dynamic.mixtures import TooManyTrajectoriesError
 from tests.circuit.programs import compiled, compiled_bytes, state_of
 from tests.fuzz import circuits, features, texts
+from tests.fuzz.meanings import MEANINGS
 from tests.mps.dynamic import chains
 from tests.mps.kernel.test_single_precision import after_truncation, assert_as_good_as_double
 from tests.mps.oracles import dense, program_of
@@ -189,7 +191,7 @@ def products(seed: int) -> str:
 
 FRONT_END = objects, exports, awkward_texts, damaged_texts, damaged_programs
 KERNEL = gates, blocks, tiles, staircases, products
-TARGETS = {target.__name__: target for target in (*FRONT_END, readings, trajectories, *KERNEL)}
+TARGETS = {target.__name__: target for target in (*FRONT_END, *MEANINGS, readings, trajectories, *KERNEL)}
 
 
 def _compare(source: QuantumCircuit | bytes, answer: Answer) -> str:
@@ -272,7 +274,7 @@ def _flatten(circuit: QuantumCircuit, wires: list[int]) -> Iterator[tuple[Operat
     yield Operator(np.array([[np.exp(1j * float(circuit.global_phase))]])), []
     for item in circuit.data:
         operation, qubits = item.operation, [wires[circuit.find_bit(bit).index] for bit in item.qubits]
-        is_block = type(operation) in (Gate, Instruction) or type(operation).__name__ == "_DefinedGate"
+        is_block = type(operation) in (Gate, Instruction) or is_from_file(operation)
         if isinstance(operation, Barrier):
             yield None, qubits
         elif isinstance(operation, BoxOp | ForLoopOp):

@@ -3,7 +3,6 @@
 import math
 import os
 import sys
-import warnings
 from functools import partial
 from inspect import Parameter
 from pathlib import Path
@@ -138,9 +137,12 @@ def _read_observables(path: Path | None) -> list[str]:
 
 def _read_values(path: Path) -> Any:
     try:
-        with warnings.catch_warnings(action="error"):  # NumPy only warns of an empty file.
-            return np.load(path) if path.suffix == ".npy" else np.loadtxt(path, delimiter=",", ndmin=2)
-    except (OSError, ValueError, EOFError, UserWarning) as error:
+        if path.suffix == ".npy":
+            return np.load(path)
+        if not (rows := [line for line in path.read_text().splitlines() if line.partition("#")[0].strip()]):
+            raise ValueError("it holds no numbers.")  # NumPy would only warn.
+        return np.loadtxt(rows, delimiter=",", ndmin=2)
+    except (OSError, ValueError, EOFError) as error:
         raise BadInput(
             f"{path}: cannot read it: {error}", "give a .npy file, or numbers with commas and no heading."
         ) from None

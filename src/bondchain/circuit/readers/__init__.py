@@ -1,8 +1,9 @@
 """The compiler's readers, which turn a file or a QuantumCircuit into operations.
 
     qasm.py         chooses the reader for an OpenQASM file
-    qiskit.py       reads anything that Qiskit can. New syntax goes here alone
-    qasm3.py        adds the classical part of OpenQASM 3, which Qiskit lacks
+    qiskit.py       reads a QuantumCircuit, and has Qiskit load OpenQASM 2 and QPY as one
+    gates/          what each of Qiskit's operations stands for
+    qasm3/          loads OpenQASM 3 as a QuantumCircuit
     dynamic.py      adds measurement, reset, conditions and noise
     classical.py    classical bits and expressions on them, for dynamic.py
     sweep.py        reads a parametrised circuit for all its points at once

@@ -35,7 +35,6 @@ from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
 from bondchain.circuit.readers import classical
 from bondchain.circuit.readers.classical import both, formula, negated
 from bondchain.circuit.readers.qiskit import (
-    AS_DEFINED,
     CallCollector,
     GateConverter,
     is_channel,
@@ -122,14 +121,24 @@ class _EventCollector(CallCollector):
                         self.add(block, qubits, bits, repeats)
         elif isinstance(operation, qk.Store):
             value = self._memory.translate(operation.rvalue, bit_of)
-            for place, cell in enumerate(self._memory.cells(operation.lvalue, bit_of)):
-                self._write(cell, both(self._guard, classical.digit(value, place)))
+            self._store(self._memory.cells(operation.lvalue, bit_of), value)
         elif is_channel(operation):
             self._add_channel(operation, qubits, bits)
         elif self._adds_noise:
             self._add_with_noise(item, operation, qubits, bit_of, repeats)
         else:
             super()._add_item(item, qubits, bit_of, repeats)
+
+    def _store(self, cells: list[classical.Cell], value: Expression) -> None:
+        for place, cell in enumerate(cells):
+            self._write(cell, both(self._guard, classical.digit(value, place)))
+
+    def _set_variable(self, variable: expr.Var, value: int) -> None:
+        cells = self._memory.cells(variable, {})
+        if not 0 <= value < 2 ** len(cells):
+            problem = f"the loop's variable `{variable.name}` cannot hold {value}."
+            raise Refusal(problem, "loop over values that fit its type.")
+        self._store(cells, int(value))
 
     def _branches(self, operation: Any, bit_of: Mapping[qk.Clbit, int]) -> Iterator[tuple[Expression, Any]]:
         if isinstance(operation, qk.IfElseOp):
@@ -177,7 +186,7 @@ class _EventCollector(CallCollector):
 
     def _name_in_model(self, item: qk.CircuitInstruction, operation: Any) -> str:
         """A label hides a gate's name from the model, which is how Aer's users keep one gate ideal."""
-        name: str = item.name.removesuffix(AS_DEFINED)
+        name: str = item.name
         if not item.label or isinstance(operation, qk.Measure | qk.Reset):
             return name
         return name if name in _SELF_LABELLED and item.label not in self._noise.names else str(item.label)

@@ -6,7 +6,6 @@ Whatever is done to the text here keeps every statement on its line, so that a r
 import re
 from contextlib import suppress
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 from bondchain.circuit import refusals
 from bondchain.circuit.operations import Parsed
@@ -14,12 +13,9 @@ from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.bulk import NotPlain, read_plain
 from bondchain.circuit.refusals import Refusal, line_at
 
-if TYPE_CHECKING:
-    from qiskit import QuantumCircuit
-
 MAX_INCLUDES = 100
 MAX_OPERATORS = 500  # In a statement for Qiskit, whose parsers recurse and slow down with the square of it.
-MAX_UNUSUAL_3 = 200_000  # Statements for Qiskit's OpenQASM 3 loader, which takes 2 to 4 ms for each.
+MAX_UNUSUAL_3 = 200_000  # Statements for the full OpenQASM 3 parser, which takes 2 to 4 ms for each.
 MAX_WRITTEN_OUT_BYTES = 2**29  # Of a file whose loops are written out. Longer loops are left to Qiskit.
 MAX_NESTED_LOOPS = 3
 
@@ -71,7 +67,7 @@ def read_qasm(text: bytes, folder: Path | None, options: CompileOptions) -> Pars
         raise Refusal(refusal.problem, refusal.fix, refusal.line or line) from None
     if version == 3 and text.count(b";") > MAX_UNUSUAL_3:
         raise Refusal(
-            "this statement needs Qiskit's full OpenQASM 3 loader, which is too slow for so long a file.",
+            "this statement needs the full OpenQASM 3 parser, which is too slow for so long a file.",
             "rewrite it with plain calls of gates, or save the circuit as QPY or OpenQASM 2.",
             line,
         )
@@ -125,25 +121,27 @@ def _check_comment_ends(text: bytes) -> None:
 
 
 def _read_with_qiskit(text: bytes, version: int, options: CompileOptions, file_size: int) -> Parsed:
-    circuit = _load_with_qiskit(text, version, file_size)
-    from bondchain.circuit.readers.qiskit import read_circuit
+    source, defined = _checked_source(text, version, file_size)
+    # Importing Qiskit takes longer than most plain files.
+    from bondchain.circuit.readers.qiskit import load_qasm, read_circuit
 
-    return read_circuit(circuit, options, is_one_file=True)
+    return read_circuit(load_qasm(source, version, defined), options, is_one_file=True)
 
 
-def load_with_inputs(text: bytes) -> "QuantumCircuit":
-    """An OpenQASM 3 file whose `input` variables become the circuit's parameters."""
+def source_with_inputs(text: bytes) -> str:
+    """An OpenQASM 3 file with `input` variables, once it is safe to parse."""
     text = _with_plain_lines(text)
     if not _INPUT.search(text):
         raise Refusal("this file has no parameters.", "give QPY, or OpenQASM 3 with `input float theta;`.")
     if _INCLUDE.search(text) or text.count(b";") > MAX_UNUSUAL_3:
         raise Refusal("a file with inputs cannot be so long, or include files.", "save it as QPY.")
-    return _load_with_qiskit(text, 3, len(text), has_inputs=True)
+    return _checked_source(text, 3, len(text), has_inputs=True)[0]
 
 
-def _load_with_qiskit(
+def _checked_source(
     text: bytes, version: int, file_size: int, has_inputs: bool = False
-) -> "QuantumCircuit":
+) -> tuple[str, set[str]]:
+    """The text without its comments, and the names of the gates that it defines."""
     text = _without_comments(text)
     if match := _LONG_EXPRESSION.search(text):
         problem = f"this statement has more than {MAX_OPERATORS} operators and brackets."
@@ -153,15 +151,10 @@ def _load_with_qiskit(
     if version == 3 and not has_inputs and (match := _INPUT.search(text)):
         raise refusals.unbound("input", match[1].decode(errors="replace"), line_at(text, match.start(1)))
     try:
-        source = text.decode()
+        return text.decode(), defined
     except UnicodeDecodeError as error:
         line = line_at(text, error.start)
         raise Refusal("this is not UTF-8 text.", "save the file as UTF-8.", line) from None
-
-    # Importing Qiskit takes longer than most plain files.
-    from bondchain.circuit.readers import qiskit as qiskit_reader
-
-    return qiskit_reader.load_qasm(source, version, defined)
 
 
 def _check_registers(text: bytes) -> None:

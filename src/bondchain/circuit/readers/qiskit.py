@@ -1,14 +1,8 @@
-"""Qiskit's loaders, and the code that turns a QuantumCircuit into operations.
-
-An operation is known by its type, its matrix or its definition. Its name is for messages only: a user may
-call anything `h` or `barrier`, and give one name to many gates.
-"""
+"""Qiskit's loaders, and the code that turns a QuantumCircuit into operations."""
 
 import dataclasses
 import io
-import math
 import re
-import warnings
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
@@ -18,81 +12,52 @@ import numpy as np
 from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm2, qpy
 from qiskit import circuit as qk
+from qiskit.circuit.classical import expr
 from qiskit.circuit.library import (
     MCPhaseGate,
     MCXGate,
-    PermutationGate,
-    UnitaryGate,
-    get_standard_gate_name_mapping,
 )
 from qiskit.qasm2.parse import _DefinedGate, _U0Gate
-from qiskit.transpiler.passes import HighLevelSynthesis
 
 from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers.gates import kinds
+from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.definitions import definition_of
+from bondchain.circuit.readers.gates.kinds import guarded, is_standard, small_matrix
+from bondchain.circuit.readers.gates.synthesis import Factor
 from bondchain.circuit.refusals import NotUnitary, Refusal
-from bondchain.mps.tensor import Array
 from bondchain.mps.wiring import Wiring
 
 MOST_COMPARED_CALLS = 256
-_STANDARD_NAMES = {
-    gate.base_class: name
-    for name, gate in get_standard_gate_name_mapping().items()
-    if isinstance(gate, qk.Gate)
-}
-_POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
-AS_DEFINED = " (as defined)"  # Follows the name of each gate that an OpenQASM 3 file defines.
 _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
-_BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
-    "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
-    "is not supported|index must be int": (
-        "only part of OpenQASM 3 is read. Do without subroutines and arrays, and use measured bits only in "
-        "conditions. See docs/formats.md."
-    ),
-    "after a float, but saw 'j'": "OpenQASM has no complex numbers. Save the circuit as QPY instead.",
-}
 
 
 def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
     """A file's own definition of a name such as `rzz` wins over Qiskit's."""
     fix = "correct the statement; if the file ends here, check that it was written completely."
     if version == 3:
-        from bondchain.circuit.readers.qasm3 import load_qasm3  # Its parser is slow to import.
+        from bondchain.circuit.readers.qasm3.statements import load_qasm3  # Its parser is slow to import.
 
-        return _guarded(lambda: load_qasm3(text), fix)
+        return load_qasm3(text)
     legacy = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined]
     if not defined.isdisjoint(library.GATES.keys() | {"ccx"}) and _QELIB1.search(text):
         # Qiskit lets no file define a gate of qelib1.inc anew, so the others are built in, not included.
         text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)
         legacy = [dataclasses.replace(gate, builtin=gate.name != "delay") for gate in legacy]
     classical = qasm2.LEGACY_CUSTOM_CLASSICAL
-    return _guarded(
+    return guarded(
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
         fix,
     )
 
 
 def load_qpy(data: bytes) -> QuantumCircuit:
-    circuits = _guarded(lambda: qpy.load(io.BytesIO(data)), "write the file again with qiskit.qpy.dump.")
+    circuits = guarded(lambda: qpy.load(io.BytesIO(data)), "write the file again with qiskit.qpy.dump.")
     if len(circuits) != 1:
         raise Refusal(f"the file holds {len(circuits)} circuits.", "save each circuit to a file of its own.")
     return circuits[0]
-
-
-def _guarded(call: Callable[[], Any], fix: str) -> Any:
-    """On bad input Qiskit raises anything at all, down to Rust panics, which are not even Exceptions."""
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            return call()
-    except (KeyboardInterrupt, SystemExit, MemoryError, Refusal):
-        raise
-    except BaseException as error:
-        message = str(getattr(error, "message", error))[:300].strip() or type(error).__name__
-        position = _POSITION.match(message)
-        problem = message[position.end() :] if position else f"Qiskit cannot read this: {message}"
-        fix = next((better for words, better in _BETTER_FIXES.items() if re.search(words, problem)), fix)
-        raise Refusal(problem.rstrip(".") + ".", fix, int(position[1]) if position else None) from None
 
 
 def legacy_gate(name: str, options: CompileOptions) -> Gate:
@@ -123,7 +88,7 @@ def wiring_of(circuit: QuantumCircuit, calls: "CallCollector", options: CompileO
     was_transpiled = getattr(circuit.layout, "_input_qubit_count", None) is not None
     layout = []
     if was_transpiled and options.keep_layout:
-        layout = _guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
+        layout = guarded(circuit.layout.final_index_layout, "transpile the circuit again.")
     wiring = Wiring.of(calls.qubit_of_bit, circuit.num_clbits, register_sizes, layout)
     return replace(wiring, needs_zero_start=calls.has_skipped_reset)
 
@@ -167,13 +132,13 @@ class CallCollector:
         elif gate := self._as_gate(self._converter.of, item.operation):
             self._call(gate, [], qubits)
         else:
-            self.add(_definition(item.operation), qubits, [], repeats)
+            self.add(definition_of(item.operation), qubits, [], repeats)
             return
         self._touch(qubits)
 
     def angles_of(self, name: str, parameters: Sequence[Any]) -> list[float]:
         """A sweep keeps its expressions here: see sweep.py."""
-        return _angles(name, parameters)
+        return kinds.angles(name, parameters)
 
     def outline(self) -> Hashable | None:
         """Equal only for the same calls in the same order. None if there are too many to compare."""
@@ -226,14 +191,14 @@ class CallCollector:
             case _ if is_channel(operation):
                 raise NotUnitary(operation.name)
             case _ if item.clbits or not qubits:
-                self.add(_definition(operation), qubits, bits, repeats)
+                self.add(definition_of(operation), qubits, bits, repeats)
             case _:
                 return False
         return True
 
     def _add_loop(self, loop: qk.ForLoopOp, qubits: list[int], bits: list[int], repeats: int) -> None:
         values, variable, body = loop.params
-        count = _guarded(lambda: len(values), "loop over a fixed range.")
+        count = guarded(lambda: len(values), "loop over a fixed range.")
         is_unchanging = bool(qubits) and not bits and variable not in body.parameters
         if count > 1 and is_unchanging and (gate := self._as_gate(self._converter.of_body, body, "for")):
             refusals.check_gate_count(repeats * count * len(qubits))
@@ -242,8 +207,13 @@ class CallCollector:
                 self._call(gate, [], qubits)
             return
         for value in values:
-            bound = body if variable is None else with_values(body, {variable: value})
+            if isinstance(variable, expr.Var):
+                self._set_variable(variable, value)
+            bound = with_values(body, {variable: value}) if isinstance(variable, qk.Parameter) else body
             self.add(bound, qubits, bits, repeats * count)
+
+    def _set_variable(self, variable: expr.Var, value: int) -> None:
+        """Only a dynamic circuit can read it."""
 
     def _as_gate(self, convert: Callable[..., Gate], *arguments: Any) -> Gate | None:
         """A block is unfolded only once, unless it holds something that is no gate, as `initialize` does."""
@@ -294,12 +264,14 @@ class GateConverter:
         self.options, self._is_one_file = options, is_one_file
         self.standard_names: set[str] = set()  # Of the gates that had a matrix of their own.
         # Qiskit calls a user's subclass of a standard gate standard too, though it may have another matrix.
-        self._subclassed = {name for kind, name in _STANDARD_NAMES.items() if _has_foreign_subclass(kind)}
+        self._subclassed = {
+            name for kind, name in kinds.STANDARD_NAMES.items() if _has_foreign_subclass(kind)
+        }
         self._known: dict[Hashable, tuple[Gate, object]] = {}  # The operation is kept so that its id is too.
 
     def from_library(self, item: qk.CircuitInstruction) -> Gate | None:
         """The name of a standard item comes from its type, and costs far less than its operation."""
-        if item.is_standard_gate() and (item.name not in self._subclassed or _is_standard(item.operation)):
+        if item.is_standard_gate() and (item.name not in self._subclassed or is_standard(item.operation)):
             return library.GATES.get(item.name)
         return None
 
@@ -313,24 +285,43 @@ class GateConverter:
 
     def _identity(self, operation: Any) -> Hashable:
         """Equal only for operations that are surely the same gate."""
-        if _is_standard(operation) or (
-            type(operation) in (MCPhaseGate, MCXGate) and operation.num_qubits > 2
-        ):
+        if isinstance(operation, qk.AnnotatedOperation):
+            return self._identity(operation.base_op), repr(operation.modifiers)
+        if is_standard(operation) or (type(operation) in (MCPhaseGate, MCXGate) and operation.num_qubits > 2):
             kind = operation.base_class, getattr(operation, "ctrl_state", None)
+        elif isinstance(operation, kinds.FileGate):
+            kind = kinds.FileGate, operation.read_body
         elif self._is_one_file and isinstance(operation, _DefinedGate):
             kind = _DefinedGate, operation.name  # It stands for the definition: a file has one of each name.
         else:
             return id(operation)
-        return (*kind, operation.num_qubits, *_angles(operation.name, operation.params))
+        return (*kind, operation.num_qubits, *kinds.angles(operation.name, operation.params))
 
     def _convert(self, operation: Any) -> Gate:
         qubit_count = operation.num_qubits
-        _check_bound(operation.name, getattr(operation, "params", []))
-        if (matrix := _small_matrix(operation)) is not None:
+        kinds.check_bound(operation.name, getattr(operation, "params", []))
+        if (matrix := small_matrix(operation)) is not None:
             self.standard_names.add(operation.name)
             order = [0, 2, 1, 3] if qubit_count == 2 else [0, 1]  # Qiskit's first qubit is least significant.
             return operations.matrix_gate(0, qubit_count, lambda: matrix[order][:, order])
-        return self.of_body(_definition(operation), operation.name)
+        if isinstance(operation, kinds.SynthesisedGate):
+            return self._of_factors(operation.factors, qubit_count)
+        return self.of_body(definition_of(operation), operation.name)
+
+    def _of_factors(self, factors: Sequence[Factor], qubit_count: int) -> Gate:
+        self.standard_names.add("unitary")
+        rows = np.full((len(factors), 3), operations.NONE, np.int32)
+        matrices = np.zeros((len(factors), 4, 4), complex)
+        for number, (matrix, qubits) in enumerate(factors):
+            if not qubits:  # A phase goes on any qubit.
+                matrix, qubits = matrix * np.eye(2), (0,)
+            rows[number, : len(qubits)], rows[number, 2] = qubits, number
+            matrices[number, : len(matrix), : len(matrix)] = matrix
+        return self._composite(Operations(rows, matrices), qubit_count, len(factors))
+
+    def _composite(self, body: Operations, qubit_count: int, size: int) -> Gate:
+        one_call, keeps_steps = Operations(body.rows[None], body.matrices), self.options.keeps_steps
+        return operations.composite_gate(0, qubit_count, lambda _: one_call, size or 1, keeps_steps)
 
     def of_body(self, circuit: QuantumCircuit, name: str) -> Gate:
         qubit_count = circuit.num_qubits
@@ -341,34 +332,10 @@ class GateConverter:
         # A circuit from a file may have thousands of copies of one definition, each a separate object.
         if (outline := calls.outline()) in self._known:
             return replace(self._known[outline][0])  # A copy, so that its calls are grouped as they would be.
-        body, keeps_steps = operations.join(calls.flush()), self.options.keeps_steps
-        one_call = Operations(body.rows[None], body.matrices)
-        gate = operations.composite_gate(0, qubit_count, lambda _: one_call, calls.size or 1, keeps_steps)
+        gate = self._composite(operations.join(calls.flush()), qubit_count, calls.size)
         if outline is not None:
             self._known[outline] = gate, None
         return gate
-
-
-def with_values(circuit: QuantumCircuit, values: Any) -> QuantumCircuit:
-    """As `assign_parameters`. That would bind the gates inside control flow in the original too, for good."""
-    copy = _with_own_blocks(circuit)
-    copy.assign_parameters(values, inplace=True, strict=False)
-    return copy
-
-
-def _with_own_blocks(circuit: QuantumCircuit) -> QuantumCircuit:
-    """Qiskit's copy of a circuit, even a deep one, shares the blocks of its control flow."""
-    copy = circuit.copy_empty_like()
-    for item in circuit.copy().data:
-        operation: Any = None if item.is_standard_gate() else item.operation
-        if isinstance(operation, qk.ControlFlowOp):
-            blocks = list(map(_with_own_blocks, operation.blocks))
-            copy._append(item.replace(operation=operation.replace_blocks(blocks)))
-            continue
-        if type(operation) is qk.Instruction and operation.is_parameterized() and operation.definition:
-            operation.definition = _with_own_blocks(operation.definition)
-        copy._append(item)
-    return copy
 
 
 def is_channel(operation: Any) -> bool:
@@ -384,84 +351,8 @@ def is_one_gate(operation: Any) -> bool:
     return has_matrix or kind.__module__.startswith("qiskit.circuit.library")
 
 
-def _is_standard(operation: Any) -> bool:
-    """Is it exactly one of Qiskit's standard gates, under whatever name? A subclass could be anything."""
-    return getattr(operation, "base_class", None) in _STANDARD_NAMES
-
-
 def _has_foreign_subclass(kind: type) -> bool:
     """The subclasses that Qiskit makes for its singletons belong to no module."""
     children: list[type] = kind.__subclasses__()
     packages = {child.__module__.partition(".")[0] for child in children if child.__module__}
     return bool(packages - {"qiskit"}) or any(map(_has_foreign_subclass, children))
-
-
-def _small_matrix(operation: Any) -> Array | None:
-    """The operation's own matrix, if it has one and acts on one or two qubits."""
-    # A gate that a file defines also has a matrix, but Qiskit unfolds it anew for each call inside it.
-    if operation.num_qubits > 2 or not hasattr(operation, "__array__") or isinstance(operation, _DefinedGate):
-        return None
-    name = operation.name
-    matrix = np.asarray(_guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
-    if matrix.shape != (2**operation.num_qubits,) * 2 or not operations.are_unitary(matrix[None]):
-        raise Refusal(f"the matrix of `{name}` is not unitary.", "correct it, or give it more digits.")
-    return matrix
-
-
-def _definition(operation: Any) -> QuantumCircuit:
-    def build() -> QuantumCircuit | None:
-        instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
-        if (definition := getattr(instruction, "definition", None)) is not None:
-            return definition
-        if isinstance(operation, PermutationGate):
-            return _synthesise(PermutationGate(operation.pattern))
-        if isinstance(operation, qk.AnnotatedOperation):
-            return _synthesise(_nameless(operation))
-        return None
-
-    definition = _guarded(build, f"check the parameters of `{operation.name}`.")
-    if definition is None:
-        raise Refusal(f"`{operation.name}` has no definition.", "define it in terms of other gates.")
-    return definition
-
-
-def _synthesise(operation: Any) -> QuantumCircuit:
-    circuit = QuantumCircuit(operation.num_qubits)
-    circuit.append(operation, circuit.qubits)
-    return HighLevelSynthesis(qubits_initially_zero=False)(circuit)
-
-
-def _nameless(operation: Any) -> Any:
-    """The same operation with none of the user's names in it, for Qiskit's synthesis, which goes by names."""
-    if isinstance(operation, qk.AnnotatedOperation):
-        return qk.AnnotatedOperation(_nameless(operation.base_op), operation.modifiers)
-    if _is_standard(operation) and operation.name == _STANDARD_NAMES[operation.base_class]:
-        return operation
-    if isinstance(operation, qk.Reset):
-        raise NotUnitary("reset")
-    if operation.num_qubits and (matrix := _small_matrix(operation)) is not None:
-        return UnitaryGate(matrix, check_input=False)
-    definition = _definition(operation)
-    body = QuantumCircuit(definition.qubits, global_phase=definition.global_phase)
-    for item in definition.data:  # A modifier makes one gate of the whole block, so barriers go.
-        if not isinstance(item.operation, qk.Barrier | qk.Delay):
-            body.append(_nameless(item.operation), item.qubits, copy=False)
-    block = qk.Gate("block", operation.num_qubits, [])
-    block.definition = body
-    return block
-
-
-def _angles(name: str, parameters: Sequence[Any]) -> list[float]:
-    try:
-        angles = [float(parameter) for parameter in parameters]
-        if math.isfinite(sum(angles)):
-            return angles
-    except (TypeError, OverflowError):
-        _check_bound(name, parameters)
-    raise Refusal(f"`{name}` has an angle that is not a finite real number.", "correct the angle.")
-
-
-def _check_bound(name: str, parameters: Sequence[Any]) -> None:
-    unbound = sorted({str(symbol) for value in parameters for symbol in getattr(value, "parameters", ())})
-    if unbound:
-        raise refusals.unbound(name, ", ".join(unbound[:5]))

@@ -2,8 +2,9 @@
 
 import math
 import re
-from collections.abc import Sequence
-from typing import Any
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 import numpy as np
 from qiskit import QuantumCircuit
@@ -12,8 +13,9 @@ from qiskit.circuit import Parameter, ParameterExpression, ParameterVector, Para
 from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
-from bondchain.circuit.readers.qasm import load_with_inputs
-from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit, with_values
+from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.qasm import source_with_inputs
+from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
 from bondchain.circuit.refusals import Refusal
 from bondchain.circuit.shape import FixedCalls, Shape, SweptCalls
 from bondchain.mps.tensor import Array
@@ -22,23 +24,48 @@ _NAMES = {gate: name for name, gate in shape.GATES.items()}
 _EXPORTED_ELEMENT = re.compile(r"_(?P<vector>\w+)_(?P<index>0|[1-9][0-9]{0,8})_")
 
 
-def load(data: bytes) -> QuantumCircuit:
-    return load_qpy(data) if data.startswith(b"QISKIT") else _with_vectors(load_with_inputs(data))
+class ReadAtEachPoint(NamedTuple):
+    """An OpenQASM 3 file whose gates depend on its inputs otherwise than through formulas in their angles."""
+
+    parameters: Sequence[Parameter]
+    circuit_at: Callable[[Array], QuantumCircuit]
+
+
+def load(data: bytes) -> QuantumCircuit | ReadAtEachPoint:
+    if data.startswith(b"QISKIT"):
+        return load_qpy(data)
+    from bondchain.circuit.readers.qasm3 import statements, syntax, values  # The parser is slow to import.
+
+    tree = syntax.parse(source_with_inputs(data))
+    with suppress(values.NeedsInputs):
+        return _with_vectors(statements.circuit_of_tree(tree))
+    carrier = QuantumCircuit(1)  # It puts the inputs in the order that any circuit would.
+    for name in syntax.input_names(tree):
+        carrier.rz(Parameter(name), 0)
+    carrier = _with_vectors(carrier)
+
+    def circuit_at(point: Array) -> QuantumCircuit:
+        numbers = [float(item.params[0]) for item in bound(carrier, point).data]
+        return statements.circuit_of_tree(tree, dict(zip(syntax.input_names(tree), numbers, strict=True)))
+
+    return ReadAtEachPoint(carrier.parameters, circuit_at)
 
 
 def _with_vectors(circuit: QuantumCircuit) -> QuantumCircuit:
     """Qiskit exports `v[10]` as `_v_10_`, which by its name would come before `_v_2_`, and before `a`."""
-    matches = (_EXPORTED_ELEMENT.fullmatch(parameter.name) for parameter in circuit.parameters)
     vectors, elements = dict[str, ParameterVector](), {}
-    for exported in filter(None, matches):
-        vector = vectors.setdefault(exported["vector"], ParameterVector(exported["vector"]))
-        elements[exported[0]] = ParameterVectorElement(vector, int(exported["index"]))
-    return circuit.assign_parameters(elements) if elements else circuit
+    for parameter in circuit.parameters:
+        if exported := _EXPORTED_ELEMENT.fullmatch(parameter.name):
+            vector = vectors.setdefault(exported["vector"], ParameterVector(exported["vector"]))
+            elements[parameter] = ParameterVectorElement(vector, int(exported["index"]))
+    return with_values(circuit, elements) if elements else circuit
 
 
-def bound(circuit: QuantumCircuit, values: Array) -> QuantumCircuit:
+def bound(circuit: QuantumCircuit | ReadAtEachPoint, values: Array) -> QuantumCircuit:
     """The circuit at one point, whose values are in the order of `circuit.parameters`."""
     check_count(circuit, len(values))
+    if isinstance(circuit, ReadAtEachPoint):
+        return circuit.circuit_at(values)
     try:
         at_point = with_values(circuit, values)
     except Exception as error:  # Each gate may raise what it likes.
@@ -47,8 +74,8 @@ def bound(circuit: QuantumCircuit, values: Array) -> QuantumCircuit:
     return at_point
 
 
-def check_count(circuit: QuantumCircuit, value_count: int) -> None:
-    if value_count != circuit.num_parameters:
+def check_count(circuit: QuantumCircuit | ReadAtEachPoint, value_count: int) -> None:
+    if value_count != len(circuit.parameters):
         names = [parameter.name for parameter in circuit.parameters]
         raise Refusal(
             f"a point has {value_count:,} values, and the circuit has {len(names):,} parameters.",
@@ -56,13 +83,17 @@ def check_count(circuit: QuantumCircuit, value_count: int) -> None:
         )
 
 
-def read_sweep(circuit: QuantumCircuit, values: Array, options: CompileOptions) -> tuple[Shape, Array] | None:
+def read_sweep(
+    circuit: QuantumCircuit | ReadAtEachPoint, values: Array, options: CompileOptions
+) -> tuple[Shape, Array] | None:
     """The shape, and angles[point, :] for values[point, :].
 
     None if there is no shape: the circuit is dynamic or too large, or has a parameter outside a standard
     gate, such as in a definition, which may then depend on it in any way.
     """
     check_count(circuit, values.shape[1])
+    if isinstance(circuit, ReadAtEachPoint):
+        return None
     if len(values) == 1 or options.noise or len(circuit.data) > shape.MOST_ROWS:
         return None
     calls = _ShapeCollector(GateConverter(options), circuit.num_qubits, options.starts_from_zero)

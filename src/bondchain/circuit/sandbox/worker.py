@@ -109,7 +109,7 @@ def main() -> None:
         # One with a single plain file never waits for that.
         if circuit_count == 2:
             importlib.import_module("bondchain.circuit.readers.qiskit")
-            importlib.import_module("bondchain.circuit.readers.qasm3")
+            importlib.import_module("bondchain.circuit.readers.qasm3.statements")
         with socket.socket(fileno=descriptors[0]) as caller:
             if os.fork() == 0:
                 try:

@@ -1,0 +1,10 @@
+"""What each of Qiskit's operations stands for. Nothing here changes an operation that it is given.
+
+    kinds.py        tells operations apart, and calls Qiskit safely
+    definitions.py  the gates that an operation stands for. Qiskit's numerical syntheses are not trusted
+    synthesis.py    a unitary or a state as gates on one and two qubits
+    modifiers.py    inverses, controls and powers
+    binding.py      gives values to a circuit's parameters
+
+They may import the files of circuit/, and whatever that folder may.
+"""

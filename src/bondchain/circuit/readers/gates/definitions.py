@@ -1,0 +1,246 @@
+"""The gates that an operation stands for.
+
+Qiskit defines a gate that is *given by numbers*, such as a unitary or a state, by a numerical synthesis that
+often makes quite another gate. So such a gate is synthesised here from its own numbers. Where they fix only a
+part of it, Qiskit's choice of the rest is kept if its synthesis proves right on that part.
+"""
+
+import copy
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit import circuit as qk
+from qiskit.circuit import library as gates
+from qiskit.synthesis import synth_permutation_basic
+
+from bondchain.circuit import refusals
+from bondchain.circuit.readers.gates import kinds, synthesis
+from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.kinds import SynthesisedGate, circuit_of, guarded
+from bondchain.circuit.readers.gates.synthesis import Factor
+from bondchain.circuit.refusals import NotUnitary, Refusal
+from bondchain.mps.tensor import Array
+
+MOST_CHECKED_QUBITS = 12  # To check a synthesis of Qiskit's takes 2^n gates on 2^n amplitudes.
+_GIVEN_BY_NUMBERS = gates.UnitaryGate, gates.StatePreparation, gates.Isometry, gates.UCGate
+
+
+def definition_of(operation: Any) -> QuantumCircuit:
+    return guarded(lambda: _definition(operation), f"check the parameters of `{operation.name}`.")
+
+
+def parts_of(circuit: QuantumCircuit, wires: Sequence[int]) -> Iterator[tuple[Any, list[int]]]:
+    """The gates of a block that has to be one gate, and their wires. Its phase is a gate on no qubit."""
+    if circuit.global_phase:
+        yield gates.GlobalPhaseGate(*kinds.angles("global phase", [circuit.global_phase])), []
+    wire_of = dict(zip(circuit.qubits, wires, strict=True))
+    for item in circuit.data:
+        qubits = [wire_of[qubit] for qubit in item.qubits]
+        match operation := item.operation:
+            case qk.Barrier() | qk.Delay():
+                pass
+            case qk.BoxOp():
+                yield from parts_of(operation.blocks[0], qubits)
+            case qk.ForLoopOp():
+                values, variable, body = operation.params
+                refusals.check_gate_count(len(values) * max(1, len(body.data)))
+                for value in values:
+                    is_used = isinstance(variable, qk.Parameter)
+                    yield from parts_of(with_values(body, {variable: value}) if is_used else body, qubits)
+            case _ if item.clbits or isinstance(operation, qk.Reset | qk.Store | qk.ControlFlowOp):
+                raise NotUnitary(operation.name)
+            case _:
+                yield operation, qubits
+
+
+def matrix_of(operation: Any) -> Array:
+    """As Qiskit writes it, with the first qubit least significant."""
+    if isinstance(operation, gates.UnitaryGate):
+        return kinds.orthonormal(kinds.own_matrix(operation), operation.name)
+    count = operation.num_qubits
+    return synthesis.applied(_factors(operation, _backwards(count)), np.eye(2**count, dtype=complex))
+
+
+def _definition(operation: Any) -> QuantumCircuit:
+    from bondchain.circuit.readers.gates import modifiers  # It builds on this module.
+
+    count, kind = operation.num_qubits, type(operation)
+    if isinstance(operation, qk.AnnotatedOperation):
+        return circuit_of(modifiers.applied(operation))
+    if kind is gates.Initialize and _has_vector(operation):
+        circuit = QuantumCircuit(count)
+        circuit.reset(range(count))
+        state = synthesis.of_state(_columns(operation), _backwards(count))
+        circuit.append(SynthesisedGate(count, state), range(count), copy=False)
+        return circuit
+    if (factors := _synthesis_of(operation)) is not None:
+        return circuit_of(SynthesisedGate(count, factors))
+    if kind in (qk.ControlledGate, gates.MCMTGate) and (circuit := _controlled_anew(operation)) is not None:
+        return circuit
+    if isinstance(operation, gates.PermutationGate):
+        return synth_permutation_basic(operation.pattern)
+    if (definition := _by_qiskit(operation)) is not None:
+        _check_is_no_blind_inverse(operation, definition)
+        return definition
+    if hasattr(operation, "__array__"):
+        return circuit_of(gates.UnitaryGate(kinds.own_matrix(operation), check_input=False))
+    raise Refusal(f"`{operation.name}` has no definition.", "define it in terms of other gates.")
+
+
+def _by_qiskit(operation: Any) -> QuantumCircuit | None:
+    """An operation remembers its definition even if its parameters are changed later, so a copy is asked."""
+    instruction = operation.to_instruction() if hasattr(operation, "to_instruction") else operation
+    return getattr(copy.copy(instruction), "definition", None)
+
+
+def _synthesis_of(operation: Any) -> list[Factor] | None:
+    """None unless it is given by numbers."""
+    kind = type(operation)
+    if isinstance(operation, gates.UnitaryGate):
+        return synthesis.of_unitary(matrix_of(operation), _backwards(operation.num_qubits))
+    if kind is gates.StatePreparation and _has_vector(operation):
+        # An inverse must undo the very gate that prepares the state, on whatever input.
+        forward = gates.StatePreparation(_columns(operation).ravel())
+        factors = _isometry(forward)
+        return synthesis.inverted(factors) if operation._inverse else factors
+    if kind is gates.Isometry:
+        return _isometry(operation)
+    if kind is gates.UCGate:
+        return _multiplexer(operation)
+    return None
+
+
+def _isometry(operation: Any) -> list[Factor]:
+    """Its input is on its first qubits. The others start in |0>, and any ancillas come last."""
+    columns = _columns(operation)
+    if (factors := _qiskits_if_right(operation, columns)) is not None:
+        return factors
+    qubits = _backwards(len(columns).bit_length() - 1)
+    if columns.shape[1] == 1:
+        return synthesis.of_state(columns, qubits)
+    return synthesis.of_isometry(columns, np.arange(columns.shape[1]), qubits)
+
+
+def _qiskits_if_right(operation: Any, columns: Array) -> list[Factor] | None:
+    given, wanted = np.zeros((2, 2 ** min(operation.num_qubits, MOST_CHECKED_QUBITS)), complex)
+    if columns.size > len(given) or operation.num_qubits > MOST_CHECKED_QUBITS:
+        return None
+    given[: columns.shape[1]] = probe = synthesis.generic_state(columns.shape[1])
+    wanted[: len(columns)] = columns @ probe
+    return _qiskits_if(operation, lambda act: synthesis.is_close(act(given), wanted))
+
+
+def _qiskits_if(operation: Any, is_right: Callable[[Callable[[Array], Array]], bool]) -> list[Factor] | None:
+    """Qiskit's synthesis, if it passes a test of what it does to states in Qiskit's order."""
+    last = operation.num_qubits - 1
+    try:
+        definition = guarded(lambda: _by_qiskit(operation), "")
+        factors = [each for part in parts_of(definition, range(last + 1)) for each in _factors(*part)]
+    except Refusal:
+        return None
+    mirrored = [Factor(matrix, tuple(last - qubit for qubit in qubits)) for matrix, qubits in factors]
+    return factors if is_right(lambda state: synthesis.applied(mirrored, state)) else None
+
+
+def _multiplexer(gate: Any) -> list[Factor]:
+    """Qubit 0 is its target. Qiskit has dropped the controls that make no difference."""
+    count, (is_simplified, kept) = gate.num_qubits, gate.simp_contr
+    controls = [count - int(place) for place in sorted(kept)] if is_simplified else _backwards(count)[:-1]
+    blocks = np.array([kinds.orthonormal(np.asarray(each, complex), gate.name) for each in gate.params])
+    exact = synthesis.of_multiplexer(blocks, controls, 0)
+    if not gate.up_to_diagonal:
+        return exact
+    # Which diagonal is left out is up to Qiskit, and the gates that follow may count on it.
+    mirrored = [Factor(matrix, tuple(count - 1 - qubit for qubit in qubits)) for matrix, qubits in exact]
+    probe = synthesis.generic_state(2**count)
+    wanted = abs(synthesis.applied(mirrored, probe))
+    if (factors := _qiskits_if(gate, lambda act: synthesis.is_close(abs(act(probe)), wanted))) is None:
+        raise Refusal(f"Qiskit's synthesis of `{gate.name}` is wrong.", "give it up_to_diagonal=False.")
+    return factors
+
+
+def _controlled_anew(gate: Any) -> QuantumCircuit | None:
+    """Qiskit builds a controlled gate from its syntheses of the base's parts. None if there are none."""
+    base, controls = gate.base_gate, range(gate.num_ctrl_qubits)
+    if base is None or not (numerical := list(_given_by_numbers(base, {}))):
+        return None
+    targets = range(len(controls), gate.num_qubits)
+    if len(targets) != base.num_qubits and not isinstance(gate, gates.MCMTGate):
+        return None  # It has ancillas, which only its definition explains.
+    if getattr(base._definition, "num_parameters", 0):  # Qiskit binds a controlled gate, but not its base.
+        if all(map(_is_synthesised_rightly, numerical)):
+            return None
+        raise Refusal(
+            f"Qiskit has built `{gate.name}` from a wrong synthesis of a matrix or state in it.",
+            "make it with control(annotated=True), or bind its parameters before adding the control.",
+        )
+    circuit = QuantumCircuit(gate.num_qubits)
+    controlled = qk.AnnotatedOperation(base, qk.ControlModifier(len(controls), gate.ctrl_state))
+    for first in range(0, len(targets), base.num_qubits):
+        circuit.append(controlled, [*controls, *targets[first : first + base.num_qubits]], copy=False)
+    return circuit
+
+
+def _given_by_numbers(operation: Any, seen: dict[int, object]) -> Iterator[Any]:
+    """Such gates in it, at any depth. `seen` keeps each operation, so that its id is kept too."""
+    if id(operation) in seen or kinds.is_standard(operation):
+        return
+    seen[id(operation)] = operation
+    if isinstance(operation, (*_GIVEN_BY_NUMBERS, gates.HamiltonianGate)):
+        yield operation
+    elif (base := getattr(operation, "base_op", None) or getattr(operation, "base_gate", None)) is not None:
+        yield from _given_by_numbers(base, seen)
+    elif (definition := _by_qiskit(operation)) is not None:
+        for item in definition.data:
+            if not item.is_standard_gate():
+                yield from _given_by_numbers(item.operation, seen)
+
+
+def _is_synthesised_rightly(operation: Any) -> bool:
+    if isinstance(operation, gates.HamiltonianGate) or operation.num_qubits > MOST_CHECKED_QUBITS:
+        return False
+    probe = synthesis.generic_state(2**operation.num_qubits)
+    wanted = synthesis.applied(_factors(operation, _backwards(operation.num_qubits)), probe)
+    return _qiskits_if(operation, lambda act: synthesis.is_close(act(probe), wanted)) is not None
+
+
+def _check_is_no_blind_inverse(operation: Any, definition: QuantumCircuit) -> None:
+    """These two inverses keep only Qiskit's synthesis, with no numbers to hold it against."""
+    if type(operation) is not qk.Gate or not definition.data:
+        return
+    first = definition.data[0]
+    is_isometry = operation.name == "isometry_dg" and first.name == "isometry_to_uncompute"
+    is_multiplexer = operation.name == "multiplexer_dg" and isinstance(first.operation, gates.DiagonalGate)
+    if is_isometry or is_multiplexer:
+        raise Refusal(
+            f"`{operation.name}` has only Qiskit's synthesis, which is often wrong and cannot be checked.",
+            "invert the gate with inverse(annotated=True), which keeps its matrices.",
+        )
+
+
+def _factors(operation: Any, wires: Sequence[int]) -> Iterator[Factor]:
+    if isinstance(operation, SynthesisedGate):
+        for each, qubits in operation.factors:
+            yield Factor(each, tuple(wires[qubit] for qubit in qubits))
+    elif (matrix := kinds.small_matrix(operation)) is not None:
+        yield Factor(matrix, tuple(reversed(wires)))
+    else:
+        for part in parts_of(definition_of(operation), wires):
+            yield from _factors(*part)
+
+
+def _has_vector(operation: Any) -> bool:
+    """A state may also be given by a label or an integer, and then needs no synthesis."""
+    return len(operation.params) == 2**operation.num_qubits and not isinstance(operation.params[0], str)
+
+
+def _columns(operation: Any) -> Array:
+    numbers = np.asarray(operation.params, complex)
+    return kinds.orthonormal(numbers[0] if numbers.ndim == 3 else numbers[:, None], operation.name)
+
+
+def _backwards(count: int) -> list[int]:
+    """Qiskit's qubits, the most significant first."""
+    return list(reversed(range(count)))

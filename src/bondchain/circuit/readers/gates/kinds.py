@@ -1,0 +1,144 @@
+"""Tell Qiskit's operations apart, and call Qiskit safely.
+
+An operation is known by its type, its matrix or its definition. Its name is for messages only: a user may
+call anything `h` or `barrier`, and give one name to many gates.
+"""
+
+import math
+import re
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit import circuit as qk
+from qiskit.circuit.library import UnitaryGate, get_standard_gate_name_mapping
+from qiskit.qasm2.parse import _DefinedGate
+
+from bondchain.circuit import operations, refusals
+from bondchain.circuit.readers.gates import synthesis
+from bondchain.circuit.refusals import Refusal
+from bondchain.mps.tensor import Array
+
+STANDARD_NAMES = {
+    gate.base_class: name
+    for name, gate in get_standard_gate_name_mapping().items()
+    if isinstance(gate, qk.Gate)
+}
+ROUNDED_DIGITS = 1e-6  # How far from unitary a wide matrix may be, as when it was printed with eight digits.
+_POSITION = re.compile(r"^['\"]?(?:<input>:|L|line )?(\d+)[,:]C?\d+:? ")  # As each of the loaders writes it.
+_BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
+    "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
+    "after a float, but saw 'j'": "OpenQASM has no complex numbers. Save the circuit as QPY instead.",
+}
+
+
+class FileGate(qk.Gate):
+    """A call of a gate that an OpenQASM 3 file defines. Its body is read anew for each call's own angles."""
+
+    def __init__(
+        self, name: str, qubit_count: int, angles: Sequence[Any], read_body: Callable[..., QuantumCircuit]
+    ) -> None:
+        super().__init__(name, qubit_count, list(angles))
+        self.read_body = read_body
+
+    @property
+    def definition(self) -> QuantumCircuit:
+        return self.read_body(*self.params)
+
+    @definition.setter
+    def definition(self, _: None) -> None:
+        """Qiskit's constructor clears it."""
+
+
+class SynthesisedGate(qk.Gate):
+    """A product of matrices on one and two qubits. They may be too many to make an object of each."""
+
+    def __init__(self, qubit_count: int, factors: list[synthesis.Factor]) -> None:
+        super().__init__("synthesised", qubit_count, [])
+        self.factors = factors
+
+    def _define(self) -> None:
+        self.definition = circuit = QuantumCircuit(self.num_qubits)
+        for matrix, qubits in self.factors:
+            circuit.append(UnitaryGate(matrix, check_input=False), qubits[::-1], copy=False)
+
+
+def guarded(call: Callable[[], Any], fix: str) -> Any:
+    """On bad input Qiskit raises anything at all, down to Rust panics, which are not even Exceptions.
+
+    Its warnings are let through: Python can silence them only for all threads at once.
+    """
+    try:
+        return call()
+    except (KeyboardInterrupt, SystemExit, MemoryError, Refusal):
+        raise
+    except BaseException as error:
+        message = str(getattr(error, "message", error))[:300].strip() or type(error).__name__
+        position = _POSITION.match(message)
+        problem = message[position.end() :] if position else f"Qiskit cannot read this: {message}"
+        fix = next((better for words, better in _BETTER_FIXES.items() if re.search(words, problem)), fix)
+        raise Refusal(problem.rstrip(".") + ".", fix, int(position[1]) if position else None) from None
+
+
+def is_standard(operation: Any) -> bool:
+    """Is it exactly one of Qiskit's standard gates, under whatever name? A subclass could be anything."""
+    return getattr(operation, "base_class", None) in STANDARD_NAMES
+
+
+def is_from_file(operation: Any) -> bool:
+    return isinstance(operation, _DefinedGate | FileGate)
+
+
+def small_matrix(operation: Any) -> Array | None:
+    """The operation's own matrix, if it has one and acts on at most two qubits."""
+    # A gate that a file defines also has a matrix, but Qiskit unfolds it anew for each call inside it.
+    if operation.num_qubits > 2 or not hasattr(operation, "__array__") or is_from_file(operation):
+        return None
+    matrix = own_matrix(operation)
+    if not operations.are_unitary(matrix[None]):
+        raise _not_unitary(operation.name)
+    return matrix
+
+
+def own_matrix(operation: Any) -> Array:
+    """As Qiskit writes it, with the first qubit least significant."""
+    check_bound(name := operation.name, operation.params)
+    matrix = np.asarray(guarded(operation.to_matrix, f"check the parameters of `{name}`."), complex)
+    if matrix.shape != (2**operation.num_qubits,) * 2:
+        raise _not_unitary(name)
+    return matrix
+
+
+def orthonormal(columns: Array, name: str) -> Array:
+    """The same columns, less the rounding of their digits."""
+    error = np.abs(operations.adjoint(columns) @ columns - np.eye(columns.shape[1])).max()
+    if not error <= ROUNDED_DIGITS:  # Written so that NaN fails too.
+        raise _not_unitary(name)
+    return columns if error < 1e-14 else synthesis.nearest_isometry(columns)
+
+
+def circuit_of(operation: Any) -> QuantumCircuit:
+    circuit = QuantumCircuit(operation.num_qubits)
+    circuit.append(operation, circuit.qubits, copy=False)
+    return circuit
+
+
+def angles(name: str, parameters: Sequence[Any]) -> list[float]:
+    try:
+        numbers = [float(parameter) for parameter in parameters]
+        if math.isfinite(sum(numbers)):
+            return numbers
+    except (TypeError, OverflowError):
+        check_bound(name, parameters)
+    raise Refusal(f"`{name}` has an angle that is not a finite real number.", "correct the angle.")
+
+
+def check_bound(name: str, parameters: Sequence[Any]) -> None:
+    unbound = sorted({str(symbol) for value in parameters for symbol in getattr(value, "parameters", ())})
+    if unbound:
+        raise refusals.unbound(name, ", ".join(unbound[:5]))
+
+
+def _not_unitary(name: str) -> Refusal:
+    return Refusal(f"the matrix of `{name}` is not unitary.", "correct it, or give it more digits.")

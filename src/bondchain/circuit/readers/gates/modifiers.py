@@ -1,0 +1,160 @@
+"""Inverses, controls and powers of any gate, as OpenQASM 3 and Qiskit's annotated operations define them.
+
+A modifier is applied to a gate's matrix if it has one. Otherwise it is passed on to the parts of the gate's
+definition, whose barriers go: the whole is one gate.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import numpy as np
+from qiskit import QuantumCircuit
+from qiskit import circuit as qk
+from qiskit.circuit import library as gates
+
+from bondchain.circuit import refusals
+from bondchain.circuit.operations import adjoint
+from bondchain.circuit.readers.gates import kinds, synthesis
+from bondchain.circuit.readers.gates.definitions import definition_of, matrix_of, parts_of
+from bondchain.circuit.readers.gates.kinds import SynthesisedGate
+from bondchain.circuit.refusals import NotUnitary, Refusal
+from bondchain.mps.tensor import Array
+
+MOST_DENSE_QUBITS = 10  # The matrix of a wider block unfolds into millions of gates.
+_ROTATIONS = {"rx", "ry", "rz", "p", "u1", "rxx", "ryy", "rzz", "rzx", "global_phase"}
+_ROTATIONS |= {"crx", "cry", "crz", "cp", "cu1"}
+
+Part = tuple[Any, Sequence[int]]  # A gate and its qubits.
+
+
+def applied(annotated: qk.AnnotatedOperation) -> Any:
+    """The same gate without modifiers, though its parts may have some."""
+    gate = annotated.base_op
+    if isinstance(gate, qk.AnnotatedOperation):
+        gate = applied(gate)
+    if gate.num_clbits or isinstance(gate, qk.Reset):
+        raise NotUnitary(gate.name)
+    kinds.check_bound(gate.name, getattr(gate, "params", []))
+    for given in annotated.modifiers:
+        modifier = given() if given is qk.InverseModifier else given  # A DiagonalGate gives the class.
+        gate = as_standard(gate, modifier) or _modified(gate, modifier)
+    return gate
+
+
+def as_standard(gate: Any, modifier: Any) -> Any:
+    """The standard gate that a modifier makes of another, as `ctrl @ x` is `cx`. None if there is none."""
+    if not kinds.is_standard(gate):
+        return None
+    found = None
+    match modifier:
+        case qk.InverseModifier():
+            found = gate.inverse()
+        case qk.ControlModifier(count, state) if count and gate.num_qubits:
+            found = gate.control(count, ctrl_state=state, annotated=True)
+        case qk.PowerModifier(power) if kinds.STANDARD_NAMES[gate.base_class] in _ROTATIONS:
+            if _is_whole(power) and not getattr(gate, "_open_ctrl", False):
+                found = gate.base_class(gate.params[0] * power)
+    return found if kinds.is_standard(found) or type(found) in (gates.MCXGate, gates.MCPhaseGate) else None
+
+
+def _modified(gate: Any, modifier: Any) -> Any:
+    match modifier:
+        case qk.InverseModifier():
+            return _inverse(gate)
+        case qk.ControlModifier(count, state):
+            return _controlled(gate, count, state) if count else gate
+        case qk.PowerModifier(power):
+            return _power(gate, *kinds.angles("pow", [power]))
+    raise Refusal(f"the modifier {modifier!r} is not known.", "use only inverses, controls and powers.")
+
+
+def _inverse(gate: Any) -> Any:
+    if isinstance(gate, SynthesisedGate):
+        return SynthesisedGate(gate.num_qubits, synthesis.inverted(gate.factors))
+    if (matrix := _given_matrix(gate)) is not None:
+        return _gate_of(adjoint(matrix))
+    parts = [(qk.AnnotatedOperation(part, qk.InverseModifier()), qubits) for part, qubits in _parts(gate, 0)]
+    return _block(gate.num_qubits, reversed(parts))
+
+
+def _controlled(gate: Any, count: int, state: int) -> Any:
+    """The controls come first, and bit k of `state` is what control k must be."""
+    controls, width = list(range(count)), count + gate.num_qubits
+    refusals.check_qubit_count(width)
+    if (matrix := _given_matrix(gate)) is None:
+        closed = qk.ControlModifier(count)
+        parts: list[Part] = [
+            (qk.AnnotatedOperation(part, closed), controls + qubits) for part, qubits in _parts(gate, count)
+        ]
+    elif width <= 2:
+        whole = np.eye(2**width, dtype=complex)
+        whole[state :: 2**count, state :: 2**count] = matrix
+        return _gate_of(whole)
+    else:  # In the gate's eigenbasis, only phases need the controls.
+        phases, vectors = synthesis.eigenphases(matrix)
+        parts, targets = _controlled_phases(phases, controls), range(count, width)
+        if not np.array_equal(vectors, np.eye(len(vectors))):
+            parts = [(_gate_of(adjoint(vectors)), targets), *parts, (_gate_of(vectors), targets)]
+    flips = [(gates.XGate(), [control]) for control in controls if not state >> control & 1]
+    return _block(width, [*flips, *parts, *flips])
+
+
+def _controlled_phases(phases: Array, controls: list[int]) -> list[Part]:
+    """One phase gate for each set of targets, which acts where those and the controls are all 1."""
+    target_count, angles = len(phases).bit_length() - 1, phases.copy()
+    for target in range(target_count):
+        pairs = angles.reshape(-1, 2, 2**target)
+        pairs[:, 1] -= pairs[:, 0]
+    parts = list[Part]()
+    for targets in np.flatnonzero(angles).tolist():
+        qubits = controls + [len(controls) + place for place in range(target_count) if targets >> place & 1]
+        phase = gates.PhaseGate(angles[targets])
+        parts.append((phase.control(len(qubits) - 1) if qubits[1:] else phase, qubits))
+    return parts
+
+
+def _power(gate: Any, power: float) -> Any:
+    """A fractional power is the principal one, with the gate's eigenphases in (-π, π]."""
+    count = gate.num_qubits
+    is_dense = _given_matrix(gate) is not None or (count <= MOST_DENSE_QUBITS and abs(power) > 4**count)
+    if _is_whole(power) and not is_dense:
+        refusals.check_gate_count(repeats := abs(int(power)))
+        body = kinds.circuit_of(_inverse(gate) if power < 0 else _block(count, _parts(gate, 0)))
+        return _block(count, [(qk.ForLoopOp(range(repeats), None, body), range(count))])
+    if count > MOST_DENSE_QUBITS and not is_dense:
+        raise Refusal(
+            f"a fractional power of `{gate.name}` needs its matrix, and {count} qubits are too many.",
+            "define the root itself in terms of other gates.",
+        )
+    matrix = matrix_of(gate)
+    if _is_whole(power):
+        raised = np.linalg.matrix_power(adjoint(matrix) if power < 0 else matrix, abs(int(power)))
+        return _gate_of(kinds.orthonormal(raised, f"pow({power:g}) @ {gate.name}"))
+    phases, vectors = synthesis.eigenphases(matrix)
+    return _gate_of(vectors * np.exp(1j * power * phases) @ adjoint(vectors))
+
+
+def _is_whole(power: Any) -> bool:
+    return isinstance(power, int) or (isinstance(power, float) and power.is_integer())
+
+
+def _given_matrix(gate: Any) -> Array | None:
+    return matrix_of(gate) if isinstance(gate, gates.UnitaryGate) else kinds.small_matrix(gate)
+
+
+def _gate_of(matrix: Array) -> Any:
+    if len(matrix) == 1:
+        return gates.GlobalPhaseGate(float(np.angle(matrix.item())))
+    return gates.UnitaryGate(matrix, check_input=False)
+
+
+def _parts(gate: Any, first_qubit: int) -> list[tuple[Any, list[int]]]:
+    return list(parts_of(definition_of(gate), range(first_qubit, first_qubit + gate.num_qubits)))
+
+
+def _block(qubit_count: int, parts: Iterable[Part]) -> Any:
+    block = qk.Gate("block", qubit_count, [])
+    block.definition = body = QuantumCircuit(qubit_count)
+    for part, qubits in parts:
+        body._append(qk.CircuitInstruction(part, [body.qubits[qubit] for qubit in qubits]))
+    return block

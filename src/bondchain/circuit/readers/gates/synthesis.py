@@ -1,0 +1,178 @@
+"""A unitary or a state as gates on one and two qubits. In every matrix the first qubit is most significant.
+
+Only the SVD, QR, Schur and cosine-sine decompositions are used. Their factors are unitary to rounding
+however tiny the entries and however close the eigenvalues, and nothing is divided by an entry.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+import scipy.linalg
+
+from bondchain.circuit.operations import adjoint
+from bondchain.circuit.refusals import Refusal, check_gate_count
+from bondchain.mps.tensor import Array
+
+TOLERANCE = 1e-10  # How far a synthesis may leave a state from where it should be.
+NEGLIGIBLE = 1e-13  # A Schmidt value below this is the rounding of an SVD.
+
+_CX = np.eye(4)[[0, 1, 3, 2]]
+_PAULIS = {"Y": np.array([[0, -1j], [1j, 0]]), "Z": np.diag([1, -1])}
+
+
+class Factor(NamedTuple):
+    """One gate of a synthesis."""
+
+    matrix: Array
+    qubits: tuple[int, ...]
+
+
+def of_unitary(matrix: Array, qubits: Sequence[int]) -> list[Factor]:
+    """The quantum Shannon decomposition (Shende, Bullock and Markov, 2006), held against the matrix."""
+    check_gate_count(matrix.size)
+    count, probe = len(qubits), generic_state(len(matrix))
+    factors = list(_shannon(matrix, tuple(range(count))))
+    if not is_close(applied(factors, probe), matrix @ probe):
+        problem = f"a gate on {count} qubits cannot be decomposed accurately."
+        raise Refusal(problem, "write it as a product of gates on fewer qubits.")
+    return [Factor(each, tuple(qubits[at] for at in places)) for each, places in factors]
+
+
+def of_isometry(columns: Array, inputs: Array, qubits: Sequence[int]) -> list[Factor]:
+    """A gate that takes the basis state inputs[k] to columns[:, k]."""
+    matrix = np.empty((len(columns),) * 2, complex)
+    matrix[:, inputs] = columns
+    matrix[:, np.setdiff1d(range(len(columns)), inputs)] = np.linalg.qr(columns, "complete")[0][
+        :, len(inputs) :
+    ]
+    return of_unitary(matrix, qubits)
+
+
+def of_state(vector: Array, qubits: Sequence[int]) -> list[Factor]:
+    """Prepare it from |0...0>, site by site of its matrix product, so that little entanglement costs little.
+
+    The bond to the left of a site is kept in the qubits that begin at that site. The site's gate turns them
+    into its own qubit, followed by the bond to its right.
+    """
+    gates, rest = [], vector.reshape(-1, 1)  # rest[qubits so far, right bond]
+    for site in reversed(range(len(qubits))):
+        right = rest.shape[1]
+        left_vectors, values, rows = scipy.linalg.svd(
+            rest.reshape(-1, 2 * right), full_matrices=False, lapack_driver="gesvd"
+        )
+        left = int(np.sum(values > NEGLIGIBLE))
+        rest = left_vectors[:, :left] * values[:left]
+        if site == 0:
+            rows = rows * left_vectors.item()  # The state's phase.
+        left_width, width = (left - 1).bit_length(), (right - 1).bit_length() + 1
+        columns = np.zeros((2, 2 ** (width - 1), left), complex)
+        columns[:, :right] = rows[:left].T.reshape(2, right, left)
+        inputs = np.arange(left) << (width - left_width)
+        gates.append(of_isometry(columns.reshape(-1, left), inputs, qubits[site : site + width]))
+    return [factor for gate in reversed(gates) for factor in gate]
+
+
+def of_multiplexer(blocks: Array, controls: Sequence[int], target: int) -> list[Factor]:
+    """The 2x2 matrix blocks[k] acts on the target where the controls spell k."""
+    phases = np.angle(np.linalg.det(blocks)) / 2
+    upper, lower = (blocks[:, :, 0] * np.exp(-1j * phases)[:, None]).T
+    factors = [
+        *_rotations("Z", -np.angle(upper) - np.angle(lower), controls, target),
+        *_rotations("Y", 2 * np.arctan2(abs(lower), abs(upper)), controls, target),
+        *_rotations("Z", np.angle(lower) - np.angle(upper), controls, target),
+    ]
+    for count in reversed(range(len(controls))):
+        even, odd = phases.reshape(-1, 2).T
+        factors += _rotations("Z", odd - even, controls[:count], controls[count])
+        phases = (even + odd) / 2
+    return [*factors, Factor(np.exp(1j * phases.item()) * np.eye(2), (target,))]
+
+
+def inverted(factors: Sequence[Factor]) -> list[Factor]:
+    return [Factor(adjoint(matrix), qubits) for matrix, qubits in reversed(factors)]
+
+
+def applied(factors: Iterable[Factor], states: Array) -> Array:
+    """The gates applied to one state, or to each column of a matrix. Qubit 0 is most significant."""
+    count = len(states).bit_length() - 1
+    tensor = states.reshape(*[2] * count, -1)
+    for matrix, qubits in factors:
+        order = [*qubits, *(axis for axis in range(count + 1) if axis not in qubits)]
+        moved = tensor.transpose(order)
+        tensor = (matrix @ moved.reshape(len(matrix), -1)).reshape(moved.shape).transpose(np.argsort(order))
+    return np.asarray(tensor.reshape(states.shape))
+
+
+def eigenphases(matrix: Array) -> tuple[Array, Array]:
+    """Of a unitary: its phases in (-π, π], and its eigenvectors, which are orthonormal."""
+    triangle, vectors = scipy.linalg.schur(matrix, output="complex")
+    phases = np.angle(triangle.diagonal())
+    return np.where(phases < TOLERANCE - np.pi, phases + 2 * np.pi, phases), vectors
+
+
+def nearest_isometry(matrix: Array) -> Array:
+    left, _, right = scipy.linalg.svd(matrix, full_matrices=False, lapack_driver="gesvd")
+    return np.asarray(left @ right)
+
+
+def generic_state(size: int) -> Array:
+    """A fixed state with no structure, which shows an error in any column of a gate."""
+    state = np.random.default_rng(0).normal(size=2 * size).view(complex)
+    return np.asarray(state / np.linalg.norm(state))
+
+
+def is_close(found: Array, wanted: Array) -> bool:
+    return bool(np.linalg.norm(found - wanted) <= TOLERANCE)
+
+
+def _shannon(matrix: Array, qubits: tuple[int, ...]) -> Iterator[Factor]:
+    half = len(matrix) // 2
+    if len(qubits) <= 2:
+        yield Factor(matrix, qubits)
+    elif not (matrix[:half, half:].any() or matrix[half:, :half].any()):
+        yield from _either(matrix[:half, :half], matrix[half:, half:], qubits)
+    else:
+        after, angles, before = scipy.linalg.cossin(matrix, half, half, separate=True)
+        yield from _either(before[0], before[1], qubits)
+        yield from _rotations("Y", 2 * angles, qubits[1:], qubits[0])
+        yield from _either(after[0], after[1], qubits)
+
+
+def _either(if_zero: Array, if_one: Array, qubits: tuple[int, ...]) -> Iterator[Factor]:
+    """The first qubit chooses which of two gates acts on the others: V D W or V D† W, with D diagonal."""
+    if np.array_equal(if_zero, if_one):
+        yield from _shannon(if_zero, qubits[1:])
+        return
+    phases, vectors = eigenphases(if_zero @ adjoint(if_one))
+    yield from _shannon(np.exp(0.5j * phases)[:, None] * (adjoint(vectors) @ if_one), qubits[1:])
+    yield from _rotations("Z", -phases, qubits[1:], qubits[0])
+    yield from _shannon(vectors, qubits[1:])
+
+
+def _rotations(axis: str, angles: Array, controls: Sequence[int], target: int) -> Iterator[Factor]:
+    """Turn the target by angles[k] where the controls spell k.
+
+    CX gates walk through the parities of the controls in Gray code, and each parity turns by its term in the
+    Walsh transform of the angles. The first control is used most often, so it should be the nearest.
+    """
+    terms, used = angles.reshape([2] * len(controls)), list[int]()
+    for control in controls:
+        low, high = np.moveaxis(terms, len(used), 0)
+        if np.array_equal(low, high):
+            terms = low
+        else:
+            terms = np.stack([low + high, low - high], len(used)) / 2
+            used.append(control)
+    halves = np.asarray(terms).T.reshape(-1, 1, 1) / 2  # Bit j of the index is for used[j].
+    turns = np.cos(halves) * np.eye(2) - 1j * np.sin(halves) * _PAULIS[axis]
+    if not used:
+        yield Factor(turns[0], (target,))
+        return
+    for step, matrix in enumerate(_CX @ np.kron(np.eye(2), turns)[_gray_code(len(turns))], 1):
+        changing = min((step & -step).bit_length(), len(used)) - 1
+        yield Factor(matrix, (used[changing], target))
+
+
+def _gray_code(count: int) -> Array:
+    return np.arange(count) ^ np.arange(count) >> 1

@@ -1,0 +1,13 @@
+"""OpenQASM 3, from its text to a QuantumCircuit. A construct that has no code here is refused.
+
+    syntax.py       parses the text
+    statements.py   carries out declarations, calls, loops and branches
+    expressions.py  names, slices and the values of expressions
+    arithmetic.py   the operators and functions, for each type
+    values.py       a value with its type and width, and casts
+
+Whatever is known beforehand is worked out here: constants, variables, loop indices, and conditions on those.
+What depends on measured bits becomes one of Qiskit's classical expressions.
+
+They may import the files of circuit/, and whatever that folder may.
+"""

@@ -1,0 +1,50 @@
+"""From text to a syntax tree, with the language's reference parser."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from antlr4 import CommonTokenStream, InputStream
+from antlr4.error.ErrorListener import ErrorListener
+from openqasm3 import ast, parser
+
+from bondchain.circuit.readers.gates.kinds import guarded
+from bondchain.circuit.refusals import Refusal
+
+_FIX = "correct the statement; if the file ends here, check that it was written completely."
+
+
+class _RefuseAtError(ErrorListener):  # type: ignore[misc]
+    def syntaxError(self, _: Any, token: Any, line: int, column: int, message: str, error: Any) -> None:
+        raise Refusal(f"unexpected `{token.text}`." if token else f"{message}.", _FIX, line)
+
+
+def parse(text: str) -> ast.Program:
+    """As `openqasm3.parse`, which also prints its errors, and can be kept from that only for all threads."""
+
+    def build() -> Any:
+        lexer = parser.qasm3Lexer(InputStream(text))
+        grammar = parser.qasm3Parser(CommonTokenStream(lexer))
+        for each in lexer, grammar:
+            each.removeErrorListeners()
+            each.addErrorListener(_RefuseAtError())
+        return parser.QASMNodeVisitor().visitProgram(grammar.program())
+
+    tree: ast.Program = guarded(build, _FIX)
+    if tree.version not in (None, "3", "3.0", "3.1"):
+        raise Refusal(f"OpenQASM {tree.version} is not known.", "write version 2.0, 3.0 or 3.1.", 1)
+    return tree
+
+
+def input_names(tree: ast.Program) -> list[str]:
+    declarations = (node for node in tree.statements if isinstance(node, ast.IODeclaration))
+    return list(dict.fromkeys(each.identifier.name for each in declarations))
+
+
+def nodes_in(part: Any) -> Iterator[ast.QASMNode]:
+    """At any depth. The parser's own visitor misses indices and the cases of a switch."""
+    if isinstance(part, ast.QASMNode):
+        yield part
+        part = list(vars(part).values())
+    if isinstance(part, list | tuple):
+        for each in part:
+            yield from nodes_in(each)
