@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 from bondchain.errors import BadInput
+from bondchain.readout.request import MAX_TERMS
 
 _FIX = 'give a string such as "X10 Y11", a Pauli, a SparsePauliOp or a SparseObservable.'
 
@@ -34,12 +35,25 @@ def _text(operator: Any, qubit_count: int | None) -> str:
             "If the circuit was transpiled, use operator.apply_layout(circuit.layout).",
         )
     try:
-        terms = SparseObservable(operator).as_paulis().simplify(0).to_sparse_list()
+        observable = SparseObservable(operator)
+        _check_projectors(observable)
+        terms = observable.as_paulis().simplify(0).to_sparse_list()
     except TypeError:
         raise BadInput("an observable has weights that are not numbers.", "bind its parameters.") from None
     if any(abs(weight.imag) > 1e-12 * max(1, abs(weight.real)) for _, _, weight in terms):
         raise BadInput("an observable has a complex weight, so it is not Hermitian.", "use real weights.")
     return " + ".join(_term(letters, qubits, weight.real) for letters, qubits, weight in terms) or "0 I"
+
+
+def _check_projectors(observable: Any) -> None:
+    """A term with n projectors, such as |0><0|, is a sum of 2^n Pauli strings."""
+    counts = [sum(letter not in "XYZ" for letter in letters) for letters, _, _ in observable.to_sparse_list()]
+    if any(counts) and sum(1 << count for count in counts) > MAX_TERMS:
+        raise BadInput(
+            f"an observable's projectors stand for more than {MAX_TERMS:,} Pauli strings.",
+            "for the probability of a bit string, ask for its amplitude with bondchain.run(amplitudes=...); "
+            "for that of a part of one, take shots.",
+        )
 
 
 def _term(letters: str, qubits: list[int], weight: float) -> str:

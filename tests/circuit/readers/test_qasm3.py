@@ -1,6 +1,11 @@
+from math import cos, pi, sin
+
+import numpy as np
 import pytest
 from qiskit import QuantumCircuit
 
+from bondchain.circuit.readers import sweep
+from tests.circuit.dynamic.mixtures import trajectory
 from tests.circuit.programs import (
     QASM2,
     QASM3,
@@ -43,6 +48,22 @@ def test_what_is_known_beforehand_is_worked_out(text, plain):
         ("x q[9 ** 9 ** 9];", "too large"),
         ("for int i in [0:10**6] { for int j in [0:10**6] x q[(i + j) % 4]; }", "unfolds"),
         ("for int i in [0:4] x q[i];", "range"),
+        ("x q[0:4];", "out of range"),
+        ("x q[-5:1];", "out of range"),
+        ("x q[2:1];", "empty"),
+        ("x q[0:0:3];", "step of zero"),
+        ("let twice = q ++ q[0:1];", "twice"),
+        ("cx q[0:0], q[1:3];", "differ in size"),
+        ("c = measure q[0];", "1 qubits but 4"),
+        ("pow(1 / 2) @ x q[0];", "rounded down"),
+        ("uint k = 5; rx(~k) q[0];", "needs digits"),
+        ("rx(2.0 ^ 2) q[0];", "`**`"),
+        ("float w = 1; gate g a { rx(w) a; } g q[0];", "not defined in this gate"),
+        ("inv @ s q[0]; end;", "not supported"),
+        ("array[int[8], 2] a = {1, 2};", "not supported"),
+        ("complex[float] z = 1;", "not supported"),
+        ("output bit d;", "not supported"),
+        ("#pragma braket noise bit_flip(0.1) q[0]\n", "not supported"),
         ("x q[1 / 0];", "zero"),
         ("x q[c[0] + 1];", "not supported|unsupported"),
         ("const int n = 1; n = 2;", ""),
@@ -68,3 +89,105 @@ def test_a_leading_initialize_prepares_the_state():
     circuit.initialize([0.5, 0.5j, -0.5, 0.5], [3, 1])
     circuit.initialize("r", 2)
     assert_same_state(compiled(circuit), circuit)
+
+
+@pytest.mark.parametrize(
+    ("text", "flipped"),
+    [
+        ("x q[0:-1];", "1111"),
+        ("x q[1:2:-1];", "0101"),
+        ("x q[3:-1:0];", "1111"),
+        ("x q[-1:-2:0];", "0101"),
+        ("x q[:1]; x q[3:];", "1101"),
+        ("x q[0:2:3];", "1010"),
+        ("let turned = q[-2:-1] ++ q[0:1]; x turned[0];", "0010"),
+        ("let one = q[1]; cx one, q[2:3]; x one;", "0100"),
+        ('const bit[4] b = "0110"; if (b[-1:-1:1] == 6 && b[0:-1] == 6 && b[-2]) x q[0];', "1000"),
+        ("for uint[2] i in [3:4] x q[i];", "1001"),
+        ("for int i in [0:1] { i += 2; x q[i]; }", "0011"),
+        ("int k = 1; { int k = 2; x q[k]; } x q[k];", "0110"),
+        ("gate a w { z w; } gate z w { x w; } a q[0]; z q[1:1];", "0100"),
+    ],
+)
+def test_slices_and_scopes(text, flipped):
+    assert abs(state_of(compiled(QASM3 + text))[int(flipped, 2)]) == pytest.approx(1)
+
+
+@pytest.mark.parametrize(
+    ("statements", "angle", "wanted"),
+    [
+        ("", "floor(3.7) / 2", 1.5),
+        ("", "ceiling(0.2) / 2", 0.5),
+        ("", "7 / 2 + 2 ** -1", 3.5),
+        ("angle[4] a = 9 * (pi / 8);", "a << 2", pi / 2),
+        ("angle[4] a = 9 * (pi / 8);", "a >> 2", pi / 4),
+        ("angle[4] a = 7 * (pi / 8); uint[4] two = 2;", "a / two", 3 * pi / 8),
+        ("angle[4] a = 7 * (pi / 8); angle[4] b = pi / 8;", "b - a", 5 * pi / 4),
+        ("angle[4] a = 5 * (pi / 4); angle[4] b = pi / 8;", "a / b", 10),
+        ("angle[4] a = 5 * (pi / 4);", "2 * a", pi / 2),
+        ("angle[4] a = pi / 4;", "-a", 7 * pi / 4),
+        ("angle[2] a = 1.0;", "a", pi / 2),
+        ('angle[4] a = angle[4]("0011");', "~a", 3 * pi / 2),
+        ("angle a = 3 * pi / 2; a += a;", "a", pi),
+        ("float[16] f = 0.1;", "f", 0.0999755859375),
+        ("uint[4] a = 5;", "~a", 10),
+        ("uint[4] a = 13;", "(a << 1) + (a + a)", 4),
+        ("uint[4] a = 13;", "a + 3", 16),
+        ("uint[4] a = 13;", "int[4](a)", -3),
+        ("int[4] a = -1;", "popcount(a)", 4),
+        ("float sum = 0; for float v in {1, 2.5} sum += v / 2;", "sum", 1.75),
+    ],
+)
+def test_values_keep_their_types(statements, angle, wanted):
+    state = state_of(compiled(f"{QASM3} {statements} ry({angle}) q[0];"))
+    assert state[[0, 0b1000]] == pytest.approx([cos(wanted / 2), sin(wanted / 2)], abs=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("statements", "condition"),
+    [
+        ("int[32] total = 1; total += uint[2](m);", "total == 4"),
+        ("", "4 * uint[2](m) + uint[2](n) == 13"),
+        ("uint[2] a = uint[2](m); uint[8] next = a + 1;", "next == 4"),
+        ("", "uint[2](m) + uint[2](n) == 0"),
+        ("", "int[2](m) < 0 && int[8](int[2](m)) == -1 && int(m) == 3"),
+        ("", "int(n) > -1 && ~int(n) == -2"),
+        ("", "(1 << uint[2](m)) == 8"),
+        ('const bit[2] mask = "01";', '~mask == "10" && (m & ~mask) == 2'),
+        ("m[0:1] = m[{1, 0}] ^ n;", "m == 2"),
+        ("bit r; switch (int[2](m)) { case 3 { } case -1 { r = 1; } }", "r"),
+        ("bit r; for bit b in {m[0], n[1]} r ^= b;", "r"),
+    ],
+)
+def test_measured_values_keep_their_types(statements, condition):
+    start = "bit[2] m; bit[2] n; x q[1:3]; m = measure q[1:2]; n[0] = measure q[3];"
+    point, _ = trajectory(
+        compiled(f"{QASM3}{start} {statements} if ({condition}) x q[0];"), observables=("Z0",)
+    )
+    assert point.observables == {"Z0": pytest.approx(-1)}
+
+
+@pytest.mark.parametrize(
+    ("text", "angles"),
+    [
+        ("input float f; if (f == 1.0) rx(2) q[0];", [0, 2]),
+        ("input float f; if (!bool(f)) rx(2) q[0];", [2, 0]),
+        ("input float f; switch (int(f)) { case 1 { rx(2) q[0]; } }", [0, 2]),
+        ("input float f; gate g(a) w { rx(float(a != 0.0)) w; } g(f) q[0];", [0, 1]),
+        ("input float f; pow(f) @ rx(2) q[0];", [0, 2]),
+        ("input float f; ctrl @ inv @ h q[1], q[2]; inv @ rx(f / 2) q[0];", [0, -0.5]),
+        ("input angle[2] f; rx(f) q[0];", [0, pi / 2]),
+    ],
+)
+def test_an_input_has_its_value_at_each_point(text, angles):
+    circuit = sweep.load((QASM3 + text).encode())
+    for value, angle in enumerate(angles):
+        state = state_of(compiled(sweep.bound(circuit, np.array([value], float))))
+        assert state[[0, 0b1000]] == pytest.approx([cos(angle / 2), -1j * sin(angle / 2)])
+
+
+def test_inputs_have_one_order_however_they_are_used():
+    text = QASM3 + "input float z; input float _v_10_; input float _v_2_; input float unused;"
+    for use in "rx(z + 2 * _v_10_ + 4 * _v_2_) q[0];", "if (z > 0) rx(z + 2 * _v_10_ + 4 * _v_2_) q[0];":
+        circuit = sweep.bound(sweep.load((text + use).encode()), np.array([9, 0.1, 0.2, 0.7]))
+        assert state_of(compiled(circuit))[0] == pytest.approx(cos(1.5 / 2))

@@ -6,8 +6,10 @@ import pytest
 from qiskit import QuantumCircuit, qpy
 from qiskit.circuit import Gate, Parameter
 from qiskit.circuit import library as gates
+from qiskit.circuit.classical import expr, types
 from qiskit.quantum_info import SparsePauliOp, random_clifford, random_unitary
 
+from tests.circuit.dynamic.mixtures import of_program
 from tests.circuit.programs import QASM2, QASM3, assert_same_state, compiled, refusal, state_of
 
 
@@ -181,3 +183,17 @@ def test_physical_qubits_in_a_file_that_only_qiskit_reads():
 
 def test_a_syntax_error_that_only_qiskits_parser_sees_has_its_line():
     assert refusal(QASM3 + "for int i in [0:1] {\n x q[0];\n x x x;\n}").startswith("job:6: unexpected")
+
+
+@pytest.mark.parametrize("is_under_if", [False, True])
+def test_a_loop_over_a_classical_variable(is_under_if):
+    circuit = QuantumCircuit(2, 2)
+    circuit.measure(1, 1)
+    with (
+        circuit.if_test((1, 0)) if is_under_if else circuit.box(),
+        circuit.for_loop([0, 5, 2], expr.Var.new("i", types.Uint(8))) as index,
+    ):
+        with circuit.if_test(expr.equal(index, 5)):
+            circuit.x(0)
+        circuit.measure(0, 0)
+    assert list(of_program(compiled(circuit))) == [(1, 0)]

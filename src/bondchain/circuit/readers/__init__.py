@@ -1,7 +1,8 @@
 """The compiler's readers, which turn a file or a QuantumCircuit into operations.
 
     qasm.py         chooses the reader for an OpenQASM file
-    qiskit.py       reads a QuantumCircuit, and has Qiskit load OpenQASM 2 and QPY as one
+    qiskit.py       reads any QuantumCircuit, and has Qiskit load OpenQASM 2 and QPY as one
+    mending.py      mends or refuses what those loaders would change
     gates/          what each of Qiskit's operations stands for
     qasm3/          loads OpenQASM 3 as a QuantumCircuit
     dynamic.py      adds measurement, reset, conditions and noise

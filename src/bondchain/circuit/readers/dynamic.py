@@ -34,6 +34,8 @@ from bondchain.circuit.dynamic.events import (
 from bondchain.circuit.operations import BARRIER, NONE, Gate, Operations, Parsed
 from bondchain.circuit.readers import classical
 from bondchain.circuit.readers.classical import both, formula, negated
+from bondchain.circuit.readers.gates.exported import qiskits_name
+from bondchain.circuit.readers.gates.kinds import is_from_file
 from bondchain.circuit.readers.qiskit import (
     CallCollector,
     GateConverter,
@@ -87,6 +89,7 @@ class _EventCollector(CallCollector):
         self._qubit_near: dict[int, int] = {}  # For each bit, where it is written.
         self._last_measurements: dict[int, list[int]] = defaultdict(list)  # Of each qubit, by event.
         self._known_channels: dict[Hashable, tuple[list[noise.Channel], object]] = {}  # In the circuit.
+        self._exported_names: dict[Hashable, tuple[str | None, object]] = {}
         self._channel_numbers: dict[int, tuple[int, ...]] = {}  # Of their matrices, by the id of any channel.
 
     def finish(self) -> tuple[Operations, EventList]:
@@ -167,14 +170,17 @@ class _EventCollector(CallCollector):
         bit_of: Mapping[qk.Clbit, int],
         repeats: int,
     ) -> None:
+        exported_name = self._exported_name(operation)
         name = self._name_in_model(item, operation)
+        if name not in self._noise.names:
+            name = exported_name or name
         if isinstance(operation, qk.Delay) and self._noise.has_noise_passes:
             raise Refusal(
                 "the noise model relaxes qubits during a `delay`, by a pass that only Aer can run.",
                 "run qiskit_aer.noise.RelaxationNoisePass on the circuit, and remove the delays.",
             )
         is_named = name in self._noise.names and not isinstance(operation, qk.Barrier | qk.ControlFlowOp)
-        is_whole = operation is None or is_one_gate(operation)
+        is_whole = operation is None or is_one_gate(operation) or exported_name is not None
         is_measurement = isinstance(operation, qk.Measure)
         if is_named and is_measurement:
             self._add_noise(name, qubits)
@@ -183,6 +189,13 @@ class _EventCollector(CallCollector):
         self._adds_noise = True
         if is_named and not is_measurement:
             self._add_noise(name, qubits)
+
+    def _exported_name(self, operation: Any) -> str | None:
+        if not is_from_file(operation):
+            return None
+        if (key := self._converter.identity(operation)) not in self._exported_names:
+            self._exported_names[key] = qiskits_name(operation), operation
+        return self._exported_names[key][0]
 
     def _name_in_model(self, item: qk.CircuitInstruction, operation: Any) -> str:
         """A label hides a gate's name from the model, which is how Aer's users keep one gate ideal."""

@@ -1,4 +1,4 @@
-"""Qiskit's loaders, and the code that turns a QuantumCircuit into operations."""
+"""The loaders of files, and the code that turns a QuantumCircuit into operations."""
 
 import dataclasses
 import io
@@ -22,6 +22,7 @@ from qiskit.qasm2.parse import _DefinedGate, _U0Gate
 from bondchain.circuit import library, operations, refusals
 from bondchain.circuit.operations import BARRIER, BATCH, Gate, Operations, Parsed
 from bondchain.circuit.options import CompileOptions
+from bondchain.circuit.readers import mending
 from bondchain.circuit.readers.gates import kinds
 from bondchain.circuit.readers.gates.binding import with_values
 from bondchain.circuit.readers.gates.definitions import definition_of
@@ -35,8 +36,7 @@ _QELIB1 = re.compile(r'\binclude\s*"qelib1\.inc"\s*;')
 
 
 def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
-    """A file's own definition of a name such as `rzz` wins over Qiskit's."""
-    fix = "correct the statement; if the file ends here, check that it was written completely."
+    """The text has no comments. A file's own definition of a name such as `rzz` wins over Qiskit's."""
     if version == 3:
         from bondchain.circuit.readers.qasm3.statements import load_qasm3  # Its parser is slow to import.
 
@@ -47,16 +47,19 @@ def load_qasm(text: str, version: int, defined: set[str]) -> QuantumCircuit:
         text = _QELIB1.sub(lambda include: "\n" * include[0].count("\n"), text)
         legacy = [dataclasses.replace(gate, builtin=gate.name != "delay") for gate in legacy]
     classical = qasm2.LEGACY_CUSTOM_CLASSICAL
-    return guarded(
+    circuit = guarded(
         lambda: qasm2.loads(text, include_path=(), custom_instructions=legacy, custom_classical=classical),
-        fix,
+        "correct the statement; if the file ends here, check that it was written completely.",
     )
+    return mending.with_whole_measurements(circuit, text)
 
 
 def load_qpy(data: bytes) -> QuantumCircuit:
-    circuits = guarded(lambda: qpy.load(io.BytesIO(data)), "write the file again with qiskit.qpy.dump.")
+    fix = "write the file again with qiskit.qpy.dump, in standard gates, or pass the QuantumCircuit itself."
+    circuits = guarded(lambda: qpy.load(io.BytesIO(data)), fix)
     if len(circuits) != 1:
         raise Refusal(f"the file holds {len(circuits)} circuits.", "save each circuit to a file of its own.")
+    mending.check_qpy(data)
     return circuits[0]
 
 
@@ -66,6 +69,7 @@ def legacy_gate(name: str, options: CompileOptions) -> Gate:
     return GateConverter(options).of(operation)
 
 
+@kinds.one_thread_at_a_time
 def read_circuit(circuit: QuantumCircuit, options: CompileOptions, is_one_file: bool = False) -> Parsed:
     """`is_one_file`: the circuit comes straight from load_qasm."""
     refusals.check_qubit_count(max(circuit.num_qubits, circuit.num_clbits))
@@ -276,17 +280,17 @@ class GateConverter:
         return None
 
     def of(self, operation: Any) -> Gate:
-        key = self._identity(operation)
+        key = self.identity(operation)
         if key not in self._known:
             if len(self._known) >= BATCH:
                 self._known.clear()
             self._known[key] = self._convert(operation), operation
         return self._known[key][0]
 
-    def _identity(self, operation: Any) -> Hashable:
+    def identity(self, operation: Any) -> Hashable:
         """Equal only for operations that are surely the same gate."""
         if isinstance(operation, qk.AnnotatedOperation):
-            return self._identity(operation.base_op), repr(operation.modifiers)
+            return self.identity(operation.base_op), repr(operation.modifiers)
         if is_standard(operation) or (type(operation) in (MCPhaseGate, MCXGate) and operation.num_qubits > 2):
             kind = operation.base_class, getattr(operation, "ctrl_state", None)
         elif isinstance(operation, kinds.FileGate):

@@ -14,6 +14,7 @@ from bondchain.circuit import shape
 from bondchain.circuit.operations import Gate, Operations, place
 from bondchain.circuit.options import CompileOptions
 from bondchain.circuit.readers.gates.binding import with_values
+from bondchain.circuit.readers.gates.kinds import one_thread_at_a_time
 from bondchain.circuit.readers.qasm import source_with_inputs
 from bondchain.circuit.readers.qiskit import CallCollector, GateConverter, load_qpy, read_circuit
 from bondchain.circuit.refusals import Refusal
@@ -31,6 +32,7 @@ class ReadAtEachPoint(NamedTuple):
     circuit_at: Callable[[Array], QuantumCircuit]
 
 
+@one_thread_at_a_time
 def load(data: bytes) -> QuantumCircuit | ReadAtEachPoint:
     if data.startswith(b"QISKIT"):
         return load_qpy(data)
@@ -61,6 +63,7 @@ def _with_vectors(circuit: QuantumCircuit) -> QuantumCircuit:
     return with_values(circuit, elements) if elements else circuit
 
 
+@one_thread_at_a_time
 def bound(circuit: QuantumCircuit | ReadAtEachPoint, values: Array) -> QuantumCircuit:
     """The circuit at one point, whose values are in the order of `circuit.parameters`."""
     check_count(circuit, len(values))
@@ -83,6 +86,7 @@ def check_count(circuit: QuantumCircuit | ReadAtEachPoint, value_count: int) -> 
         )
 
 
+@one_thread_at_a_time
 def read_sweep(
     circuit: QuantumCircuit | ReadAtEachPoint, values: Array, options: CompileOptions
 ) -> tuple[Shape, Array] | None:

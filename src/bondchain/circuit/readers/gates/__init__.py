@@ -4,6 +4,7 @@
     definitions.py  the gates that an operation stands for. Qiskit's numerical syntheses are not trusted
     synthesis.py    a unitary or a state as gates on one and two qubits
     modifiers.py    inverses, controls and powers
+    exported.py     recognises Qiskit's gates among the definitions of a file
     binding.py      gives values to a circuit's parameters
 
 They may import the files of circuit/, and whatever that folder may.

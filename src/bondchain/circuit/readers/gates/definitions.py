@@ -24,7 +24,13 @@ from bondchain.circuit.refusals import NotUnitary, Refusal
 from bondchain.mps.tensor import Array
 
 MOST_CHECKED_QUBITS = 12  # To check a synthesis of Qiskit's takes 2^n gates on 2^n amplitudes.
-_GIVEN_BY_NUMBERS = gates.UnitaryGate, gates.StatePreparation, gates.Isometry, gates.UCGate
+_GIVEN_BY_NUMBERS = (
+    gates.UnitaryGate,
+    gates.HamiltonianGate,
+    gates.StatePreparation,
+    gates.Isometry,
+    gates.UCGate,
+)
 
 
 def definition_of(operation: Any) -> QuantumCircuit:
@@ -59,8 +65,12 @@ def matrix_of(operation: Any) -> Array:
     """As Qiskit writes it, with the first qubit least significant."""
     if isinstance(operation, gates.UnitaryGate):
         return kinds.orthonormal(kinds.own_matrix(operation), operation.name)
-    count = operation.num_qubits
-    return synthesis.applied(_factors(operation, _backwards(count)), np.eye(2**count, dtype=complex))
+    return applied_to(operation, np.eye(2**operation.num_qubits, dtype=complex))
+
+
+def applied_to(operation: Any, states: Array) -> Array:
+    """To one state, or to each column of a matrix, in Qiskit's order."""
+    return synthesis.applied(_factors(operation, _backwards(operation.num_qubits)), states)
 
 
 def _definition(operation: Any) -> QuantumCircuit:
@@ -124,9 +134,9 @@ def _isometry(operation: Any) -> list[Factor]:
 
 
 def _qiskits_if_right(operation: Any, columns: Array) -> list[Factor] | None:
-    given, wanted = np.zeros((2, 2 ** min(operation.num_qubits, MOST_CHECKED_QUBITS)), complex)
-    if columns.size > len(given) or operation.num_qubits > MOST_CHECKED_QUBITS:
+    if max(columns.size, 2**operation.num_qubits) > 2**MOST_CHECKED_QUBITS:
         return None
+    given, wanted = np.zeros((2, 2**operation.num_qubits), complex)
     given[: columns.shape[1]] = probe = synthesis.generic_state(columns.shape[1])
     wanted[: len(columns)] = columns @ probe
     return _qiskits_if(operation, lambda act: synthesis.is_close(act(given), wanted))
@@ -134,14 +144,13 @@ def _qiskits_if_right(operation: Any, columns: Array) -> list[Factor] | None:
 
 def _qiskits_if(operation: Any, is_right: Callable[[Callable[[Array], Array]], bool]) -> list[Factor] | None:
     """Qiskit's synthesis, if it passes a test of what it does to states in Qiskit's order."""
-    last = operation.num_qubits - 1
+    count = operation.num_qubits
     try:
         definition = guarded(lambda: _by_qiskit(operation), "")
-        factors = [each for part in parts_of(definition, range(last + 1)) for each in _factors(*part)]
+        factors = [each for part in parts_of(definition, range(count)) for each in _factors(*part)]
     except Refusal:
         return None
-    mirrored = [Factor(matrix, tuple(last - qubit for qubit in qubits)) for matrix, qubits in factors]
-    return factors if is_right(lambda state: synthesis.applied(mirrored, state)) else None
+    return factors if is_right(lambda state: applied_to(SynthesisedGate(count, factors), state)) else None
 
 
 def _multiplexer(gate: Any) -> list[Factor]:
@@ -153,9 +162,8 @@ def _multiplexer(gate: Any) -> list[Factor]:
     if not gate.up_to_diagonal:
         return exact
     # Which diagonal is left out is up to Qiskit, and the gates that follow may count on it.
-    mirrored = [Factor(matrix, tuple(count - 1 - qubit for qubit in qubits)) for matrix, qubits in exact]
     probe = synthesis.generic_state(2**count)
-    wanted = abs(synthesis.applied(mirrored, probe))
+    wanted = abs(applied_to(SynthesisedGate(count, exact), probe))
     if (factors := _qiskits_if(gate, lambda act: synthesis.is_close(abs(act(probe)), wanted))) is None:
         raise Refusal(f"Qiskit's synthesis of `{gate.name}` is wrong.", "give it up_to_diagonal=False.")
     return factors
@@ -188,7 +196,7 @@ def _given_by_numbers(operation: Any, seen: dict[int, object]) -> Iterator[Any]:
     if id(operation) in seen or kinds.is_standard(operation):
         return
     seen[id(operation)] = operation
-    if isinstance(operation, (*_GIVEN_BY_NUMBERS, gates.HamiltonianGate)):
+    if isinstance(operation, _GIVEN_BY_NUMBERS):
         yield operation
     elif (base := getattr(operation, "base_op", None) or getattr(operation, "base_gate", None)) is not None:
         yield from _given_by_numbers(base, seen)
@@ -202,7 +210,7 @@ def _is_synthesised_rightly(operation: Any) -> bool:
     if isinstance(operation, gates.HamiltonianGate) or operation.num_qubits > MOST_CHECKED_QUBITS:
         return False
     probe = synthesis.generic_state(2**operation.num_qubits)
-    wanted = synthesis.applied(_factors(operation, _backwards(operation.num_qubits)), probe)
+    wanted = applied_to(operation, probe)
     return _qiskits_if(operation, lambda act: synthesis.is_close(act(probe), wanted)) is not None
 
 

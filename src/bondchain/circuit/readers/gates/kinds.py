@@ -4,10 +4,13 @@ An operation is known by its type, its matrix or its definition. Its name is for
 call anything `h` or `barrier`, and give one name to many gates.
 """
 
+import functools
 import math
+import os
 import re
+import threading
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, ParamSpec, TypeVar
 
 import numpy as np
 from qiskit import QuantumCircuit
@@ -31,6 +34,10 @@ _BETTER_FIXES = {  # Of what is often sound in the tool that wrote it.
     "is not defined": "check its spelling, define it, or export the circuit in Qiskit's standard gates.",
     "after a float, but saw 'j'": "OpenQASM has no complex numbers. Save the circuit as QPY instead.",
 }
+_locks = [threading.RLock()]  # A child of a fork gets a new one: the thread that held the old one is gone.
+os.register_at_fork(after_in_child=lambda: _locks.append(threading.RLock()))
+
+Arguments, Returned = ParamSpec("Arguments"), TypeVar("Returned")
 
 
 class FileGate(qk.Gate):
@@ -64,6 +71,18 @@ class SynthesisedGate(qk.Gate):
             circuit.append(UnitaryGate(matrix, check_input=False), qubits[::-1], copy=False)
 
 
+def one_thread_at_a_time(function: Callable[Arguments, Returned]) -> Callable[Arguments, Returned]:
+    """Qiskit swaps the process's warning filters here and there. Two threads at once would leave them so."""
+
+    @functools.wraps(function)
+    def in_turn(*arguments: Arguments.args, **options: Arguments.kwargs) -> Returned:
+        with _locks[-1]:
+            return function(*arguments, **options)
+
+    return in_turn
+
+
+@one_thread_at_a_time
 def guarded(call: Callable[[], Any], fix: str) -> Any:
     """On bad input Qiskit raises anything at all, down to Rust panics, which are not even Exceptions.
 

@@ -49,6 +49,7 @@ def load_qasm3(text: str) -> QuantumCircuit:
     return circuit_of_tree(syntax.parse(text))
 
 
+@kinds.one_thread_at_a_time
 def circuit_of_tree(tree: ast.Program, inputs: Mapping[str, float] | None = None) -> QuantumCircuit:
     """If `inputs` does not give their values, and the circuit cannot do without, this raises NeedsInputs."""
     builder = _CircuitBuilder(QuantumCircuit(), built_in_symbols(), dict(_BUILT_IN_GATES), inputs)

@@ -1,0 +1,51 @@
+"""Recognise Qiskit's gates in a file that Qiskit exported.
+
+Its exporters write a definition for each gate that the include file lacks, such as `ecr`. Such a gate is one
+gate to a noise model, as it was before the export, if it has both the name and the matrix of Qiskit's.
+"""
+
+import re
+from typing import Any
+
+import numpy as np
+from qiskit.circuit import library as gates
+
+from bondchain.circuit.readers.gates import kinds, synthesis
+from bondchain.circuit.readers.gates.definitions import MOST_CHECKED_QUBITS, applied_to
+
+_KINDS = {name: kind for kind, name in kinds.STANDARD_NAMES.items()}
+_ANGLE_COUNTS = {name: len(gate.params) for name, gate in gates.get_standard_gate_name_mapping().items()}
+# An open control adds its state to a gate's name, and an exporter adds a number to a name that is taken.
+_EXPORTED_NAME = re.compile(r"(?P<name>(?P<kind>.+?)(?:_o(?P<state>[0-9]{1,9}))?)(?:_[0-9]+)?")
+_PRINTED_DIGITS = 1e-6
+
+
+def qiskits_name(operation: Any) -> str | None:
+    """The name of the gate that a file's definition stands for. None if it is the user's own."""
+    if not (parts := _EXPORTED_NAME.fullmatch(operation.name)) or operation.num_qubits > MOST_CHECKED_QUBITS:
+        return None
+    if (gate := _gate_called(parts["kind"], parts["state"], operation)) is None:
+        return None
+    probe = synthesis.generic_state(2**operation.num_qubits)
+    found, wanted = applied_to(operation, probe), applied_to(gate, probe)
+    is_same = (
+        np.linalg.norm(found - np.vdot(wanted, found) * wanted) < _PRINTED_DIGITS
+    )  # Exports drop phases.
+    return parts["name"] if is_same else None
+
+
+def _gate_called(name: str, state: str | None, operation: Any) -> Any:
+    angles, count = kinds.angles(name, operation.params), operation.num_qubits
+    if name == "mcx" and count > 1 and not angles:
+        gate = gates.MCXGate(count - 1)
+    elif name == "mcphase" and count > 1 and len(angles) == 1:
+        gate = gates.MCPhaseGate(angles[0], count - 1)
+    elif name in _KINDS and len(angles) == _ANGLE_COUNTS[name]:
+        gate = _KINDS[name](*angles).to_mutable()
+    else:
+        return None
+    if state is not None:
+        if int(state) + 1 >= 2 ** getattr(gate, "num_ctrl_qubits", 0):
+            return None
+        gate.ctrl_state = int(state)
+    return gate if gate.num_qubits == count else None

@@ -1,0 +1,133 @@
+"""Gates that are given by numbers, against those numbers. tests/fuzz/meanings.py tries many more."""
+
+from random import Random
+
+import numpy as np
+import pytest
+import scipy.linalg
+from qiskit import QuantumCircuit
+from qiskit.circuit import Gate, Parameter
+from qiskit.circuit import library as gates
+from qiskit.quantum_info import SparsePauliOp, random_statevector, random_unitary
+
+from bondchain.circuit.readers import sweep
+from tests.circuit.programs import assert_same_state, compiled, refusal
+from tests.fuzz.meanings import X, assert_makes, controlled, generic_start, on_qubits, rotation
+
+
+def heisenberg(count, delta=1.0):
+    terms = [(p, [i, i + 1], delta if p == "ZZ" else 1) for i in range(count - 1) for p in ("XX", "YY", "ZZ")]
+    return SparsePauliOp.from_sparse_list(terms, count).to_matrix()
+
+
+def small_steps(count):
+    return [scipy.linalg.expm(-1e-3j * step * heisenberg(count)) for step in range(1, 7)]
+
+
+def after_generic_start(gate):
+    angles, state = generic_start(gate.num_qubits)
+    circuit = QuantumCircuit(gate.num_qubits)
+    for qubit, angle in enumerate(angles):
+        circuit.ry(angle, qubit)
+    circuit.append(gate, circuit.qubits)
+    return circuit, state
+
+
+def assert_acts_as(gate, matrix):
+    circuit, state = after_generic_start(gate)
+    assert_makes(circuit, matrix @ state)
+
+
+@pytest.mark.parametrize("count", [5, 7, 9])
+@pytest.mark.parametrize("make", [gates.Initialize, gates.StatePreparation])
+def test_a_ground_state_is_prepared(count, make):
+    for delta in (0.1, 0.2, 0.3, 0.4, 0.5, 0.7, 1, 2, 5, 10)[: 2 if count == 9 else None]:
+        vector, circuit = np.linalg.eigh(heisenberg(count, delta))[1][:, 0], QuantumCircuit(count)
+        circuit.append(make(vector), circuit.qubits)
+        assert_makes(circuit, vector)
+
+
+def test_a_wide_state_with_little_entanglement_takes_few_gates():
+    vector, circuit = np.zeros(2**16, complex), QuantumCircuit(16)
+    vector[2 ** np.arange(16)] = np.exp(1j * np.arange(16)) / 4
+    circuit.initialize(vector)
+    assert_makes(circuit, vector)
+    assert len(list(compiled(circuit).gates())) == 15
+
+
+@pytest.mark.parametrize(
+    "gate",
+    [
+        gates.StatePreparation(random_statevector(8, seed=1)),
+        gates.StatePreparation(random_statevector(8, seed=1)).inverse(),
+        gates.Isometry(random_unitary(8, seed=1).data[:, :2], 0, 1),
+        gates.UCGate([random_unitary(2, seed).data for seed in range(4)], up_to_diagonal=True),
+        gates.MCMTGate(gates.UnitaryGate(random_unitary(2, seed=1)), 2, 2, ctrl_state=1),
+    ],
+    ids=lambda gate: gate.name,
+)
+def test_what_the_numbers_leave_open_is_as_in_qiskit(gate):
+    circuit, _ = after_generic_start(gate)
+    assert_same_state(compiled(circuit), circuit)
+
+
+def test_an_isometry_acts_as_its_columns():
+    for matrix in small_steps(4):
+        (circuit, state), wider = after_generic_start(gates.DiagonalGate([1] * 8)), QuantumCircuit(4)
+        wider.compose(circuit, range(3), inplace=True)
+        wider.append(gates.Isometry(matrix[:, :8], 0, 0), range(4))
+        assert_makes(wider, matrix[:, :8] @ state)
+
+
+def test_a_unitary_near_the_identity_wherever_it_is():
+    for matrix in small_steps(4):
+        assert_acts_as(gates.UnitaryGate(matrix), matrix)
+        assert_acts_as(gates.UnitaryGate(matrix).power(-2, annotated=True), np.linalg.inv(matrix @ matrix))
+    for matrix in small_steps(3):
+        block = QuantumCircuit(3)
+        block.unitary(matrix, range(3))
+        for gate in gates.UnitaryGate(matrix), block.to_gate():
+            for annotated in False, True:
+                assert_acts_as(gate.control(1, ctrl_state=0, annotated=annotated), controlled(matrix, 1, 0))
+
+
+def test_a_unitary_on_seven_qubits():
+    matrix = scipy.linalg.expm(-0.002j * heisenberg(7))
+    assert_acts_as(gates.UnitaryGate(matrix), matrix)
+
+
+def test_a_wide_gate_that_has_only_a_matrix():
+    class Mixer(Gate):
+        def __array__(self, dtype=None, copy=None):
+            return random_unitary(8, seed=1).data
+
+    assert_acts_as(Mixer("mixer", 3, []), random_unitary(8, seed=1).data)
+
+
+def test_a_multiplexer_whose_controls_do_not_all_matter():
+    rng, some = Random(1), [random_unitary(2, seed).data for seed in range(4)]
+    for count in 3, 4, 10:
+        low, high = rng.sample(range(count - 1), 2)
+        blocks = [some[(at >> low & 1) + 2 * (at >> high & 1)] for at in range(2 ** (count - 1))]
+        assert_acts_as(gates.UCGate(blocks), scipy.linalg.block_diag(*blocks))
+
+
+def test_a_controlled_block_with_a_parameter_and_a_unitary():
+    for matrix in small_steps(4)[:3]:
+        block, angle = QuantumCircuit(4), Parameter("angle")
+        block.unitary(matrix, range(4))
+        block.rx(angle, 0)
+        circuit, state = after_generic_start(block.to_gate().control(1, annotated=False))
+        wanted = controlled(on_qubits(rotation(X, 0.4), [0], 4) @ matrix) @ state
+        assert_makes(sweep.bound(circuit, np.array([0.4])), wanted)
+
+
+def test_an_inverse_that_has_lost_its_matrices_is_refused():
+    matrix, blocks = random_unitary(8, seed=1).data, [random_unitary(2, seed).data for seed in range(4)]
+    multiplexer = gates.UCGate(blocks)
+    for gate, wanted in (
+        (gates.Isometry(matrix, 0, 0), matrix),
+        (multiplexer, scipy.linalg.block_diag(*blocks)),
+    ):
+        assert "annotated=True" in refusal(after_generic_start(gate.inverse())[0])
+        assert_acts_as(gate.inverse(annotated=True), wanted.conj().T)

@@ -1,0 +1,55 @@
+import pytest
+from qiskit import QuantumCircuit
+from qiskit.circuit import library as gates
+
+from tests.circuit.dynamic.mixtures import of_program
+from tests.circuit.dynamic.test_lowering import as_qpy
+from tests.circuit.programs import QASM2, assert_same_state, compiled, refusal
+
+STATE = [0.1, 0.7, 0.5, 0.5j]
+
+
+def holding(gate):
+    circuit = QuantumCircuit(gate.num_qubits)
+    circuit.append(gate, circuit.qubits)
+    return circuit
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: gates.StatePreparation(STATE).inverse(),
+        lambda: gates.StatePreparation("r+", label="mine").inverse(),
+        lambda: gates.StatePreparation(STATE).inverse().control(1, annotated=True),
+        lambda: holding(gates.StatePreparation(STATE)).inverse().to_gate(),
+        lambda: gates.QuadraticFormGate(2, [[1, 0], [0, 0]], [1, 0], 1),
+        lambda: gates.MCXVChain(3, dirty_ancillas=True),
+    ],
+)
+def test_a_gate_that_qpy_changes_is_refused(make):
+    assert "as another gate" in refusal(as_qpy(holding(make())))
+
+
+def test_what_qpy_keeps_is_run():
+    for circuit in (
+        holding(gates.StatePreparation(STATE)),
+        holding(gates.StatePreparation(STATE).inverse()).decompose(),
+    ):
+        assert_same_state(compiled(as_qpy(circuit)), circuit)
+
+
+@pytest.mark.parametrize(
+    ("text", "outcome"),
+    [
+        ("if(c==0) measure q->c;", "1111"),
+        ("if(c==0) measure q[0]->c[0]; if(c==0) measure q[1]->c[1];", "0001"),
+        (
+            "if(c==0) measure q[1]->c[1]; if (c == 2) measure q -> c; x q; if(c==15) measure q[0]->c[0];",
+            "1110",
+        ),
+        ("if(c==1) measure q->c;", "0000"),
+    ],
+)
+def test_a_condition_is_tested_once_for_each_statement(text, outcome):
+    assert list(of_program(compiled(f"{QASM2} x q; {text}"))) == [tuple(map(int, reversed(outcome)))]
